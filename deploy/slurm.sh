@@ -48,7 +48,7 @@ readonly STOP_TIMEOUT_SECONDS=20
 # Each start of a server is a step, and Slurm refuses all steps of a job beyond MaxStepCount. So the
 # interval between the starts of a server doubles up to this, until it runs for twice as long.
 readonly MAX_RESTART_INTERVAL_SECONDS=120
-# A file operation without which the script cannot continue is retried for this long.
+# A file operation without which the script cannot continue is retried for at least this long.
 readonly FILE_RETRY_TIMEOUT_SECONDS=60
 # The first interval before an abandoned suspension is requested again. It doubles each time.
 readonly SUSPENSION_RETRY_INTERVAL_SECONDS=10
@@ -81,11 +81,12 @@ sleep_seconds() {
     sleep "$1" || true
 }
 
-# Retries the command $@ through a short outage of the shared file system.
+# Retries the command $@ through an outage of the shared file system. Only in the first allocation can
+# the cause be a wrong argument, so a later one retries until its time limit.
 retry_file_operation() {
     local deadline=$((SECONDS + FILE_RETRY_TIMEOUT_SECONDS))
     until "$@"; do
-        ((SECONDS < deadline)) || return 1
+        ((SECONDS < deadline || ${SLURM_RESTART_COUNT:-0} > 0)) || return 1
         sleep_seconds 2
     done
 }
@@ -563,21 +564,25 @@ initialize_cluster() {
     if [[ ! -e $directory/client.toml && ! -d $staging_directory ]]; then
         [[ ! $(find "$directory" -maxdepth 0 -perm -o=w ! -perm -1000) ]] ||
             exit_with_usage_error "any user can replace the files in $directory; run \`chmod o-w\` on it"
-        rm -rf "$staging_directory.partial"
+        rm -rf "$staging_directory.partial" || return
         tuplelog init --dir "$staging_directory.partial" --servers "$1" "${init_options[@]}" >/dev/null
+        # Status 2 is a usage error.
+        case $? in 0) ;; 2) exit 2 ;; *) return 1 ;; esac
         for ((index = 0; index < $1; index++)); do
-            (umask 077 && mkdir -p "$staging_directory.partial/servers/$index")
+            (umask 077 && mkdir -p "$staging_directory.partial/servers/$index") || return
         done
         for path in "$staging_directory.partial"/*; do
             [[ ! -e $directory/${path##*/} ]] ||
                 exit_with_usage_error "$directory has ${path##*/} but no client.toml; choose another directory"
         done
-        mv "$staging_directory.partial" "$staging_directory"
+        mv "$staging_directory.partial" "$staging_directory" || return
     fi
-    [[ -d $staging_directory ]] || return 0
-    find "$staging_directory" -mindepth 1 -maxdepth 1 -exec mv --target-directory="$directory" {} +
-    rmdir "$staging_directory"
-    sync "$directory"
+    if [[ -d $staging_directory ]]; then
+        find "$staging_directory" -mindepth 1 -maxdepth 1 -exec mv --target-directory="$directory" {} + &&
+            sync "$directory" && rmdir "$staging_directory" || return
+    fi
+    # During an outage, each test above is false.
+    [[ -e $directory/client.toml && -d $state_directory && ! -d $staging_directory ]]
 }
 
 # Updates `suspension_seconds`, rounded up. A new control leader has no estimate; the last one stays.
@@ -614,9 +619,14 @@ read_job() {
             < <(echo "$1")
 }
 
-# The job of `run` is the first to be active, because all others were suspended before it started.
+# The job of `run` is the first submitted one to be active, because all jobs were suspended before it
+# started. If only an implicit one runs, that is a child of the job, which has already finished.
 query_job() {
-    read_job "$(list_jobs | awk -v id="$job_id" '(id ? $1 == id : $2 ~ /^(running|suspending)$/) && !n++')"
+    local jobs
+    jobs=$(list_jobs) || return 0
+    read_job "$(echo "$jobs" |
+        awk -v id="$job_id" '(id ? $1 == id : $2 ~ /^(running|suspending)$/ && $NF == "submitted") && !n++')"
+    [[ $job_id || $jobs != *" running "* ]] || job_state=finished
 }
 
 # Tells the next allocation that an operator or a failure has stopped the job. Its state alone does
@@ -754,7 +764,7 @@ record_child_jobs() {
 }
 
 # Resumes the children of the running job that `suspend_active_jobs` has suspended. The next pass
-# continues after an error, or after 5 s.
+# continues after an error, or after 5 s. `run` itself resumes only those from release 0.4.0 on.
 resume_child_jobs() {
     local deadline=$((SECONDS + 5)) jobs='' path id
     for path in "$child_job_prefix$job_id"-*; do
@@ -874,7 +884,11 @@ stop_child_jobs() {
     finishing_count=$(echo "$jobs" |
         awk -v id="$job_id" '$1 == id || $NF == "implicit" { n += $5 } END { print n + 0 }')
     active_child_ids=$(echo "$jobs" | awk '$NF == "implicit" && $2 ~ /^(running|suspending)$/ { print $1 }')
-    record_child_jobs "$jobs" || return
+    # Without its record, a suspended child may never be resumed. The next allocation records a running one.
+    if ! record_child_jobs "$jobs"; then
+        active_child_ids=''
+        return 1
+    fi
     echo "$active_child_ids" |
         timeout 5 xargs -r -n 1 -P 8 "${client[@]}" job suspend --timeout 0 --by id >/dev/null || true
 }
@@ -941,6 +955,7 @@ supervise_suspension() {
     forget_running_job || true
     job_state=''
     query_job
+    if [[ $job_state == finished ]] && $is_client_attached; then stop_child_jobs || true; fi
     [[ $job_state != suspending ]] || has_suspension_begun=true
     if [[ $job_state != running ]] || is_running "$suspension_pid"; then return; fi
     if $has_suspension_begun; then
@@ -965,7 +980,8 @@ run_job() {
             record_running_job
             record_foreign_stop
             # A job that an operator suspends stays suspended, and one that fails is not resumed.
-            if [[ $job_state == running ]]; then
+            # The client of a finished job waits for its child jobs.
+            if [[ $job_state == running || $job_state == finished ]]; then
                 start_due_suspension
                 [[ $suspension_cause ]] || resume_child_jobs
             fi
@@ -986,7 +1002,7 @@ run_job() {
         wait_for_finishing_workers 0
         rm -f "$stopped_job_file" || true
         exit "$client_status"
-    elif ((finished_count == process_count)); then
+    elif [[ $job_state != finished ]] && ((finished_count == process_count)); then
         log_message "every process has finished; waiting for the workers to exit"
         kill_client
         start_client "$@"
@@ -995,6 +1011,8 @@ run_job() {
         exit "$client_status"
     fi
     wait_for_finishing_workers "$REQUEUE_MARGIN_SECONDS"
+    # The last workers of the child jobs may have exited meanwhile.
+    if [[ $job_state == finished ]] && timeout 5 "${client[@]}" job attach --by id "$job_id"; then exit 0; fi
 }
 
 if (($# < 2)) || [[ ! ${SLURM_JOB_ID:-} ]]; then
@@ -1055,7 +1073,7 @@ lock_directory
 trap exit_if_superseded USR2
 write_lock_heartbeats {lock_descriptor}>&- &
 record_ownership
-initialize_cluster "${TUPLELOG_SERVER_COUNT:-3}"
+retry_file_operation initialize_cluster "${TUPLELOG_SERVER_COUNT:-3}"
 
 # Every server of an earlier allocation starts again, even if TUPLELOG_SERVER_COUNT is now lower.
 server_count=0
@@ -1084,7 +1102,7 @@ if ((idle_count >= max_idle_count)); then
     exit 1
 fi
 # The next allocation would take the suspension for that of an operator.
-retry_file_operation forget_running_job || true
+until forget_running_job || ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); do supervise_cluster; done
 log_message "requeueing Slurm job $(get_slurm_job_id)"
 requeue_allocation || log_message "the Slurm job has --no-requeue; submit the script again"
 exit "$SUSPENDED_STATUS"

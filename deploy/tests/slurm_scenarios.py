@@ -34,8 +34,12 @@ SCENARIOS: dict[str, Callable[[], None]] = {}
 KNOWN_BUGS = (
     "batch_host_loss_before_first_step_requeues",
     "late_operator_suspension_is_kept",
+    "shutdown_keeps_recent_operator_suspension",
+    "polling_job_is_not_requeued_forever",
 )
 KNOWN_BUG_STATUS = 10
+# Longer than FILE_RETRY_TIMEOUT_SECONDS of the script.
+LONG_OUTAGE_SECONDS = 70
 THREE_SERVER_VARIABLES = {
     "TUPLELOG_SERVER_COUNT": "3",
     "TUPLELOG_INIT_OPTIONS": SHARD_OPTIONS,
@@ -101,6 +105,17 @@ else:
         handle.spawn("child", [sys.executable, os.path.abspath(__file__), "child"])
         wait_for_file("stop")
     process.finish()
+"""
+# The worker does not await its child in the space "side", which ends when the file "stop" exists.
+UNAWAITED_CHILD_PROGRAM = f"""{PROLOGUE}
+import sys
+if sys.argv[1:] == ["child"]:
+    wait_for_file("stop")
+    Path("result").touch()
+else:
+    with tuplelog.open(space="side", name="parent") as handle:
+        handle.spawn("child", [sys.executable, os.path.abspath(__file__), "child"])
+process.finish()
 """
 # Rank 0 prevents a suspension until the file "write" exists.
 FURTHER_HANDLE_PROGRAM = f"""{PROLOGUE}
@@ -180,6 +195,12 @@ def cancel_job(job_id: str) -> None:
 def run_on_node(job_id: str, node: str, script: str) -> str:
     options = [f"--jobid={job_id}", "--overlap", "--nodes=1", f"--nodelist={node}"]
     return run_command("srun", *options, "bash", "-c", script)
+
+
+def shut_down_batch_host(cluster: SlurmCluster) -> None:
+    # Only the processes of the job have this variable.
+    pids = "grep -lsz ^TEST_JOB_MARKER= /proc/[0-9]*/environ | cut -d/ -f3 | sort -n"
+    cluster.run_in_namespaces("node1", f"kill -TERM $({pids}) || true")
 
 
 def wrap_command(name: str, script: str) -> None:
@@ -820,9 +841,7 @@ def shutdown_of_batch_host_requeues() -> None:
     cluster = SlurmCluster(1)
     job_id = start_job(PROGRAM, 1)
     wait_for_running_job_record(job_id)
-    # Only the processes of the job have this variable.
-    pids = "grep -lsz ^TEST_JOB_MARKER= /proc/[0-9]*/environ | cut -d/ -f3 | sort -n"
-    cluster.run_in_namespaces("node1", f"kill -TERM $({pids}) || true")
+    shut_down_batch_host(cluster)
     wait_for_requeue(job_id)
     complete_job(job_id)
 
@@ -934,6 +953,182 @@ def operator_suspension_after_abandoned_one_is_kept() -> None:
     Path("suspended").touch()
     job = wait_for_end(job_id)
     assert (job["ExitCode"], job["Restarts"]) == ("75:0", "0"), job
+
+
+def start_job_that_ends_before_its_child() -> str:
+    """Return once the script waits only for the finished child of WRITING_CHILD_PROGRAM."""
+    job_id = start_job(WRITING_CHILD_PROGRAM, 1)
+    wait_until(Path("finished").exists)
+    Path("stop").touch()
+    wait_until(lambda: query_cluster("job", "list")[0]["state"] == "finished")
+    return job_id
+
+
+def check_killed_child_is_reported(job_id: str) -> None:
+    job = wait_for_end(job_id)
+    assert job["ExitCode"] == "1:0", job
+    assert re.search("tuplelog: child .* after it had called finish", read_output())
+
+
+@register_scenario
+def time_limit_that_kills_finished_child_is_reported() -> None:
+    SlurmCluster(1)
+    job_id = start_job_that_ends_before_its_child()
+    run_command("scontrol", "update", f"JobId={job_id}", "EndTime=now+70seconds")
+    wait_for_requeue(job_id)
+    run_command("scontrol", "update", f"JobId={job_id}", "TimeLimit=UNLIMITED")
+    check_killed_child_is_reported(job_id)
+
+
+@register_scenario
+def shutdown_that_kills_finished_child_is_reported() -> None:
+    cluster = SlurmCluster(1)
+    job_id = start_job_that_ends_before_its_child()
+    shut_down_batch_host(cluster)
+    wait_for_requeue(job_id)
+    check_killed_child_is_reported(job_id)
+
+
+@register_scenario
+def job_whose_last_child_exits_before_requeue_completes() -> None:
+    SlurmCluster(1)
+    job_id = start_job_that_ends_before_its_child()
+    request_requeue(job_id)
+    write_result_after_suspension(job_id)
+    assert complete_job(job_id)["Restarts"] == "0"
+
+
+@register_scenario
+def unawaited_child_in_another_space_runs_to_its_end() -> None:
+    SlurmCluster(1)
+    job_id = start_job(UNAWAITED_CHILD_PROGRAM, 1)
+    # The second allocation never sees the submitted job running.
+    for count in (1, 2):
+        while read_output().count("waiting for child job") < 2 * count - 1:
+            assert get_job(job_id).get("JobState") != "COMPLETED"
+            time.sleep(0.5)
+        request_requeue(job_id)
+        wait_for_output("requeueing Slurm job", count)
+    complete_job(job_id)
+    assert Path("result").exists()
+
+
+@register_scenario
+def exit_does_not_wait_for_child_that_cannot_be_recorded() -> None:
+    cluster = SlurmCluster(1)
+    write_job(SPAWNING_PROGRAM, 1)
+    job_id = submit_job()
+    wait_until(Path("started").exists)
+    cluster.run_in_namespaces("node1", "mount -t tmpfs -o ro tmpfs cluster/slurm")
+    # The script may end the server before the command has its reply.
+    run_shell("timeout 120 tuplelog --cluster cluster/client.toml job suspend ocean --timeout 0 &")
+    while (job := get_job(job_id)).get("JobState") not in END_STATES:
+        # Each pass logs one error of `touch`.
+        assert read_output().count("child-of-") < 10
+        time.sleep(0.5)
+    assert job["ExitCode"] == "75:0", job
+
+
+@register_scenario
+def preemption_that_kills_finished_child_is_reported() -> None:
+    SlurmCluster(1)
+    job_id = start_job(WRITING_CHILD_PROGRAM, 1)
+    wait_until(Path("finished").exists)
+    run_command("scontrol", "requeue", job_id)
+    wait_for_output("resumed job")
+    run_shell("touch write stop")
+    check_killed_child_is_reported(job_id)
+
+
+def is_job_resumed_before_end(job_id: str) -> bool:
+    """Wait until `run` resumes the job, or Slurm job `job_id` ends."""
+    wait_until(
+        lambda: "resumed job" in read_output() or get_job(job_id).get("JobState") in END_STATES
+    )
+    return "resumed job" in read_output()
+
+
+@register_scenario
+def shutdown_keeps_recent_operator_suspension() -> None:
+    cluster = SlurmCluster(1)
+    # Extends the interval between two passes of the script until the shutdown.
+    wrap_command(
+        "sleep",
+        "[[ ! -e block || $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] ||"
+        " { mv block blocked; set -- infinity; }",
+    )
+    job_id = start_job(PROGRAM, 1)
+    wait_for_running_job_record(job_id)
+    Path("block").touch()
+    wait_until(Path("blocked").exists)
+    query_cluster("job", "suspend", "ocean", "--timeout", "0")
+    shut_down_batch_host(cluster)
+    if is_job_resumed_before_end(job_id):
+        sys.exit(KNOWN_BUG_STATUS)
+
+
+@register_scenario
+def long_file_system_outage_does_not_end_chain() -> None:
+    cluster = SlurmCluster(1)
+    job_id = start_job(PROGRAM, 1)
+    wait_for_running_job_record(job_id)
+    cluster.run_in_namespaces("node1", "mount -t tmpfs -o ro tmpfs cluster/slurm")
+    request_requeue(job_id)
+    wait_for_output("job 1 suspended")
+    time.sleep(LONG_OUTAGE_SECONDS)
+    cluster.run_in_namespaces("node1", "umount --lazy cluster/slurm")
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def long_file_system_outage_after_requeue_does_not_end_chain() -> None:
+    cluster = SlurmCluster(1)
+    wrap_command("scontrol", "[[ $1 != requeue ]] || mount -t tmpfs -o ro tmpfs cluster/slurm")
+    job_id = start_job(PROGRAM, 1)
+    request_requeue(job_id)
+    wait_for_output("mkdir: ")
+    time.sleep(LONG_OUTAGE_SECONDS)
+    cluster.run_in_namespaces("node1", "umount --lazy cluster/slurm")
+    complete_job(job_id)
+
+
+@register_scenario
+def file_system_outage_during_init_does_not_end_chain() -> None:
+    SlurmCluster(1)
+    wrap_command(
+        "tuplelog",
+        """if [[ $1 == init && ! -e outage ]]; then
+            mount -t tmpfs -o ro tmpfs cluster/slurm && touch outage
+            trap 'umount --lazy cluster/slurm' EXIT
+            "$real" "$@"
+            exit
+        fi""",
+    )
+    write_job(PROGRAM, 1)
+    complete_job(submit_job())
+    assert Path("outage").exists()
+
+
+@register_scenario
+def polling_job_is_not_requeued_forever() -> None:
+    SlurmCluster(1)
+    program = f"""{PROLOGUE}
+while not process.is_suspend_requested():
+    Path("polled-" + os.environ.get("SLURM_RESTART_COUNT", "0")).touch()
+    time.sleep(0.2)
+process.suspend(b"last step")
+"""
+    job_id = start_job(program, 1, TUPLELOG_MAX_IDLE_ALLOCATION_COUNT="1")
+    wait_until(Path("polled-0").exists)
+    run_command("scontrol", "update", f"JobId={job_id}", "EndTime=now+70seconds")
+    wait_for_requeue(job_id)
+    run_command("scontrol", "update", f"JobId={job_id}", "TimeLimit=UNLIMITED")
+    wait_until(Path("polled-1").exists)
+    run_command("scontrol", "update", f"JobId={job_id}", "EndTime=now+70seconds")
+    wait_until(lambda: get_job(job_id).get("Restarts") == "2" or "no progress" in read_output())
+    if "no progress" not in read_output():
+        sys.exit(KNOWN_BUG_STATUS)
 
 
 if __name__ == "__main__":

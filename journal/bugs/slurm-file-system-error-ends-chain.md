@@ -17,7 +17,14 @@ started made `run` fail, so the script now waits for the cluster file (`run_wait
 
 **Cost.** A submission with a wrong or unwritable directory fails after 60 s instead of at once.
 
-**Not fixed.** An outage that lasts for 60 s after a suspension, or that covers `init` or the start of `run`, still ends
-the chain. Nothing is lost, and another `sbatch` continues the job.
+**Longer outages.** One of over 60 s at a requeue, or any during `init`, still ended the chain. The 60 s serve only to
+report a wrong directory, so they now apply only at the start of the first allocation, where they also cover `init`.
+Before a requeue and in a later allocation, the script retries until the time limit. So a later allocation whose directory
+has become unwritable for good holds its nodes until then.
 
-**Test.** `file_system_error_on_batch_host_does_not_end_chain` in `deploy/tests/slurm_scenarios.py`.
+**Limit.** An outage that lasts until the time limit, or that begins in the milliseconds in which `run` reads its files,
+ends the chain with a status other than 0. Another `sbatch` continues the job.
+
+**Tests.** `file_system_error_on_batch_host_does_not_end_chain`, `long_file_system_outage_does_not_end_chain`,
+`long_file_system_outage_after_requeue_does_not_end_chain` and `file_system_outage_during_init_does_not_end_chain`, in
+`deploy/tests/slurm_scenarios.py`.

@@ -14,8 +14,7 @@ workers too.
 
 **Cost.** One more query at the end of an allocation, and one more pass if a child runs.
 
-**Not fixed.** A child that is still writing 15 s before the time limit is killed, and the exit status of the script
-does not show that. A model that tested this fix, and did not write it, found two more triggers, each in one run: `scontrol requeue`, and a shutdown of the batch
-host after the parent has finished, which `handle_sigterm` answers with a requeue.
+**Missed at first.** The time limit, a preemption or a shutdown can still kill such a child, and the exit status
+[did not show that](child-job-outside-exit-status.md).
 
 **Test.** `requeue_waits_for_finished_child_in_another_space` in `deploy/tests/slurm_scenarios.py`.

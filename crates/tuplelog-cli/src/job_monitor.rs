@@ -13,11 +13,13 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::format_variant;
+use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{ExitCause, JobState};
 
 use crate::GlobalOptions;
+use crate::child_jobs::{list_child_jobs, wait_for_child_jobs};
 use crate::finished_peers::FinishedPeerCheck;
 use crate::job_events::{build_rows, summarize_rows};
 use crate::output_directory::find_job_directory;
@@ -157,6 +159,20 @@ impl JobMonitor {
         }
     }
 
+    /// Follows the job and, if it has succeeded, waits for its child jobs, to which it applies
+    /// `suspension`. It is safe to cancel.
+    pub async fn follow_job_and_children(
+        &mut self,
+        suspension: Option<JobChange>,
+    ) -> anyhow::Result<JobSummary> {
+        let job = self.follow_job().await?;
+        let processes = self.admin.list_processes(ProcessFilter::Job(job.id)).await?;
+        if get_outcome(&job, &processes) == Outcome::Success {
+            wait_for_child_jobs(&self.admin, job.id, suspension).await?;
+        }
+        Ok(job)
+    }
+
     /// Copies in a thread, because a stalled reader must not delay the handling of a signal. The
     /// runtime would wait for a task of `spawn_blocking` at the exit.
     async fn copy_in_thread(&self, progress: Progress) -> io::Result<()> {
@@ -189,7 +205,7 @@ impl JobMonitor {
         reader.copy_new_lines(sink, Progress::Ended)
     }
 
-    /// Says how `job` stopped, and returns the exit status of `run` and `job attach`.
+    /// Says how `job` and its child jobs stopped, and returns the exit status of `run` and `job attach`.
     pub async fn report_outcome(
         &self,
         global: &GlobalOptions,
@@ -203,21 +219,64 @@ impl JobMonitor {
         {
             print_notice!("tuplelog: {summary}; see `tuplelog job events {id}`");
         }
-        // A finished process is never started again, so its failure is final.
-        let has_failed = |process: &ProcessSummary| process.last_failure.is_some();
         print_notice!(
             "tuplelog: job {id} {}: {finished_count} of {process_count} processes finished, \
              restart count {restart_count}",
             format_variant(job.state)
         );
+        let mut outcome = get_outcome(job, &processes);
+        if outcome == Outcome::Success {
+            outcome = self.report_child_jobs().await?;
+        }
         if global.json {
             self.filter_write_error(global.print_record(&JobRow::from(job)))?;
         }
-        Ok(match job.state {
-            JobState::Finished if !processes.iter().any(has_failed) => ExitCode::SUCCESS,
-            JobState::Suspended => ExitCode::from(SUSPENDED_EXIT_CODE),
-            _ => ExitCode::FAILURE,
+        Ok(match outcome {
+            Outcome::Success => ExitCode::SUCCESS,
+            Outcome::Incomplete => ExitCode::from(SUSPENDED_EXIT_CODE),
+            Outcome::Failure => ExitCode::FAILURE,
         })
+    }
+
+    /// Names the child jobs that have not succeeded, and returns the worst outcome.
+    async fn report_child_jobs(&self) -> anyhow::Result<Outcome> {
+        let mut worst_outcome = Outcome::Success;
+        for job in list_child_jobs(&self.admin, self.job).await? {
+            let JobSummary { id, space, process_count, finished_count, .. } = &job;
+            let processes = match self.admin.list_processes(ProcessFilter::Job(*id)).await {
+                Ok(processes) => processes,
+                Err(error) => anyhow::bail!("the outcome of child job {id} is unknown: {error}"),
+            };
+            let outcome = get_outcome(&job, &processes);
+            if outcome != Outcome::Success {
+                processes.iter().for_each(report_failure);
+                print_notice!(
+                    "tuplelog: child job {id} in space {space:?} {}: {finished_count} of \
+                     {process_count} processes finished",
+                    format_variant(job.state)
+                );
+            }
+            worst_outcome = worst_outcome.max(outcome);
+        }
+        Ok(worst_outcome)
+    }
+}
+
+/// Ordered from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Outcome {
+    Success,
+    Incomplete,
+    Failure,
+}
+
+fn get_outcome(job: &JobSummary, processes: &[ProcessSummary]) -> Outcome {
+    // A finished process is never started again, so its failure is final.
+    let has_failed = |process: &ProcessSummary| process.last_failure.is_some();
+    match job.state {
+        JobState::Finished if !processes.iter().any(has_failed) => Outcome::Success,
+        JobState::Running | JobState::Suspending | JobState::Suspended => Outcome::Incomplete,
+        _ => Outcome::Failure,
     }
 }
 

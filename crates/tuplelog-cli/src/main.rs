@@ -1,5 +1,6 @@
 //! The `tuplelog` command. Each subcommand has one module in `commands`.
 
+mod child_jobs;
 mod commands;
 mod export;
 mod fields;

@@ -92,7 +92,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let job = warn_if_slow(reference.find_job(&admin.with_timeout(Duration::MAX))).await?;
             let mut monitor = JobMonitor::new(global, &admin, &job, BTreeSet::new());
             monitor.skip_existing_output();
-            let job = monitor.follow_job().await?;
+            let job = monitor.follow_job_and_children(None).await?;
             return monitor.report_outcome(global, &job).await;
         }
         Arguments::Logs { reference, processes, follow: true } => {
