@@ -11,9 +11,14 @@ concatenation at the old length. A value that had been small, and so had travell
 **Fix.** The logged lengths decide only who sends in which round. The members decode one value after another. Without a divergence the calls are
 the same, so version 3 has the fix too.
 
-**Limit.** A total within 1 KiB of 64 MiB needs two rounds for the encodings, and one value spans both. If only the first was logged, an accepted
-divergence joins its old start to its new end. `allgather_does_not_mix_executions_in_a_value_that_spans_two_rounds` shows that in memory, and is expected to fail.
+**A second case.** A total within 1 KiB of 64 MiB needs two rounds for the encodings, and one value spans both. If only the first was logged, an accepted
+divergence joined its old start to its new end. The owner of that value now compares the result of the first round with its own bytes. If they differ, it sends a
+marker in place of the end, and all members repeat both rounds. A logged second round stands, as any logged put does, so the calls of earlier logs are unchanged.
 
-**Cost.** None.
+**Rejected.** Ending each round between two values: one value can exceed a round. A digest beside each length changes the first round of every `allgather`, and
+so needs a new version of the collectives, which existing spaces would lack.
 
-**Test.** `allgather_continues_when_the_length_of_an_earlier_execution_stands`, in `collectives::tests`.
+**Cost.** One member compares up to 64 MiB, in an `allgather` of that size only.
+
+**Tests.** `allgather_continues_when_the_length_of_an_earlier_execution_stands` and `allgather_does_not_mix_executions_in_a_value_that_spans_two_rounds`, in
+`collectives::tests`.

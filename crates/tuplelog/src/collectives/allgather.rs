@@ -14,6 +14,10 @@ use super::{
 use crate::limits::MAX_TUPLE_BYTES;
 use crate::{ArgumentError, Bytes, Result, Value};
 
+/// Replaces the end of an encoding whose start is that of an earlier execution (R25), and makes all
+/// members repeat the rounds of the encodings. Its random part keeps it distinct from their contents.
+const RETRY_MARKER: &[u8] = b"retry allgather 7c1e9a54d03b48f6a2e5c8b1960df437";
+
 impl<S: TupleSpace> Member<'_, S> {
     /// Returns the values of all members in rank order.
     ///
@@ -97,12 +101,26 @@ impl<S: TupleSpace> Collective<'_, S> {
             false => bytes.len(),
         };
         let mut parts = Vec::new();
-        for round_start in (0..total_length).step_by(MAX_COMBINED_BYTES) {
+        while let round_start = parts.len() * MAX_COMBINED_BYTES
+            && round_start < total_length
+        {
             let [start, end] = [round_start, round_start + MAX_COMBINED_BYTES].map(get_index);
             let join = |parts: Vec<(u32, Value)>| {
                 join_bytes(parts.into_iter().map(|(_, part)| part).collect()).map(Value::Bytes)
             };
-            parts.push(self.combine_values(Value::Bytes(bytes.slice(start..end)), 0, join).await?);
+            // An encoding that spans two rounds ends the first and begins the second.
+            let is_start_stale = own_range.start < round_start
+                && round_start < own_range.end
+                && matches!(parts.last(), Some(Value::Bytes(part))
+                    if !part.ends_with(&bytes[get_index(round_start - MAX_COMBINED_BYTES)..start]));
+            let own_part =
+                if is_start_stale { RETRY_MARKER.into() } else { bytes.slice(start..end) };
+            match self.combine_values(Value::Bytes(own_part), 0, join).await? {
+                Value::Bytes(part) if round_start > 0 && part.starts_with(RETRY_MARKER) => {
+                    parts.clear()
+                }
+                part => parts.push(part),
+            }
         }
         self.resolve_outcome(join_bytes(parts).map_err(Failure::Misaligned)).await
     }

@@ -474,22 +474,31 @@ fn allgather_continues_when_the_length_of_an_earlier_execution_stands() {
     }
 }
 
-/// It is expected to fail; see journal/bugs/accepted-divergence-breaks-allgather.md.
 #[test]
-#[should_panic(expected = "the value is of neither execution")]
 fn allgather_does_not_mix_executions_in_a_value_that_spans_two_rounds() {
-    run_group(2, async |process, rank| {
-        let [old, new] =
-            [1, 2].map(|byte| Value::from(vec![byte; MAX_TUPLE_BYTES * rank as usize]));
-        if rank == 1 {
-            let encoding = codec::encode(&old);
-            let item = Err::<Value, _>((MAX_TUPLE_BYTES, encoding.len()));
-            let start = Value::Bytes(encoding.slice(..patterns::MAX_COMBINED_BYTES));
-            process.0.logged_values.extend([encode_value(&vec![item]).unwrap(), start]);
-        }
-        let values = process.create_member().allgather(new.clone()).await.unwrap();
-        assert!([old, new].contains(&values[rank as usize]), "the value is of neither execution");
-    });
+    // The value of rank 1 spans both rounds. A log that has both must replay without further calls.
+    for (version, first_length, logged_round_count) in
+        [(Version::V4, 0, 1), (Version::V3, MAX_TUPLE_BYTES - 70_000, 1), (Version::V4, 0, 2)]
+    {
+        run_group(2, async move |process, rank| {
+            let [old, new] =
+                [1, 2].map(|byte| Value::from(vec![byte; MAX_TUPLE_BYTES - first_length]));
+            let first = Value::from(vec![3_u8; first_length]);
+            if rank == 1 {
+                let encoding = codec::encode(&old);
+                let item = Err::<Value, _>((old.content_length(), encoding.len()));
+                let offset =
+                    if first_length > 0 { codec::measure_encoded_length(&first) } else { 0 };
+                let index = patterns::MAX_COMBINED_BYTES - offset;
+                let parts = [encoding.slice(..index), encoding.slice(index..)].map(Value::Bytes);
+                process.0.logged_values.extend(encode_value(&vec![item]));
+                process.0.logged_values.extend(parts.into_iter().take(logged_round_count));
+            }
+            let value = if rank == 1 { new.clone() } else { first.clone() };
+            let values = process.select_version(version).allgather(value).await.unwrap();
+            assert!(values == [first, if logged_round_count == 1 { new } else { old }]);
+        });
+    }
 }
 
 /// The digests are those from before version 4.
