@@ -136,3 +136,47 @@ def test_uncaught_exception_restarts_a_worker_whose_thread_waits(
         process.finish()
     """
     run_job(job_cluster, space, "--", sys.executable, "-c", program)
+
+
+def test_sys_exit_restarts_a_worker_whose_thread_waits(job_cluster: Path, space: str) -> None:
+    program = """if True:
+        import sys, threading, tuplelog
+        def wait_for_stop():
+            with tuplelog.open(name="listener") as handle:
+                handle.take(("stop",))
+        process = tuplelog.open()
+        thread = threading.Thread(target=wait_for_stop)
+        thread.start()
+        if process.incarnation == 1:
+            sys.exit(1)
+        process.put(("stop",))
+        thread.join()
+        process.finish()
+    """
+    run_job(job_cluster, space, "--", sys.executable, "-c", program)
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_code", "is_crash"),
+    [
+        ("sys.exit(3)", 3, True),
+        ("sys.exit('message')", 1, True),
+        ("import argparse; argparse.ArgumentParser().error('message')", 2, True),
+        ("sys.exit()", 0, False),
+        ("sys.exit(0)", 0, False),
+        ("try: sys.exit(3)\nexcept SystemExit: pass", 0, False),
+        ("try: sys.exit(3)\nexcept SystemExit as error: saved = error", 0, False),
+        ("import threading; threading.Thread(target=sys.exit, args=[3]).start()", 0, False),
+    ],
+)
+def test_only_an_uncaught_sys_exit_with_an_error_is_a_crash(
+    statement: str, expected_code: int, is_crash: bool
+) -> None:
+    prologue = (
+        "import os, sys; os.environ['TUPLELOG_ASSIGNMENT'] = ''; import tuplelog\n"
+        "tuplelog._shutdown.record_program_crash = lambda: print('crash')\n"
+    )
+    command = [sys.executable, "-c", prologue + statement]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (result.returncode, "crash" in result.stdout) == (expected_code, is_crash)
+    assert "Exception ignored" not in result.stderr
