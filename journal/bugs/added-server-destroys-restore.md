@@ -49,20 +49,43 @@ old copies had only waited, and again read none of 100 puts. Only the marker cou
 **The script had failed in its setup in CI.** It drained a server as soon as the cluster was healthy, which it is before the added server has registered,
 and the drain was then refused. That is inferred: 13 runs did not fail, and a run with a delayed fourth server failed with the same `AssertionError`.
 
+## Naming the history
+
+Three losses remained. One added server retired the restored replicas in their first run or after a reboot. Several, as the majority of their control shard,
+sent maps that deleted them. And the model that fixed those two found a third: a server that is declared lost during the restore is still a member, so its marks
+were believed when it returned.
+
+**Cause.** Each rule guessed from marks and placement versions which side is the old one. After a restore that has served, neither is.
+
+**Fix.** The control shard commits a token for each process that leads it, and each store keeps that list
+([Two histories](../../docs/internals/replication.md#two-histories)). A store gets no map of another history, and a replica takes no evidence from one. That also
+shows after a reboot that the restore has served.
+
+In the first run after a restore, the restore may be the mistake, so ignoring the added server would repeat the regression above. There the restored server stops,
+and stores that in a file, because it would ignore the added server after a restart. The operator deletes the file or undoes the restore.
+
+| Rejected | Why |
+|---|---|
+| Retiring a replica that has had no write since the restore | A follower cannot tell that, and the control shard writes by itself. |
+| Blocking only while the added server answers | A restart of all servers would then confirm a mistaken restore. |
+| Stopping the side that finds one of its members in another history | One disk from an abandoned history would stop a healthy cluster. |
+
+**Cost.** An added server that runs or resumes before the restored servers have restarted stops them until an operator acts. One control entry and one synced file on each server for
+each new leader process. Up to 650 bytes in a heartbeat, a map and a check response. One thread.
+
+**The stricter test had timed out** in 3 of 3 runs, and that was a real gap. It required that `server-0` and `server-1` retire all 25 replicas, and each retired 19. The other
+6 were those that had moved to the added server and come back under a new id with the drain. The added server addresses that id, so the restored replica never
+asked it, and those shards kept a restored majority. Now the whole server stops.
+
+**Tests.** `old_copies/forked_histories.rs`, the two tests `server_that_was_added_after_a_backup_is_refused_*`, `added_replica_stops_a_restored_majority_at_its_first_start`,
+the two tests `replica_that_was_added_after_a_backup_does_not_retire_*` and `store_with_an_unknown_placement_is_refused_only_by_a_confirmed_leader`.
+
 ## Still open
 
-Added servers that are the majority of a shard serve the abandoned history until the restored control shard runs. If they are the majority of
-their *control* shard, they are a running cluster, and its placements retire the restored replicas: of 3 runs with three added servers, one lost the puts and
-one lost a shard, while 6 runs with one or two passed. The disks are then those of a cluster in which a minority was restored by mistake, where that is the
-right result. Closing this takes a command that names the new history. A store also registers if the restored cluster has meanwhile changed the
-placement of each of its shards more often. And a single added server is still believed if the restored servers cannot show a restart: in their first run, if it
-was running or starts while their control shard is down, and after a reboot
-(`replica_that_was_added_after_a_backup_does_not_retire_the_rebooted_group`, expected to fail).
+Added servers that are the majority of the control shard serve the abandoned history, on each shard of which they have a majority. While the restored servers are
+down, they have the disks and the messages of a cluster with a minority down, which has to serve.
+[`added_majority_serves_abandoned_history.py`](../../tools/known_issues/added_majority_serves_abandoned_history.py) shows that, and is expected to fail.
 
-**Tests.** The two tests `server_that_was_added_after_a_backup_is_refused_*`, `added_replica_retires_a_restored_majority_at_its_first_start`,
-`replica_that_was_added_after_a_backup_does_not_retire_the_restored_group` and
-`store_with_an_unknown_placement_is_refused_only_by_a_confirmed_leader`.
-[`added_server_starts_before_restored_cluster.py`](../../tools/known_issues/added_server_starts_before_restored_cluster.py) shows the open part, and is expected to fail.
-
-**Not built.** Blocking without retiring would lose nothing in either case. But the replicas usually admit each other before the evidence arrives, so a block in memory
-would let them serve at each restart. It has to be stored, and then takes a command to lift it.
+Two histories conflict only if each has a token after the backup. The abandoned one has none if it ended before 0.5.0, or if the backup was made while its control leader kept
+running, against the runbook. Nor are they compared once one is 128 tokens longer. An added server still deletes nothing while the restored history is the
+longer one, but a member that was declared lost is then believed.

@@ -15,11 +15,18 @@ A run with a new incarnation confirms that (`reopen`): it replayed without an er
 handle had noticed one of those restores. So a stricter check would turn a silent loss into a restart and the same silent loss. And after each loss of all
 connections, a write would wait for every shard that its process has ever used. The puts of finished processes have no handle at all.
 
-**What could.** The row of A does differ: it lacks call 1. A replay could compare each put with the row of its shard. That would notice the loss only for an
-unfinished process, and only since its last checkpoint. It was not built. The servers notice the mixture through their markers and the rendezvous
-directory, which the operator has deleted here, against the manual's "Restore every server from the same backup".
+**Dropped attempt.** The row of A does differ: it lacks call 1. A version in which a replay compared each put with the row of its shard was built, with the
+stricter check in the handle. It noticed the loss only for an unfinished process, and only since its last checkpoint, after the old copy had served everybody else.
+It ran in every replay of every cluster, where a wrong alarm fails a job, and made a write wait for every shard that its process had used.
 
-Servers that share no shard could also store each other's start tokens, and refuse a mixture. That was only considered. It is a third
-record of what the deleted ones showed, and whoever must continue from the one copy that is left would need a way to delete it too.
+**Fix.** The servers refuse the mixture. With one replica, each start adds a token to the [history](../../docs/internals/replication.md#two-histories), and the control
+shard records the length that each store has synced. A store that is newer than the control shard has a token which that lacks, and an older one is shorter than its record.
+Either server exits at its first heartbeat. That covers finished processes too. Whoever must continue from the mixture deletes the file `history` of that store.
 
-**Test.** [`copies_of_different_ages.py`](../../tools/known_issues/copies_of_different_ages.py), expected to fail.
+**Cost.** With one replica, a start costs one control entry, and one more for each server. Continuing from an old copy of one server takes that further step.
+
+**Still open.** The ages are counted in starts. Copies that were made while the servers ran, against the runbook, or that differ only by a run which ended before its
+first heartbeats, look alike. A handle then notices the loss only on the shards of its last call. A server also answers until its first heartbeat does, which takes longer while the control shard is down.
+[`copies_of_different_ages.py`](../../tools/known_issues/copies_of_different_ages.py) shows the first, and is expected to fail.
+
+**Test.** `sole_replicas_from_copies_of_different_ages_are_refused_until_the_history_is_deleted`.

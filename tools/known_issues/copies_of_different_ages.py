@@ -2,13 +2,14 @@
 ages.
 
 Each of two servers has the only replica of some tuple shards. One after the other is restored from
-an older copy while a handle is open, and the rollback markers and the rendezvous directory are
+a live snapshot while a handle is open, and the rollback markers and the rendezvous directory are
 deleted. The handle notices only the server of its last call. With `reopen`, a new incarnation
 repeats the calls instead. `control` restores both servers from the same backup.
 """
 
 import shutil
 import signal
+import time
 
 from cluster_support import Cluster, log_event, run_scenario
 
@@ -24,21 +25,20 @@ def put_items(process, name):
 
 def count_lost_items(cluster, name, restored_names, is_reopened):
     """Returns how many puts of the process `name` are missing after its `finish` has succeeded."""
-
-    def copy_directories(source_suffix, destination_suffix):
-        cluster.stop_servers(*cluster.names, signal_number=signal.SIGTERM)
-        for server in restored_names:
-            path = cluster.get_data_directory(server)
-            cluster.copy_directory(f"{path}{source_suffix}", f"{path}{destination_suffix}")
-        for server in cluster.names:
-            shutil.rmtree(cluster.get_marker_directory(server))
-        shutil.rmtree(cluster.directory / "cluster/rendezvous")
-        cluster.start_all()
-
+    paths = [cluster.get_data_directory(server) for server in restored_names]
     process = tuplelog.open(cluster.client_file, "data", name)
-    copy_directories("", ".old")
+    # The servers store the history with the last starts.
+    time.sleep(3)
+    cluster.signal_servers(signal.SIGSTOP, *cluster.names)
+    for path in paths:
+        cluster.copy_directory(path, f"{path}.old")
+    cluster.signal_servers(signal.SIGCONT, *cluster.names)
     put_items(process, name)
-    copy_directories(".old", "")
+    cluster.power_off(*cluster.names)
+    for path in paths:
+        cluster.copy_directory(f"{path}.old", path)
+    shutil.rmtree(cluster.directory / "cluster/rendezvous")
+    cluster.start_all()
     try:
         if is_reopened:
             process = tuplelog.open(cluster.client_file, "data", name)

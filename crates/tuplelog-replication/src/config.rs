@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::cluster::ClusterHistory;
+
 /// The period of the Raft clock. Every Raft timeout is a multiple of it.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A leader sends heartbeats every 100 ms.
@@ -42,6 +44,8 @@ pub struct HostConfig {
     pub replica_count: u32,
     /// After it opens, a replica waits this long for the peers that could prove its disk old.
     pub peer_check_timeout: Duration,
+    /// The history in which the store has served before this start.
+    pub stored_history: ClusterHistory,
 }
 
 impl Default for HostConfig {
@@ -56,6 +60,7 @@ impl Default for HostConfig {
             transfer_piece_bytes: 1 << 20,
             replica_count: 3,
             peer_check_timeout: Duration::from_secs(1),
+            stored_history: ClusterHistory::default(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tuplelog_protocol::cluster::{Member, Pressure};
+use tuplelog_protocol::cluster::{ClusterHistory, Member, Pressure};
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId};
 use tuplelog_state::StateMachine;
@@ -43,6 +43,8 @@ pub(crate) struct Resources {
     pub trust: Trust,
     /// The value of `trust` when the log was opened.
     pub opening_trust: Trust,
+    /// That of the newest map, or else `config.stored_history`.
+    pub history: ClusterHistory,
 }
 
 /// The entries of all replicas that are appended and not yet durable.
@@ -86,7 +88,10 @@ impl Resources {
         self.computations.push_back((shard, Box::new(drop_value)));
     }
 
-    pub fn send_message(&mut self, from: Address, to: Member, body: Body) {
+    pub fn send_message(&mut self, from: Address, to: Member, mut body: Body) {
+        if let Body::CheckResponse(response) = &mut body {
+            response.history = self.history.clone();
+        }
         let message = PeerMessage {
             shard: from.shard,
             from: from.replica,

@@ -74,6 +74,15 @@ pub enum StoreFailure {
         /// That peer.
         peer: StoreId,
     },
+    /// A replica and all its peers are old copies, and a store that they do not know has continued from
+    /// them. Either side may have acknowledged writes, so an operator has to choose one.
+    #[error("shard {shard} was restored from a backup, but store {peer} has later writes to it")]
+    Forked {
+        /// The shard.
+        shard: ShardId,
+        /// The store that has joined it after the backup.
+        peer: StoreId,
+    },
     /// Synced data of a replica that has no other copy fails its checksum.
     #[error("an entry or the snapshot of shard {shard} is corrupt, and replica_count is 1")]
     CorruptReplica {

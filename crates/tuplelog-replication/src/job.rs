@@ -21,6 +21,8 @@ pub(crate) enum ReplicaFault {
     Membership(String),
     #[error("store {peer} has seen writes that its log lacks")]
     Stale { peer: StoreId },
+    #[error("store {peer} has writes of another history")]
+    Forked { peer: StoreId },
     #[error("an entry or the snapshot that it needs is corrupt")]
     Corrupt,
     #[error("cannot read a committed entry: {0}")]

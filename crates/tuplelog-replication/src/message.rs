@@ -1,7 +1,7 @@
 //! The messages between the replicas of a shard.
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::cluster::{Member, Pressure};
+use tuplelog_protocol::cluster::{ClusterHistory, Member, Pressure};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PayloadId, ReplicaId, ShardId};
@@ -119,6 +119,8 @@ pub(crate) struct CheckResponse {
     pub needs_announcement: bool,
     /// The marks that the responder has of all its peers, for a new replica.
     pub peer_marks: Vec<(Member, LogMark)>,
+    /// The history to which the store of the responder belongs.
+    pub history: ClusterHistory,
 }
 
 /// What the store that responds to a check has of the replica that was asked.

@@ -41,6 +41,8 @@ pub(crate) struct Peer {
     pub memory_pressure: Pressure,
     pub eviction: Option<EvictionCause>,
     pub is_trusted: bool,
+    /// Whether a response of the peer has had a conflicting history.
+    pub has_other_history: bool,
     /// The last tick at which the peer was in a member list or sent anything.
     relevant_tick: u64,
 }
@@ -79,6 +81,7 @@ impl Peers {
                 memory_pressure: Pressure::Normal,
                 eviction: None,
                 is_trusted: false,
+                has_other_history: false,
                 relevant_tick: tick,
             });
             self.peers.len() - 1

@@ -1,5 +1,7 @@
 //! Restored, copied and moved data directories.
 
+mod forked_histories;
+
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -821,16 +823,22 @@ fn restore_stopped_servers(cluster: &mut TestCluster) {
     cluster.0.start_stopped_nodes().unwrap();
 }
 
+fn build_added_server_command(cluster: &TestCluster, name: &str, markers: &Path) -> Command {
+    let mut command = build_command(&format!(
+        "server --cluster server.toml --name {name} --data-dir added-{name} --listen 127.0.0.1:0 \
+         --rack {name} --rollback-marker-dir {}",
+        markers.display()
+    ));
+    command.current_dir(cluster.0.directory());
+    command
+}
+
 /// Backs up three servers and adds `server-3`. Returns its command and its process.
 fn add_server_after_backup(cluster: &mut TestCluster, markers: &Path) -> (Command, Background) {
     SERVERS.iter().for_each(|name| back_up_server(cluster, name));
     cluster.0.start_stopped_nodes().unwrap();
-    let mut command = build_command(&format!(
-        "server --cluster server.toml --name server-3 --data-dir added --listen 127.0.0.1:0 \
-         --rollback-marker-dir {}",
-        markers.display()
-    ));
-    let server = Background::spawn(command.current_dir(cluster.0.directory()));
+    let mut command = build_added_server_command(cluster, "server-3", markers);
+    let server = Background::spawn(&mut command);
     wait_for_status(cluster, "server-3 leads a shard", |status| {
         status.shards.iter().any(|shard| shard.leader.as_deref() == Some("server-3"))
     });
@@ -875,24 +883,6 @@ fn server_that_was_added_after_a_backup_is_refused_if_it_starts_before_the_resto
     assert!(error.contains("restored from an older backup"), "{error}");
     take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
     wait_until_healthy(&cluster);
-}
-
-#[test]
-fn added_server_that_runs_through_a_restore_proves_the_restored_replicas_old() {
-    let (mut cluster, markers) = (start_with_items(""), tempfile::tempdir_in("/dev/shm").unwrap());
-    let (_, _server) = add_server_after_backup(&mut cluster, markers.path());
-    cluster.0.kill_all().unwrap();
-
-    for name in SERVERS {
-        restore_server(&cluster, name);
-        cluster.0.remove_rollback_markers(name).unwrap();
-    }
-    spawn_servers(&mut cluster, &SERVERS);
-
-    wait_until("a restored replica is retired", || {
-        let logs = SERVERS.map(|name| fs::read_to_string(cluster.0.get_log_path(name)).unwrap());
-        logs.concat().contains("retiring a replica").then_some(())
-    });
 }
 
 #[test]

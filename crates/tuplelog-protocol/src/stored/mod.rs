@@ -12,6 +12,7 @@ pub mod control;
 pub mod event;
 pub mod format;
 pub mod group;
+pub mod history;
 pub mod ids;
 pub mod job;
 pub mod key;

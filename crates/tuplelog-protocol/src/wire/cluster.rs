@@ -11,6 +11,7 @@ use crate::ids::{
     ProcessId, ReplicaId, ShardId, StoreId, Term,
 };
 pub use crate::stored::cluster::*;
+pub use crate::stored::history::ClusterHistory;
 
 /// What every server knows of the state of the control shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub struct ClusterMap {
     /// The jobs whose processes should checkpoint now, because they are about to be stopped. Each
     /// has the revision with which its suspension began.
     pub suspending_jobs: BTreeMap<JobId, u64>,
+    /// The history to which the map belongs.
+    pub history: ClusterHistory,
 }
 
 /// Where to send the requests for a shard. It is a hint, and a higher term is a better one.
@@ -200,6 +203,8 @@ pub struct ServerHeartbeat {
     pub map_version: MapVersion,
     /// For each shard of the sender, the version of a placement that has it among its members.
     pub placement_versions: BTreeMap<ShardId, PlacementVersion>,
+    /// The history to which the replicas of the sender belong.
+    pub history: Box<HistoryReport>,
     /// Every running replica on the sender.
     pub replicas: Vec<ReplicaStatus>,
     /// The replicas on the sender that have lost data or keep stopping, and should be replaced.
@@ -218,6 +223,17 @@ pub struct ServerHeartbeat {
     pub health: Box<HealthReport>,
     /// The highest pressure on the sender.
     pub pressure: Pressure,
+}
+
+/// What a server knows of the [`ClusterHistory`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryReport {
+    /// That of its map, or before the first map that of its store.
+    pub newest: ClusterHistory,
+    /// A length that the history in its store has reached durably.
+    pub stored_length: u64,
+    /// The random token of this start, until `newest` has it.
+    pub start_token: Option<u32>,
 }
 
 /// Returns a shard for which `versions` names a placement with `store` that neither is nor precedes the
@@ -242,6 +258,9 @@ pub struct HeartbeatReply {
     /// The result of [`find_abandoned_replica`] for a receiver that is not registered. If it is
     /// present, the heartbeat had no effect, and the other fields are empty.
     pub abandoned_replica: Option<ShardId>,
+    /// Whether a restore has separated the store of the receiver from the history of the control shard.
+    /// Then too the heartbeat had no effect.
+    pub has_history_conflict: bool,
     /// The most that the receiver would store of the largest checkpoint.
     pub checkpoint_reserve_bytes: u64,
     /// The current map, if it is newer than the sender's.

@@ -72,6 +72,9 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             {
                 self.context.fail_store(StoreFailure::Stale { shard, peer })
             }
+            ReplicaFault::Forked { peer } => {
+                self.context.fail_store(StoreFailure::Forked { shard, peer })
+            }
             ReplicaFault::Corrupt if !has_copies => {
                 self.context.fail_store(StoreFailure::CorruptReplica { shard })
             }

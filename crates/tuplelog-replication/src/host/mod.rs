@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
-use tuplelog_protocol::cluster::{Member, ShardPlacement};
+use tuplelog_protocol::cluster::{ClusterHistory, Member, ShardPlacement};
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PayloadId, PlacementVersion, ShardId, StoreId};
 use tuplelog_protocol::verification::LossDeclaration;
@@ -72,6 +72,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let (store, recovered) = LogStore::open(file_system, config.storage.clone(), rng.u64(..))?;
         let next_tick_time = now + TICK_INTERVAL.mul_f64(rng.f64());
         let resources = Resources {
+            history: config.stored_history.clone(),
             config,
             memory_pressure: Default::default(),
             eviction: None,
@@ -160,6 +161,16 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             store.write_manifest();
         }
         store.release_retired_files();
+    }
+
+    /// Learns the history of a map, before its placements.
+    pub fn set_history(&mut self, history: &ClusterHistory) {
+        let resources = &mut self.context.resources;
+        // Only a store without replicas gets the map of another history.
+        if !history.starts_with(&resources.config.stored_history) {
+            resources.config.stored_history = ClusterHistory::default();
+        }
+        resources.history.clone_from(history);
     }
 
     /// Lists each replica with the version of the placement that has created it.

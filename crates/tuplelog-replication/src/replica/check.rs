@@ -6,6 +6,7 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::{LogMark, LogStore, Trust};
 
 use super::Replica;
+use super::admission::VerificationState;
 use crate::config::count_ticks;
 use crate::consensus::MAX_COUNTER;
 use crate::context::{Context, Resources};
@@ -37,11 +38,11 @@ fn record_response(peer: &mut Peer, peer_boot_id: u64, response: CheckResponse) 
     (peer.check, peer.check_boot_id) = (Some(check), peer_boot_id);
 }
 
-/// Returns whether the log, which lacks `evidence`, was admitted without it in an earlier boot, as only a
-/// rollback marker shows. Its group may then have acknowledged writes since.
-fn has_restarted_since_restore(resources: &Resources, evidence: LogMark) -> bool {
+/// Returns whether the log, which lacks the evidence in `response`, was admitted without it in an earlier
+/// boot, as its rollback marker or its stored history shows.
+fn has_restarted_since_restore(resources: &Resources, response: &CheckResponse) -> bool {
     resources.opening_trust == Trust::Trusted
-        && resources.store.get_mark().boot_id != evidence.boot_id
+        || resources.config.stored_history.conflicts_with(&response.history)
 }
 
 /// Combines two responses of one peer to the same boot, in the order of their arrival.
@@ -186,6 +187,7 @@ impl<M: StateMachine, T> Replica<M, T> {
                 .mark_ticket
                 .is_none_or(|ticket| ticket > store.get_durable_ticket()),
             peer_marks: self.peers.marks.list_marks(),
+            ..Default::default()
         }
     }
 
@@ -196,16 +198,29 @@ impl<M: StateMachine, T> Replica<M, T> {
         mark: LogMark,
         mut response: CheckResponse,
     ) -> Result<(), ReplicaFault> {
-        let Resources { store, tick, .. } = &context.resources;
+        let Resources { store, tick, history, .. } = &context.resources;
+        let has_other_history = history.conflicts_with(&response.history);
+        if has_other_history
+            && let Some(peer) = self.peers.register_peer(from, *tick)
+            && !std::mem::replace(&mut peer.has_other_history, true)
+        {
+            let (shard, peer) = (self.address.shard, from.store);
+            tracing::warn!(%shard, %peer, "ignoring a peer that a restore has separated from this store");
+        }
+        // Without a recorded response, the replica accepts nothing from `from`, and asks it again.
         if let Some(evidence) = response.evidence.filter(|mark| !store.contains_mark(*mark)) {
-            if !has_restarted_since_restore(&context.resources, evidence)
-                || self.is_known_peer(from)
-                || self.lacks_live_peers()
-            {
+            let is_known = self.is_known_peer(from);
+            let is_own_boot = evidence.boot_id == store.get_mark().boot_id;
+            if !has_other_history && (is_known || is_own_boot || self.lacks_live_peers()) {
                 return Err(ReplicaFault::Stale { peer: from.store });
             }
             // `from` may have joined in a history that a restore of the whole group has abandoned.
-            // Without a recorded response, the replica accepts nothing from it, and asks it again.
+            if !is_known && !has_restarted_since_restore(&context.resources, &response) {
+                self.unknown_witness = Some(from);
+            }
+            return Ok(());
+        }
+        if has_other_history {
             return Ok(());
         }
         if response.boot_id == store.get_mark().boot_id
@@ -219,6 +234,18 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.finish_checking(context);
         }
         Ok(())
+    }
+
+    /// Keeps a replica out of Raft that an unknown store has proved old. If its peers admit it without
+    /// reporting that store, they were restored too, and may have acknowledged writes since.
+    pub(super) fn check_unknown_witness(&self) -> Result<(), ReplicaFault> {
+        match self.unknown_witness {
+            Some(peer) if self.is_known_peer(peer) => Err(ReplicaFault::Stale { peer: peer.store }),
+            Some(peer) if self.admission != VerificationState::Checking => {
+                Err(ReplicaFault::Forked { peer: peer.store })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether a membership or the placement lists `peer`, or it has answered a check. If the

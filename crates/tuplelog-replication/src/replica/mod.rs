@@ -78,6 +78,8 @@ pub(crate) struct Replica<M, T> {
     leader_barrier: Option<LogPosition>,
     /// The stores that an operator declared lost while this replica waited for them.
     declared_lost_stores: Vec<StoreId>,
+    /// A peer that has proved the disk old while no membership or placement listed it.
+    unknown_witness: Option<Member>,
     /// The read of the entries that follow the log of a peer, which ends at that position.
     tail_read: Option<(ReadId, Member, LogPosition)>,
     /// With a rollback marker, the replica waits for its peers only until this tick.
@@ -101,6 +103,7 @@ pub(crate) struct Replica<M, T> {
 impl<M: StateMachine, T> Replica<M, T> {
     /// Acts on every input since the last call.
     pub fn advance(&mut self, context: &mut Context<M, T>) -> Result<Activity, ReplicaFault> {
+        self.check_unknown_witness()?;
         self.finish_durable_writes(&mut context.resources);
         self.update_leadership(context);
         self.advance_import(context);

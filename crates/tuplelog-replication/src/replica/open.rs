@@ -143,6 +143,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             admission: VerificationState::Checking,
             leader_barrier: None,
             declared_lost_stores: Vec::new(),
+            unknown_witness: None,
             tail_read: None,
             check_deadline_tick,
             saved_progress: VecDeque::new(),

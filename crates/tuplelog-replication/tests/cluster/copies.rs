@@ -1,8 +1,9 @@
 //! Two processes with one store id: a superseded server, or the source of a copied directory.
 
 use tuplelog_protocol::ids::ShardId;
+use tuplelog_replication::StoreFailure;
 
-use crate::simulation::Simulation;
+use crate::simulation::{Node, Simulation};
 
 /// Starts an idle shard whose leader is node 0.
 fn start_idle_shard(node_count: usize, voters: &[usize]) -> Simulation {
@@ -120,9 +121,7 @@ fn replica_that_was_added_after_a_backup_does_not_retire_the_restored_group() {
     restart_restored_group_with_added_replica(false);
 }
 
-/// It is expected to fail; see journal/bugs/added-server-destroys-restore.md.
 #[test]
-#[should_panic(expected = "a restored replica is retired")]
 fn replica_that_was_added_after_a_backup_does_not_retire_the_rebooted_group() {
     restart_restored_group_with_added_replica(true);
 }
@@ -148,6 +147,11 @@ fn restart_restored_group_with_added_replica(is_rebooted: bool) {
     for node in 0..3 {
         if is_rebooted { simulation.cut_power(node) } else { simulation.kill_node(node) }
     }
+    if is_rebooted {
+        for (node, token) in simulation.nodes.iter_mut().zip([1, 1, 1, 2]) {
+            node.config.stored_history.add_token(token);
+        }
+    }
 
     (0..4).rev().for_each(|node| simulation.start_node(node));
 
@@ -164,7 +168,7 @@ fn restart_restored_group_with_added_replica(is_rebooted: bool) {
 }
 
 #[test]
-fn added_replica_retires_a_restored_majority_at_its_first_start() {
+fn added_replica_stops_a_restored_majority_at_its_first_start() {
     for (is_live_copy, has_blocked_start) in [(false, false), (true, false), (false, true)] {
         let mut simulation = start_idle_shard(4, &[0, 1, 2]);
         (0..3)
@@ -191,7 +195,10 @@ fn added_replica_retires_a_restored_majority_at_its_first_start() {
         (0..3).for_each(|node| simulation.start_node(node));
 
         simulation.run_until(5_000, |this| {
-            this.nodes[..2].iter().all(|node| node.failed_shards.contains(&0))
+            assert_eq!(this.find_leader(0).filter(|leader| *leader != 3), None);
+            let is_forked = |node: &Node| matches!(node.failure, Some(StoreFailure::Forked { .. }));
+            this.nodes[..2].iter().all(is_forked)
         });
+        assert!(simulation.nodes.iter().all(|node| node.failed_shards.is_empty()));
     }
 }

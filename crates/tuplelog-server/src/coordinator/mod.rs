@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{
-    ClusterMap, ClusterSettings, DiskRoom, HeartbeatReply, LeaseHolder, Pressure, ReplicaStatus,
-    ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
+    ClusterMap, ClusterSettings, DiskRoom, HeartbeatReply, HistoryReport, LeaseHolder, Pressure,
+    ReplicaStatus, ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::health::{EvictionCause, LinkReport, Reporter};
@@ -67,6 +67,15 @@ pub enum CoordinatorEvent {
     CheckpointReserveChanged(u64),
 }
 
+/// Why the control shard refuses the heartbeats of a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreRefusal {
+    /// See [`HeartbeatReply::abandoned_replica`].
+    AbandonedReplica(ShardId),
+    /// See [`HeartbeatReply::has_history_conflict`].
+    HistoryConflict,
+}
+
 /// See the [module documentation](self).
 #[derive(Debug)]
 pub struct Coordinator {
@@ -74,7 +83,9 @@ pub struct Coordinator {
     pub is_latest_copy: bool,
     /// See [`ServerHeartbeat::placement_versions`]. The first map replaces those from the disk.
     pub placement_versions: BTreeMap<ShardId, PlacementVersion>,
-    abandoned_replica: Option<ShardId>,
+    /// See [`ServerHeartbeat::history`].
+    pub history: HistoryReport,
+    refusal: Option<StoreRefusal>,
     /// See [`VerificationReport::unrecorded_losses`].
     unrecorded_losses: BTreeSet<StoreId>,
     started_at: Instant,
@@ -103,7 +114,7 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Creates the coordinator of `server`.
+    /// Creates the coordinator of `server`. `seed` must differ between starts.
     pub fn new(
         now: Instant,
         server: ServerDescriptor,
@@ -121,7 +132,8 @@ impl Coordinator {
             renewals: BTreeMap::new(),
             is_latest_copy: false,
             placement_versions: BTreeMap::new(),
-            abandoned_replica: None,
+            history: HistoryReport { start_token: Some(seed as u32), ..Default::default() },
+            refusal: None,
             unrecorded_losses: BTreeSet::new(),
             started_at: now,
             is_bootstrapped: false,
@@ -285,10 +297,10 @@ impl Coordinator {
         self.reports.values().map(|report| report.pressure).max().unwrap_or_default()
     }
 
-    /// Returns [`HeartbeatReply::abandoned_replica`] if this server must stop. One that has had a map
+    /// Returns the refusal of the control shard if this server must stop. One that has had a map
     /// stays: the others were restored while it ran, perhaps by mistake, which only its replicas show.
-    pub fn get_abandoned_replica(&self) -> Option<ShardId> {
-        self.abandoned_replica.filter(|_| self.map.placements.is_empty())
+    pub fn get_refusal(&self) -> Option<StoreRefusal> {
+        self.refusal.filter(|_| self.map.placements.is_empty())
     }
 
     /// Returns the next thing for the driver to do.
@@ -320,6 +332,7 @@ impl Coordinator {
             settings: self.settings.clone(),
             map_version: self.map.version,
             placement_versions: self.placement_versions.clone(),
+            history: self.history.clone().into(),
             replicas: reports.clone().flat_map(|report| report.replicas.clone()).collect(),
             failed_replicas: reports
                 .clone()
@@ -342,10 +355,15 @@ impl Coordinator {
     }
 
     fn handle_heartbeat_reply(&mut self, now: Instant, reply: HeartbeatReply) {
-        let previous = std::mem::replace(&mut self.abandoned_replica, reply.abandoned_replica);
-        if let Some(shard) = reply.abandoned_replica {
+        let refusal = (reply.abandoned_replica.map(StoreRefusal::AbandonedReplica))
+            .or(reply.has_history_conflict.then_some(StoreRefusal::HistoryConflict));
+        let previous = std::mem::replace(&mut self.refusal, refusal);
+        if let Some(refusal) = refusal {
             if previous.is_none() {
-                tracing::error!(%shard, "the other servers were restored from an older backup, which lacks this server");
+                tracing::error!(
+                    ?refusal,
+                    "a restore from an older backup has separated this server from the control shard"
+                );
             }
             return;
         }
@@ -363,6 +381,8 @@ impl Coordinator {
                 .filter(|own| own.members.iter().any(|member| member.store == self.server.store))
                 .map(|own| (own.shard, own.version))
                 .collect();
+            self.history.start_token.take_if(|token| map.history.contains_token(*token));
+            self.history.newest.clone_from(&map.history);
             self.map = Arc::new(map);
             self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
             self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));
@@ -457,6 +477,20 @@ mod tests {
     use tuplelog_protocol::ids::AgentId;
 
     use super::*;
+
+    #[test]
+    fn refused_server_stops_only_if_it_has_had_no_map() {
+        let server = ServerDescriptor { store: StoreId(1), name: "a".into(), rack: "a".into() };
+        let (now, map) = (Instant::now(), crate::engine::create_bootstrap_map(server.store));
+        for (map, expected) in [(Arc::default(), Some(StoreRefusal::HistoryConflict)), (map, None)]
+        {
+            let mut coordinator = Coordinator::new(now, server.clone(), ClusterSettings::new(3), 0);
+            coordinator.map = map;
+            let reply = HeartbeatReply { has_history_conflict: true, ..Default::default() };
+            coordinator.handle_heartbeat_reply(now, reply);
+            assert_eq!(coordinator.get_refusal(), expected);
+        }
+    }
 
     #[test]
     fn server_that_the_control_leader_does_not_answer_confirms_no_heartbeat_or_renewal() {

@@ -160,6 +160,10 @@ impl<S: Service> ShardEngine<S> {
             .placements
             .iter()
             .filter(|placement| self.layout.get_engine(placement.shard) == self.id);
+        // The map with which a server bootstraps the control shard has no history.
+        if map.version != Default::default() {
+            self.replicas.host.set_history(&map.history);
+        }
         self.replicas.host.handle_cluster_map(placements, &map.lost_stores);
     }
 

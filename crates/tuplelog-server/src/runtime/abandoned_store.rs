@@ -3,6 +3,8 @@
 //! Its replicas belong to the history that the restore has abandoned. Those of several such stores could
 //! form a majority, and serve it. If the control shard is down at this check, it refuses the first
 //! heartbeat of the store instead.
+//!
+//! A restored store that meets such a store in its first run stops, until an operator has chosen a history.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,11 +13,14 @@ use tokio::time::{sleep, timeout};
 use tuplelog_protocol::cluster::find_abandoned_replica;
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, StoreId};
 use tuplelog_protocol::message::{Response, ServerRequest};
-use tuplelog_transport::{ClusterClient, ClusterFile, Dialer};
+use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, read_short_record};
 
 use super::copies::{RETRY_INTERVAL, run_future, wait_for_status};
+use super::data_directory::DataDirectory;
 use super::error::ServerError;
+use super::history_file::get_history_path;
 use super::options::ServerConfig;
+use super::record_file::write_record_file;
 
 /// While the control shard is down, a silent machine delays a start by this much, and a silent seed or
 /// name service by twice as much.
@@ -23,6 +28,7 @@ const SERVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A store that no running control replica knows waits this long for the control shard. Those replicas
 /// may only lag, and need this store for a majority.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
+const FORK_FILE_NAME: &str = "forked";
 
 /// Fails if the control shard serves, and has never made a placement in `creation_versions`, which has
 /// the version that created each replica of `store`. It must precede every message of those replicas.
@@ -55,6 +61,48 @@ pub(super) fn describe_abandoned_replica(config: &ServerConfig, shard: ShardId) 
          directory or, to undo that restore, stop all servers and put their previous directories back"
     );
     ServerError::DataDirectory { path: config.data_directory.clone(), problem }
+}
+
+pub(super) fn describe_history_conflict(
+    config: &ServerConfig,
+    directory: &DataDirectory,
+) -> ServerError {
+    let problem = format!(
+        "has another history than the running control shard, because only some servers were restored \
+         from an older backup; to keep its data, stop the servers of that history, and restore them \
+         from the same backup or, if they were added after it, empty their directories; to keep the \
+         running history, put the matching directory back, or {}",
+        match config.settings.replica_count {
+            1 => format!("delete {:?} to continue from mixed copies", get_history_path(directory)),
+            _ => "start this server with an empty directory".into(),
+        }
+    );
+    ServerError::DataDirectory { path: config.data_directory.clone(), problem }
+}
+
+/// Makes [`refuse_forked_store`] fail with `cause`. After a restart, the store would ignore that peer.
+pub(super) fn record_fork(directory: &DataDirectory, cause: &str) -> Result<(), ServerError> {
+    let path = directory.get_store_path().join(FORK_FILE_NAME);
+    write_record_file(&path, cause)
+        .map_err(ServerError::from_io(format!("record in {path:?} that {cause}")))
+}
+
+/// Fails from [`record_fork`] until an operator deletes its file.
+pub(super) fn refuse_forked_store(
+    config: &ServerConfig,
+    directory: &DataDirectory,
+) -> Result<(), ServerError> {
+    let path = directory.get_store_path().join(FORK_FILE_NAME);
+    if path.symlink_metadata().is_err() {
+        return Ok(());
+    }
+    let problem = format!(
+        "has one of two histories: {}; to keep the restore, stop each server that was added after the \
+         backup, empty its directory, and delete {path:?}; to undo the restore and lose the writes \
+         since, stop all servers, put their previous directories back, and delete their rollback markers",
+        String::from_utf8_lossy(&read_short_record(&path).unwrap_or_default())
+    );
+    Err(ServerError::DataDirectory { path: config.data_directory.clone(), problem })
 }
 
 /// Returns once a running control replica lists `store`, or none answers.

@@ -18,15 +18,16 @@ use tuplelog_protocol::message::Channel;
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
-use super::abandoned_store::describe_abandoned_replica;
+use super::abandoned_store::{describe_abandoned_replica, describe_history_conflict};
 use super::bootstrap::{claim_bootstrap_token, complete_founding};
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
+use super::history_file::HistoryFile;
 use super::mailboxes::{CoordinatorMessage, EngineMessage, Mailboxes, NetworkMessage};
 use super::metrics::Metrics;
 use super::options::ServerConfig;
 use super::stop_record::StopRecord;
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, StoreRefusal};
 use crate::dispatch::{Delivery, Dispatcher};
 use crate::engine::{EngineInput, create_bootstrap_map};
 
@@ -39,6 +40,7 @@ pub(super) struct Coordination<'a> {
     pub config: &'a ServerConfig,
     pub directory: &'a DataDirectory,
     pub stop_record: &'a StopRecord,
+    pub history_file: &'a HistoryFile,
     /// The version of the placement that created each replica in `directory`.
     pub creation_versions: BTreeMap<ShardId, PlacementVersion>,
     pub dialer: Dialer,
@@ -84,6 +86,10 @@ impl Coordination<'_> {
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
         coordinator.is_latest_copy = self.stop_record.is_latest_copy();
         coordinator.placement_versions = self.creation_versions.clone();
+        // A store without replicas can join any history.
+        if !self.creation_versions.is_empty() {
+            coordinator.history.newest = self.history_file.get_history();
+        }
         let mut driver = Driver::new(self.dialer.clone(), coordinator);
         let mut dispatcher = Dispatcher::new(self.mailboxes.layout);
         let mut meter = StarvationMeter::default();
@@ -127,6 +133,7 @@ impl Coordination<'_> {
         inbox: &mut UnboundedReceiver<CoordinatorMessage>,
     ) -> Poll<()> {
         let (now, coordinator) = (Instant::now(), driver.endpoint_mut());
+        coordinator.history.stored_length = self.history_file.get_stored_length();
         while let Poll::Ready(message) = inbox.poll_recv(context) {
             match message {
                 Some(CoordinatorMessage::Report(report)) => {
@@ -142,8 +149,15 @@ impl Coordination<'_> {
         if let Err(cause) = driver.poll(context) {
             tracing::warn!(%cause, "cannot connect to another server");
         }
-        if let Some(shard) = driver.endpoint_mut().get_abandoned_replica() {
-            self.mailboxes.stop(Err(describe_abandoned_replica(self.config, shard)));
+        if let Some(refusal) = driver.endpoint_mut().get_refusal() {
+            self.mailboxes.stop(Err(match refusal {
+                StoreRefusal::AbandonedReplica(shard) => {
+                    describe_abandoned_replica(self.config, shard)
+                }
+                StoreRefusal::HistoryConflict => {
+                    describe_history_conflict(self.config, self.directory)
+                }
+            }));
             return Poll::Ready(());
         }
         while let Some(delivery) = dispatcher.poll_delivery(driver.endpoint_mut()) {
@@ -177,6 +191,7 @@ impl Coordination<'_> {
             Delivery::Map(map) => {
                 // Only a control shard with a majority sends a map.
                 self.directory.commit_store()?;
+                self.history_file.set_history(map.history.clone());
                 self.delete_replaced_stores(&map);
             }
             Delivery::Bootstrapped => {

@@ -8,6 +8,8 @@
 //! store-ID/uncommitted   exists until `store.json` names the store
 //! store-ID/started-TOKEN the token of the last start, with `replica_count` 1
 //! store-ID/stopped       the token of the last clean stop
+//! store-ID/history       the history of the cluster in which the store has served
+//! store-ID/forked        exists from the discovery of a second history until an operator chooses one
 //! store-ID/ENGINE/       one log; other ids are retired stores that the cluster still lists
 //! ```
 
@@ -210,6 +212,13 @@ impl DataDirectory {
             tracing::warn!("another program removed the rollback marker {path:?}; recreated it");
         }
         Ok(())
+    }
+
+    /// Replaces the file at `path` atomically and durably, unless the directory has been taken over.
+    pub fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
+        self.epoch.cancel_replacements(path)?;
+        self.epoch.replace_file(path, content)?;
+        File::open(path.with_file_name(""))?.sync_all()
     }
 
     /// Switches to a new and empty store. Until [`Self::commit_store`], the next start opens the old

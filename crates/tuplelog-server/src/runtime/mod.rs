@@ -22,6 +22,7 @@ mod error;
 mod event_loop;
 mod forwarding;
 mod handshakes;
+mod history_file;
 mod identity;
 mod intake;
 mod mailboxes;
@@ -42,6 +43,8 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
+use tuplelog_protocol::cluster::ClusterHistory;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{Channel, Role};
 use tuplelog_replication::{RecoveryAction, StoreFailure};
@@ -58,6 +61,7 @@ use self::disk::DiskPools;
 use self::engine_driver::EngineDriver;
 pub use self::error::ServerError;
 use self::event_loop::EventLoop;
+use self::history_file::HistoryFile;
 use self::mailboxes::Mailboxes;
 use self::metrics::{Metrics, bind_metrics_listener, serve_metrics};
 use self::options::ServerConfig;
@@ -88,11 +92,16 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
     }
     let mut retry_count = 0;
     loop {
+        abandoned_store::refuse_forked_store(&config, &directory)?;
         copies::refuse_copy(&cluster, &config, &mut directory)?;
         let Err(error) = run_store(&cluster, &config, &directory) else { return Ok(()) };
         // A superseded server must not take the changes of its successor for damage.
         directory.check_ownership()?;
         let store = directory.store();
+        if let ServerError::Store { cause: cause @ StoreFailure::Forked { .. }, .. } = &error {
+            abandoned_store::record_fork(&directory, &cause.to_string())?;
+            continue;
+        }
         if let ServerError::Store { cause: StoreFailure::Open(OpenError::Stale { .. }), .. } = error
         {
             tracing::warn!(
@@ -145,7 +154,8 @@ fn run_store(
     directory: &DataDirectory,
 ) -> Result<(), ServerError> {
     let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
-    let engines = open_engines(config, directory)?;
+    let history_file = HistoryFile::read(directory);
+    let engines = open_engines(config, directory, &history_file.get_history())?;
     let replicas = engines.iter().flat_map(|(_, engine, _)| engine.list_creation_versions());
     let creation_versions = replicas.collect();
     abandoned_store::refuse_abandoned_store(
@@ -176,6 +186,8 @@ fn run_store(
         spawn_async_thread(scope, &mailboxes, "markers".into(), move || {
             keep_rollback_markers(directory, logs)
         });
+        let history_writes = history_file.write_changes(directory);
+        spawn_async_thread(scope, &mailboxes, "history".into(), || history_writes.map(Ok));
         let stall_gate = &mailboxes.stall_gate;
         spawn_async_thread(scope, &mailboxes, "ownership".into(), || {
             stall_gate.run_checks(|| directory.check_ownership())
@@ -235,6 +247,7 @@ fn run_store(
             config,
             directory,
             stop_record: &stop_record,
+            history_file: &history_file,
             creation_versions,
             dialer,
             metrics,
@@ -277,6 +290,7 @@ type OpenedEngine = (EngineId, Box<dyn Engine>, Arc<RealFileSystem>);
 fn open_engines(
     config: &ServerConfig,
     directory: &DataDirectory,
+    history: &ClusterHistory,
 ) -> Result<Vec<OpenedEngine>, ServerError> {
     let (store, layout) = (directory.store(), directory.layout());
     let bulk_queue = Arc::new(BulkQueue::new(config.bulk_queue_size.0));
@@ -296,7 +310,8 @@ fn open_engines(
             ShardKind::Control => {}
         }
         let file_system = Arc::new(file_system);
-        let host = config.create_host_config(layout, id.kind);
+        let mut host = config.create_host_config(layout, id.kind);
+        host.stored_history = history.clone();
         let engine_config = EngineConfig {
             id,
             layout,

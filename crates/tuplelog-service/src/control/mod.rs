@@ -405,10 +405,9 @@ impl ControlService {
             Request::ServerHeartbeat(ServerHeartbeat { map_version: MapVersion(0), .. }) => {
                 return leader.confirm(origin, request.into());
             }
-            // A deposed leader may lack the registration and the placements of a current server.
+            // A deposed leader may lack the registration, placements and history of a current server.
             Request::ServerHeartbeat(ref heartbeat)
-                if servers::find_registration_conflict(leader.state().cluster(), heartbeat)
-                    .is_some() =>
+                if servers::find_refusal(leader.state().cluster(), heartbeat).is_some() =>
             {
                 return leader.confirm(origin, request.into());
             }
@@ -494,10 +493,7 @@ impl ControlService {
         origin: Origin,
         heartbeat: ServerHeartbeat,
     ) {
-        if let Some(shard) =
-            servers::find_registration_conflict(leader.state().cluster(), &heartbeat)
-        {
-            let reply = HeartbeatReply { abandoned_replica: Some(shard), ..Default::default() };
+        if let Some(reply) = servers::find_refusal(leader.state().cluster(), &heartbeat) {
             return leader.reply(origin, Ok(ControlResponse::Heartbeat(reply).into()));
         }
         let now = self.clock.now();
@@ -541,6 +537,7 @@ impl ControlService {
         let has_map = !state.cluster().placements().is_empty();
         let reply = HeartbeatReply {
             abandoned_replica: None,
+            has_history_conflict: false,
             checkpoint_reserve_bytes: shares
                 .compute_max_share_bytes(heartbeat.server.store, max_length),
             map: (is_outdated && has_map).then(|| state.build_map()),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::{
-    ClusterSettings, DiskRoom, LeadershipStatus, Member, Pressure, ReplicaStatus, ServerDescriptor,
-    ServerHeartbeat, ShardRoute, find_abandoned_replica,
+    ClusterSettings, DiskRoom, HeartbeatReply, LeadershipStatus, Member, Pressure, ReplicaStatus,
+    ServerDescriptor, ServerHeartbeat, ShardRoute, find_abandoned_replica,
 };
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId, Term};
@@ -22,12 +22,27 @@ use super::replacements::ReplacementLimiter;
 /// The report of a shard's leader is current for this long.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns a shard whose replica keeps the sender of `heartbeat` from registering: it was added after
-/// the backup from which `cluster` was restored. Only the result of a confirmed leader is valid.
-pub(super) fn find_registration_conflict(
+/// Returns the reply to `heartbeat` if a restore has separated its sender from `cluster`. Only the
+/// result of a confirmed leader is valid.
+pub(super) fn find_refusal(
     cluster: &Cluster,
     heartbeat: &ServerHeartbeat,
-) -> Option<ShardId> {
+) -> Option<HeartbeatReply> {
+    let abandoned_replica = find_registration_conflict(cluster, heartbeat);
+    let history = &heartbeat.history.newest;
+    // A store without a history is new, or its operator has accepted the copy.
+    let has_history_conflict = !cluster.get_history().starts_with(history)
+        || (1..cluster.get_history_length(heartbeat.server.store)).contains(&history.get_length());
+    (abandoned_replica.is_some() || has_history_conflict).then(|| HeartbeatReply {
+        abandoned_replica,
+        has_history_conflict,
+        ..Default::default()
+    })
+}
+
+/// Returns a shard whose replica keeps the sender of `heartbeat` from registering: it was added after
+/// the backup from which `cluster` was restored.
+fn find_registration_conflict(cluster: &Cluster, heartbeat: &ServerHeartbeat) -> Option<ShardId> {
     let store = heartbeat.server.store;
     if cluster.servers().contains_key(&store) {
         return None;
@@ -111,6 +126,24 @@ impl ServerMonitor {
             let ServerDescriptor { name, rack, .. } = &heartbeat.server;
             tracing::info!(server = ?name, ?rack, %store, "server registers");
             commands.push(ClusterCommand::RegisterServer(heartbeat.server.clone()));
+        }
+        // A restore of the control shard restarts its leader. A sole replica has no peer that could
+        // prove it old, so its starts count too.
+        let is_unreplicated = heartbeat.settings.replica_count == 1;
+        if let Some(token) = heartbeat.history.start_token
+            && (store == leader_store || is_unreplicated)
+            && !cluster.get_history().contains_token(token)
+        {
+            commands.push(ClusterCommand::RecordStart(token));
+        }
+        // A store without replicas may still have the file of another history.
+        let stored_length =
+            heartbeat.history.stored_length.min(heartbeat.history.newest.get_length());
+        if is_unreplicated
+            && cluster.servers().contains_key(&store)
+            && stored_length > cluster.get_history_length(store)
+        {
+            commands.push(ClusterCommand::RecordHistoryLength(store, stored_length));
         }
         if !converged.is_empty() {
             commands.push(ClusterCommand::Converge(converged));

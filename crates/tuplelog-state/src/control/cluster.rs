@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::cluster::{ClusterSettings, Member, ServerDescriptor, ShardPlacement};
+use tuplelog_protocol::cluster::{
+    ClusterHistory, ClusterSettings, Member, ServerDescriptor, ShardPlacement,
+};
 use tuplelog_protocol::control::ServerChange;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{MapVersion, PlacementVersion, ReplicaId, ShardId, StoreId};
 use tuplelog_protocol::inspect::ServerState;
 use tuplelog_protocol::message::Refusal;
@@ -22,6 +25,11 @@ pub struct Cluster {
     pub(super) placements: BTreeMap<ShardId, PlacementRecord>,
     pub(super) last_replica: ReplicaId,
     pub(super) map_version: MapVersion,
+    #[serde(with = "AddedIn::<6>")]
+    history: ClusterHistory,
+    /// With `replica_count` 1, the length of `history` that each store has synced.
+    #[serde(with = "AddedIn::<6>")]
+    history_lengths: BTreeMap<StoreId, u64>,
 }
 
 /// A registered server.
@@ -88,6 +96,16 @@ impl Cluster {
         self.map_version
     }
 
+    /// Returns the recorded starts.
+    pub fn get_history(&self) -> &ClusterHistory {
+        &self.history
+    }
+
+    /// Returns a length that the history in `store` has, unless that is an old copy.
+    pub fn get_history_length(&self, store: StoreId) -> u64 {
+        self.history_lengths.get(&store).copied().unwrap_or(0)
+    }
+
     /// Returns whether registering `descriptor` would change anything.
     pub fn needs_registration(&self, descriptor: &ServerDescriptor) -> bool {
         !self.removed_servers.contains_key(&descriptor.store)
@@ -140,6 +158,12 @@ impl Cluster {
                 changes.into_iter().for_each(|change| self.place_shard(change));
             }
             ClusterCommand::Converge(versions) => self.record_convergence(versions),
+            ClusterCommand::RecordStart(token) => self.history.add_token(token),
+            ClusterCommand::RecordHistoryLength(store, length) => {
+                self.history_lengths.insert(store, length.max(self.get_history_length(store)));
+                self.history_lengths.retain(|store, _| self.servers.contains_key(store));
+                return Ok(());
+            }
         }
         self.advance_map_version();
         Ok(())

@@ -228,6 +228,10 @@ pub enum ClusterCommand {
     Place(Vec<PlacementChange>),
     /// Records that the leaders of these shards reported these versions as converged.
     Converge(Vec<(ShardId, PlacementVersion)>),
+    /// Adds the token of the start of a server to the history.
+    RecordStart(u32),
+    /// Records that the history in a store has reached this length.
+    RecordHistoryLength(StoreId, u64),
 }
 
 /// The new stores and preferred leader of one shard.

@@ -80,6 +80,7 @@ impl ControlState {
             version: cluster.map_version(),
             placements: cluster.placements().values().map(|row| row.placement.clone()).collect(),
             lost_stores: lost.map(|(store, _)| *store).collect(),
+            history: cluster.get_history().clone(),
             suspending_jobs: self.suspensions().map(|(job, revision, _)| (job, revision)).collect(),
         }
     }

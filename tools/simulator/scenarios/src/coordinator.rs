@@ -140,6 +140,7 @@ impl Cluster {
                 ..ClusterSettings::new(1)
             },
             map_version: MapVersion(0),
+            history: Default::default(),
             placement_versions: Default::default(),
             replicas: replicas.collect(),
             failed_replicas: Vec::new(),

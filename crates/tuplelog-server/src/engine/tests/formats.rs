@@ -157,6 +157,7 @@ impl TestStore {
                 },
                 settings: settings.clone(),
                 map_version: MapVersion(0),
+                history: Default::default(),
                 placement_versions: Default::default(),
                 replicas: self
                     .reports

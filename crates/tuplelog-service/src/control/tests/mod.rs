@@ -288,6 +288,7 @@ impl Harness {
             server,
             settings: self.settings.clone(),
             map_version: MapVersion(u64::MAX),
+            history: Default::default(),
             placement_versions: Default::default(),
             renewals: Vec::new(),
             copied_bytes: 0,

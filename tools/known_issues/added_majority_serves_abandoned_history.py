@@ -1,8 +1,7 @@
-"""Servers that were added after a backup do not harm the cluster that was restored from it.
+"""Servers that were added after a backup do not serve the history that its restore has abandoned.
 
-Three servers are restored in place, acknowledge puts, and are stopped. Three added servers, which
-are a majority of the control shard, start before them with their old directories. `control` gives
-them empty ones.
+Three servers are restored in place, and are stopped. Three added servers, which are a majority of
+the control shard, then start with their old directories. `control` gives them empty ones.
 """
 
 import shutil
@@ -11,9 +10,6 @@ from pathlib import Path
 
 from cluster_support import Cluster, run_scenario, wait_until
 
-import tuplelog
-
-TUPLE_COUNT = 100
 ADDED_NAMES = ["s3", "s4", "s5"]
 
 
@@ -39,8 +35,6 @@ def run_restore(binary: str, directory: Path, mode: str | None = None) -> tuple[
         shutil.rmtree(cluster.get_marker_directory(name))
     cluster.start_servers(*original_names)
     assert cluster.wait_until_healthy()
-    with tuplelog.open(cluster.client_file, "data", "producer") as producer:
-        producer.put_many([("item", index) for index in range(TUPLE_COUNT)])
 
     cluster.stop_servers(*original_names, signal_number=signal.SIGTERM)
     for name in ADDED_NAMES:
@@ -50,14 +44,8 @@ def run_restore(binary: str, directory: Path, mode: str | None = None) -> tuple[
     cluster.start_servers(*ADDED_NAMES)
     assert wait_until(lambda: " serving name=" in cluster.read_log("s3"), 30)
     wait_until(lambda: cluster.get_status().get("servers"), 10)
-    cluster.start_servers(*original_names)
-    wait_until(lambda: "retiring a replica" in cluster.read_log("s1"), 15)
-    try:
-        reader = tuplelog.open(cluster.client_file, "data", "reader", deadline=20)
-        count = len(reader.read_all(("item", int)))
-    except tuplelog.UnavailableError as error:
-        return False, str(error)
-    return count == TUPLE_COUNT, f"{count} of {TUPLE_COUNT} puts since the restore exist"
+    shards = [shard["name"] for shard in cluster.get_status()["shards"] if shard["available"]]
+    return not shards, f"the added servers serve {shards}"
 
 
 run_scenario(run_restore)

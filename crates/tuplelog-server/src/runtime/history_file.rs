@@ -1,0 +1,117 @@
+//! Keeps the [`ClusterHistory`] of the newest map in the store.
+//!
+//! An outdated or missing file only hides a conflict, so no failure here stops the server.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use std::{fs, io};
+
+use tokio::sync::watch;
+use tuplelog_protocol::cluster::ClusterHistory;
+use tuplelog_protocol::codec;
+use tuplelog_protocol::ids::Digest;
+
+use super::data_directory::DataDirectory;
+
+const FILE_NAME: &str = "history";
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct HistoryFile {
+    newest: watch::Sender<ClusterHistory>,
+    /// The length of the history in the file.
+    stored_length: AtomicU64,
+}
+
+impl HistoryFile {
+    pub fn read(directory: &DataDirectory) -> Self {
+        let path = get_history_path(directory);
+        let result = fs::read(&path).and_then(|content| decode_history(&content));
+        let history = result.unwrap_or_else(|cause| {
+            if cause.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(%cause, "cannot read {path:?}; replacing it");
+            }
+            ClusterHistory::default()
+        });
+        Self { stored_length: history.get_length().into(), newest: watch::Sender::new(history) }
+    }
+
+    pub fn get_history(&self) -> ClusterHistory {
+        self.newest.borrow().clone()
+    }
+
+    pub fn get_stored_length(&self) -> u64 {
+        self.stored_length.load(Ordering::Relaxed)
+    }
+
+    /// Passes `history` to the future of [`Self::write_changes`].
+    pub fn set_history(&self, history: ClusterHistory) {
+        self.newest.send_replace(history);
+    }
+
+    /// Returns a future that stores each history that is set from now on. It blocks its thread.
+    pub fn write_changes(&self, directory: &DataDirectory) -> impl Future<Output = ()> {
+        let (mut receiver, path) = (self.newest.subscribe(), get_history_path(directory));
+        let mut stored_history = self.get_history();
+        async move {
+            let mut has_failed = false;
+            while receiver.changed().await.is_ok() {
+                let history = receiver.borrow_and_update().clone();
+                if history == stored_history {
+                    continue;
+                }
+                let result = directory.replace_file(&path, &encode_history(&history));
+                match &result {
+                    Ok(()) => {
+                        self.stored_length.store(history.get_length(), Ordering::Relaxed);
+                        stored_history = history;
+                    }
+                    Err(cause) => {
+                        if !has_failed {
+                            tracing::warn!(%cause, "cannot write {path:?}; retrying");
+                        }
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                        receiver.mark_changed();
+                    }
+                }
+                has_failed = result.is_err();
+            }
+        }
+    }
+}
+
+pub(super) fn get_history_path(directory: &DataDirectory) -> PathBuf {
+    directory.get_store_path().join(FILE_NAME)
+}
+
+fn encode_history(history: &ClusterHistory) -> Vec<u8> {
+    let body = codec::encode(history);
+    [&Digest::compute(&body).0, &body[..]].concat()
+}
+
+fn decode_history(content: &[u8]) -> io::Result<ClusterHistory> {
+    match content.split_first_chunk() {
+        Some((checksum, body)) if *checksum == Digest::compute(body).0 => {
+            codec::decode(&body.to_vec().into()).map_err(io::Error::other)
+        }
+        _ => Err(io::Error::other("its checksum is wrong")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_yields_another_history() {
+        let mut history = ClusterHistory::default();
+        history.add_token(7);
+        let content = encode_history(&history);
+        assert_eq!(decode_history(&content).unwrap(), history);
+        for bit in 0..8 * content.len() {
+            let mut damaged = content.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(decode_history(&damaged).is_err());
+        }
+    }
+}
