@@ -9,3 +9,6 @@ pub mod status;
 
 pub use client::{Admin, AdminError, DEFAULT_TIMEOUT};
 pub use propagation::DelayReporter;
+
+#[cfg(test)]
+mod test_support;

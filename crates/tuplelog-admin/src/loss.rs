@@ -288,23 +288,8 @@ fn find_shard_without_majority(
 
 #[cfg(test)]
 mod tests {
-    use tuplelog_protocol::cluster::{Pressure, ServerDescriptor, ShardPlacement};
-    use tuplelog_protocol::ids::{PlacementVersion, ReplicaId};
-
     use super::*;
-
-    fn create_server(id: u64) -> ServerSummary {
-        ServerSummary {
-            descriptor: ServerDescriptor { store: StoreId(id), name: "".into(), rack: "".into() },
-            state: ServerState::Active,
-            is_up: true,
-            eviction: None,
-            copied_bytes: 0,
-            disk_used_bytes: 0,
-            disk_capacity_bytes: 0,
-            pressure: Pressure::Normal,
-        }
-    }
+    use crate::test_support::{create_server, create_shard};
 
     #[test]
     fn replica_that_is_rebuilt_in_place_is_no_part_of_the_majority_without_a_running_store() {
@@ -312,21 +297,7 @@ mod tests {
         for (current_ids, expected) in
             [(&[1, 2, 3][..], None), (&[2, 3], None), (&[1, 2], Some(ShardId::CONTROL))]
         {
-            let members = [1, 2, 3].map(|id| Member { replica: ReplicaId(id), store: StoreId(id) });
-            let placement = ShardPlacement {
-                shard: ShardId::CONTROL,
-                version: PlacementVersion(2),
-                members: members.into(),
-                retiring: Vec::new(),
-                preferred_leader: None,
-            };
-            let leader = Some(StoreId(2));
-            let shards = [ShardSummary {
-                placement,
-                leader,
-                current_voters: current_ids.iter().copied().map(StoreId).collect(),
-                target_replica_count: 3,
-            }];
+            let shards = [create_shard(current_ids)];
             assert_eq!(find_shard_without_majority(&servers, &shards, StoreId(1), true), expected);
         }
     }

@@ -2,10 +2,10 @@
 
 use std::time::Instant;
 
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::cluster::{Member, Pressure};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{
-    AgentSummary, ClusterStatus, Inspection, Report, ServerSummary, ShardStatistics,
+    AgentSummary, ClusterStatus, Inspection, Report, ServerSummary, ShardStatistics, ShardSummary,
 };
 use tuplelog_protocol::message::{Response, ServerRequest};
 use tuplelog_transport::RequestError;
@@ -198,19 +198,31 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
     if let Some(names) = join_names(degraded) {
         problems.push(format!("replicas of {names} are missing or catching up"));
     }
-    problems.extend(cluster.servers.iter().filter_map(|server| {
-        let name = &server.descriptor.name;
-        if server.is_up {
-            return (server.pressure >= Pressure::Full).then(|| {
-                format!("{name} is full, so puts wait; take tuples, checkpoint, or add servers")
-            });
-        }
-        let mut members = cluster.shards.iter().flat_map(|shard| &shard.placement.members);
-        members
-            .any(|member| member.store == server.descriptor.store)
-            .then(|| format!("{name} is down; restart it, or use `tuplelog node declare-lost`"))
-    }));
+    problems.extend(
+        cluster
+            .servers
+            .iter()
+            .filter_map(|server| describe_server_problem(server, &cluster.shards)),
+    );
     problems
+}
+
+fn describe_server_problem(server: &ServerSummary, shards: &[ShardSummary]) -> Option<String> {
+    let name = &server.descriptor.name;
+    if server.is_up {
+        return (server.pressure >= Pressure::Full).then(|| {
+            format!("{name} is full, so puts wait; take tuples, checkpoint, or add servers")
+        });
+    }
+    let placements = shards.iter().map(|shard| &shard.placement);
+    let is_own = |member: &Member| member.store == server.descriptor.store;
+    if placements.clone().flat_map(|placement| &placement.members).any(is_own) {
+        return Some(format!("{name} is down; restart it, or use `tuplelog node declare-lost`"));
+    }
+    // Its successor is promoted first, so one more loss would leave 2 of 4 voters.
+    (placements.flat_map(|placement| &placement.retiring).any(is_own)).then(|| {
+        format!("a store of {name} is down, and its removal from its shards is incomplete")
+    })
 }
 
 fn join_names<'a>(shards: impl Iterator<Item = &'a ShardRow>) -> Option<String> {
@@ -235,5 +247,24 @@ fn add_statistics(left: ShardStatistics, right: ShardStatistics) -> ShardStatist
         checkpoint_bytes: left.checkpoint_bytes + right.checkpoint_bytes,
         operation_count: left.operation_count + right.operation_count,
         attempt_count: left.attempt_count + right.attempt_count,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_server, create_shard};
+
+    #[test]
+    fn replaced_store_is_a_problem_while_it_is_down_and_may_still_vote() {
+        let old = create_server(4);
+        let mut shards = [create_shard(&[1, 2, 3])];
+        let stopped = ServerSummary { is_up: false, ..old.clone() };
+        assert_eq!(describe_server_problem(&stopped, &shards), None);
+
+        let member = Member { replica: Default::default(), store: StoreId(4) };
+        shards[0].placement.retiring.push(member);
+        assert_eq!(describe_server_problem(&old, &shards), None);
+        assert!(describe_server_problem(&stopped, &shards).is_some());
     }
 }
