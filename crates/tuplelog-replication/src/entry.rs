@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec::{self, DecodeError};
 
-use crate::membership::Membership;
+use crate::membership::{Membership, decode_with_membership};
 
 const COMMANDS_TAG: u8 = 0;
 const MEMBERSHIP_TAG: u8 = 1;
@@ -21,7 +21,13 @@ pub(crate) enum EntryBody<C> {
 
 /// Decodes the data of an entry. Empty data, which a new leader appends, has no commands.
 pub(crate) fn decode_entry<C: DeserializeOwned>(data: &Bytes) -> Result<EntryBody<C>, DecodeError> {
-    if data.is_empty() { Ok(EntryBody::Commands(Vec::new())) } else { codec::decode(data) }
+    if data.is_empty() {
+        Ok(EntryBody::Commands(Vec::new()))
+    } else if is_membership(data) {
+        decode_with_membership(data)
+    } else {
+        codec::decode(data)
+    }
 }
 
 pub(crate) fn encode_membership(membership: Membership) -> Bytes {
@@ -95,6 +101,14 @@ mod tests {
             assert!(builder.is_empty() && !is_membership(&data));
             assert_eq!(decode_entry(&data), Ok(EntryBody::Commands(commands)));
         }
+    }
+
+    #[test]
+    fn membership_entry_of_format_5_decodes() {
+        // The tag, version 2, converged, one voter with replica 3 on store 4, and no learner.
+        let body = decode_entry::<()>(&Bytes::from_static(&[1, 2, 1, 1, 3, 4, 0])).unwrap();
+        let EntryBody::Membership(membership) = body else { panic!("{body:?}") };
+        assert_eq!(encode_membership(membership), [1, 2, 1, 1, 3, 4, 0, 0].as_slice());
     }
 
     #[test]

@@ -64,6 +64,8 @@ pub struct LeadershipStatus {
     pub converged_version: PlacementVersion,
     /// The voters that respond and are up to date, the leader included.
     pub current_voters: Vec<StoreId>,
+    /// The learners that are up to date, and so can replace a voter.
+    pub current_learners: Vec<StoreId>,
     /// The number of commands that the leader has proposed in this term.
     pub command_count: u64,
 }

@@ -104,8 +104,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let is_informed = |member: &Member| {
             self.get_response(member).is_some_and(|check| !check.needs_announcement)
         };
-        let voters = &self.find_newest_membership().voters;
-        if voters.iter().filter(|voter| is_informed(voter)).count() > voters.len() / 2 {
+        if self.find_newest_membership().is_quorum(is_informed) {
             return Vec::new();
         }
         let mut members = self.list_required_peers();
@@ -185,19 +184,16 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// Returns whether the committed membership does not count this replica, so that nothing depends
     /// on what it may have forgotten. It can then replace a dead peer without hearing from it.
     ///
-    /// If a majority of the voters of a membership has no later one, no later one is committed.
+    /// If a quorum of a membership has no later one, no later one is committed.
     fn is_proven_non_voter(&self) -> bool {
-        let iter_last_memberships = || {
-            self.iter_peer_views().filter_map(|view| match view {
-                ReplicaView::Applied {
-                    membership, is_voter_without_later_change: true, ..
-                } => Some(membership),
-                _ => None,
-            })
+        let get_last_membership = |member: &Member| match &self.get_response(member)?.view {
+            ReplicaView::Applied { membership, is_voter_without_later_change: true, .. } => {
+                Some(membership)
+            }
+            _ => None,
         };
-        iter_last_memberships().any(|membership| {
-            let report_count = iter_last_memberships().filter(|other| *other == membership).count();
-            report_count > membership.voters.len() / 2
+        self.peers.iter().filter_map(|peer| get_last_membership(&peer.member)).any(|membership| {
+            membership.is_quorum(|voter| get_last_membership(voter) == Some(membership))
                 && membership.voters.iter().all(|voter| voter.replica != self.address.replica)
         })
     }

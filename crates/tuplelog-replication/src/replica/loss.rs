@@ -39,16 +39,17 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     fn find_known_majority(&self, context: &Context<M, T>) -> Option<Vec<StoreId>> {
-        let is_known = |voter: &&Member| {
+        let is_known = |voter: &Member| {
             voter.replica == self.address.replica
                 || (self.iter_binding_responses(context))
-                    .any(|(member, _)| member == **voter && !self.is_retired(voter))
+                    .any(|(member, _)| member == *voter && !self.is_retired(voter))
         };
-        let voters = &self.find_newest_membership().voters;
-        let known_voters = voters.iter().filter(is_known);
-        let unproven_voters = known_voters.clone().filter(|voter| !self.is_admitted_voter(voter));
-        (known_voters.count() > voters.len() / 2)
-            .then(|| unproven_voters.map(|voter| voter.store).collect())
+        let membership = self.find_newest_membership();
+        let unproven_voters = membership
+            .voters
+            .iter()
+            .filter(|voter| is_known(voter) && !self.is_admitted_voter(voter));
+        membership.is_quorum(is_known).then(|| unproven_voters.map(|voter| voter.store).collect())
     }
 
     fn is_admitted_voter(&self, peer: &Member) -> bool {

@@ -233,12 +233,16 @@ impl<M: StateMachine, T> Replica<M, T> {
             let is_converged = self.membership.is_converged
                 && self.applied_index >= leadership.membership_barrier_index;
             let voters = self.membership.voters.iter();
+            let current_learners = self.membership.learners.iter().filter(|learner| {
+                self.get_health(**learner, context.resources.tick) == Health::Current
+            });
             LeadershipStatus {
                 converged_version: match is_converged {
                     true => self.membership.version,
                     false => PlacementVersion(0),
                 },
                 current_voters: voters.filter(is_current).map(|voter| voter.store).collect(),
+                current_learners: current_learners.map(|learner| learner.store).collect(),
                 command_count: leadership.proposals.command_count,
             }
         });

@@ -17,7 +17,7 @@ use crate::config::{ELECTION_TICKS, count_ticks};
 use crate::consensus::RaftNode;
 use crate::context::{Address, Context, Resources};
 use crate::marks::PeerMarks;
-use crate::membership::Membership;
+use crate::membership::{Membership, decode_with_membership};
 use crate::peers::Peers;
 use crate::transfer::SnapshotHeader;
 
@@ -44,14 +44,14 @@ impl<M: StateMachine> SavedReplica<M> {
     pub fn decode(recovered: RecoveredReplica) -> Result<Self, DecodeError> {
         let mut snapshot = None;
         if let Some(stored) = recovered.snapshot {
-            let membership = codec::decode(&stored.metadata)?;
+            let membership = decode_with_membership(&stored.metadata)?;
             let header = SnapshotHeader { index: stored.index.0, term: stored.term.0, membership };
             snapshot =
                 Some((header, M::restore_snapshot_chain(&stored.state, &stored.increments)?));
         }
         Ok(Self {
             address: Address { shard: recovered.shard, replica: recovered.replica },
-            creation: codec::decode(&recovered.metadata)?,
+            creation: decode_with_membership(&recovered.metadata)?,
             snapshot,
             marks: PeerMarks::decode(&recovered.lazy_record)?,
         })
@@ -64,7 +64,8 @@ pub(crate) fn is_removal_of_retired_replica(
     retired: &RetiredReplica,
 ) -> bool {
     let mut members = placement.members.iter().chain(&placement.retiring);
-    codec::decode(&retired.metadata).is_ok_and(|own: Creation| placement.version >= own.version)
+    decode_with_membership(&retired.metadata)
+        .is_ok_and(|own: Creation| placement.version >= own.version)
         && members.all(|member| member.replica != retired.replica)
 }
 

@@ -10,12 +10,14 @@ use crate::config::count_ticks;
 use crate::context::Context;
 use crate::job::ReplicaFault;
 use crate::lateness::Lateness;
-use crate::membership::{Health, Membership, Step};
+use crate::membership::{Health, Membership, Step, find_absent};
 
 /// The preferred leader gets the leadership once it has been current for this long.
 const STABLE_TICKS: u64 = count_ticks(2_000);
 /// Proposals wait during a transfer of the leadership, so a failed one is not repeated sooner.
 const TRANSFER_RETRY_TICKS: u64 = count_ticks(5_000);
+/// A current learner waits this long for a placement that drops the voter which it replaces.
+const REPLACEMENT_TICKS: u64 = count_ticks(5_000);
 
 impl<M: StateMachine, T> Replica<M, T> {
     /// Returns whether `placement` proves that the group no longer needs this replica.
@@ -80,6 +82,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         let get_health = |member| self.get_health(member, tick);
         let step = self.membership.plan_step(placement, self.address.replica, get_health);
+        let step = step.filter(|step| !self.is_promotion_early(context, step));
         let successor = self.find_stable_preferred_leader().or_else(|| {
             (context.resources.eviction.is_some() || leadership.own_lateness.is_slow())
                 .then(|| self.find_best_successor(tick))?
@@ -92,6 +95,18 @@ impl<M: StateMachine, T> Replica<M, T> {
             Some(Step::TransferLeadership(successor)) => self.transfer_leadership(tick, successor),
             Some(Step::Propose(_)) | None => {}
         }
+    }
+
+    /// Returns whether `step` promotes a learner for a placement with an even number of members, of which
+    /// one is surplus. The next placement drops that, and one joint change can then exchange them.
+    fn is_promotion_early(&self, context: &Context<M, T>, step: &Step) -> bool {
+        let (Step::Propose(next), Some(placement)) = (step, &self.placement) else { return false };
+        let member_count = placement.members.len();
+        member_count.is_multiple_of(2)
+            && member_count > context.resources.config.replica_count.max(2) as usize
+            && find_absent(&next.voters, &self.membership.voters)
+                .and_then(|learner| self.leadership.as_ref()?.followers.get(&learner.replica))
+                .is_some_and(|learner| learner.current_tick_count < REPLACEMENT_TICKS)
     }
 
     fn track_followers(&mut self, tick: u64) {

@@ -7,6 +7,7 @@ mod damage;
 mod machine;
 mod network;
 mod panics;
+mod racks;
 mod random;
 mod reboots;
 mod scenarios;

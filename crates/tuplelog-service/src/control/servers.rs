@@ -80,6 +80,8 @@ struct ShardReport {
     received_at: Uptime,
     route: ShardRoute,
     current_voters: Vec<StoreId>,
+    /// The voters, and the learners that are up to date.
+    complete_stores: Vec<StoreId>,
 }
 
 impl ServerMonitor {
@@ -158,13 +160,18 @@ impl ServerMonitor {
             return;
         }
         self.shard_bytes.entry(route.shard).or_insert(status.payload_bytes);
-        if let Some(LeadershipStatus { current_voters, command_count, .. }) = &status.leadership {
+        if let Some(LeadershipStatus { current_voters, current_learners, command_count, .. }) =
+            &status.leadership
+        {
             self.shard_bytes.insert(route.shard, status.payload_bytes);
             self.loads.record_report(route.shard, route.term, *command_count, now);
             let route = ShardRoute { leader: Some(store), ..route.clone() };
             let current_voters = current_voters.clone();
-            self.shards
-                .insert(route.shard, ShardReport { received_at: now, route, current_voters });
+            let complete_stores = [&route.replicas[..], current_learners].concat();
+            self.shards.insert(
+                route.shard,
+                ShardReport { received_at: now, route, current_voters, complete_stores },
+            );
         } else if known.is_some_and(|known| known.leader == Some(store) && known.term < route.term)
         {
             self.shards.remove(&route.shard);
@@ -249,7 +256,7 @@ impl ServerMonitor {
         let view_shard = |shard| ShardView {
             bytes: self.get_shard_bytes(shard),
             voters: (self.get_current_report(shard, now))
-                .map(|report| (&report.route.replicas[..], &report.current_voters[..])),
+                .map(|report| (&report.complete_stores[..], &report.current_voters[..])),
         };
         let loads = self.loads.get_loads();
         let planner::Outcome { changes, uneven_stores } =

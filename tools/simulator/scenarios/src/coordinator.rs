@@ -120,6 +120,7 @@ impl Cluster {
             let placement =
                 map.placements.iter().find(|placement| placement.shard == route.shard)?;
             let leadership = LeadershipStatus {
+                current_learners: Vec::new(),
                 command_count: 0,
                 converged_version: placement.version,
                 current_voters: vec![STORE],

@@ -63,7 +63,8 @@ pub(super) struct ServerView {
 pub(super) struct ShardView<'a> {
     /// The length of its live payloads.
     pub bytes: u64,
-    /// Its voters, and those of them that are up to date. `None` if it has no leader.
+    /// Its voters with the learners that are ready to vote, and the voters that are up to date. `None` if
+    /// it has no leader.
     pub voters: Option<(&'a [StoreId], &'a [StoreId])>,
 }
 
@@ -167,7 +168,7 @@ struct ShardPlan {
     target_count: usize,
     bytes: u64,
     members: Vec<ServerIndex>,
-    /// The members that do not vote yet, because they are being copied.
+    /// The members that cannot vote yet, because they are being copied.
     joining: Vec<ServerIndex>,
     /// The voters that are up to date.
     current: Vec<ServerIndex>,

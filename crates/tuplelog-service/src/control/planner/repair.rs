@@ -1,6 +1,6 @@
 //! Replaces the replicas of dead and draining servers.
 //!
-//! The replacement joins as a further member, and the old one stays until that votes. So a shard
+//! The replacement joins as a further member, and the old one stays until that can vote. So a shard
 //! whose server returns has a member too many, and drops the one that is unfinished. No leader of
 //! the control shard has to remember why a copy began.
 

@@ -271,6 +271,7 @@ impl Harness {
             applied_index: LogIndex(0),
             payload_bytes: 0,
             leadership: Some(LeadershipStatus {
+                current_learners: Vec::new(),
                 converged_version,
                 current_voters,
                 command_count: 0,

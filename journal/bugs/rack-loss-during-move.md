@@ -1,0 +1,30 @@
+# The loss of one rack during a move ends a shard
+
+**Found by** a model that tested the operator's tools, and did not write them.
+
+**How it showed.** Six servers were in three racks. One was drained, or one was added, and its rack was lost during the move. 11 to 15 shards stayed
+down, and `node declare-lost` was refused, although both other racks had current replicas. The window was 0.1 to 0.5 s for each moved shard. With two
+drains and one slow target, it lasted for the whole copy.
+
+**Cause.** A move promoted the new member and later removed the old one. Between those steps the shard had four voters, and a move within a rack put two of them there.
+
+**Options.**
+
+- Removing first leaves two voters, and then the loss of either other rack ends the shard. Every sequence of single changes passes through an even count.
+- A shorter window leaves the bug.
+- Half of an even number of voters has every committed entry, so `declare-lost` could force a new membership. The job would still stop until an operator acts.
+
+**Fix.** Joint consensus, which raft-rs has. When several voters change, and there are at least three before and after, one entry begins the joint
+configuration and the next one ends it. `Membership::voters` stays the union, so only the four places that counted a majority changed. They call `is_quorum`.
+
+That alone does not fix a drain or a repair. There the planner publishes four members, and dropped the old one only once the new one voted. So a leader now reports
+its current learners, the planner drops the old member on that report, and the leader delays a promotion to an even count above `replica_count`.
+
+**Remaining limits.** That delay ends after 5 s, because a control shard that wants five members may find room for only four. So the window returns while the control
+shard is down for longer. The first choice, 10 s, failed a test that grows a shard to four members. The control shard has five members, and the fix helps only if both
+the old and the new five survive the rack.
+
+**Cost.** A stored membership has one more field, and the wire has one more list. When two replicas of a shard move at once, the first votes only when the second is current.
+
+**Test.** The four tests of `tuplelog-replication/tests/cluster/racks.rs` lose each rack at every 25 ms of a move, a drain, a growth and a shrink. All four fail
+without joint changes. On real servers the tester's script failed in 3 of 3 runs before the fix, and in 0 of 5 after it.
