@@ -129,7 +129,8 @@ async fn check_workers(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
     check_children(admin, job, &unfinished).await
 }
 
-/// Fails if a worker of `job` has spawned a process in another space, which is among `unfinished`.
+/// Fails if a worker of `job` has spawned a process in another space, which is among `unfinished` or still
+/// runs after its `finish`.
 ///
 /// Such a child is in an implicit job, which has no groups. If that is too old to know its ancestors, the child
 /// has the origin of the processes of `job`, as have the members of other branches.
@@ -138,14 +139,20 @@ async fn check_children(
     job: &JobSummary,
     unfinished: &[ProcessSummary],
 ) -> anyhow::Result<()> {
-    let jobs = admin.list_jobs().await?.into_iter();
-    let ancestors = BTreeMap::from_iter(jobs.filter_map(|it| Some((it.id, it.ancestor_jobs?))));
+    let jobs = admin.list_jobs().await?;
+    let mut finishing = Vec::new();
+    for other in jobs.iter().filter(|it| it.finishing_count > 0) {
+        let rows = admin.list_processes(ProcessFilter::Job(other.id)).await?;
+        finishing.extend(rows.into_iter().filter(|row| row.agent.is_some()));
+    }
+    let ancestors =
+        BTreeMap::from_iter(jobs.into_iter().filter_map(|it| Some((it.id, it.ancestor_jobs?))));
     // By their origin, the children of an implicit job cannot be told from its branches.
     let is_submitted = !admin.get_job_spec(job.id).await?.groups.is_empty();
     let members = unfinished.iter().filter(|row| is_submitted && row.job == Some(job.id));
     let origins: BTreeSet<_> = members.filter_map(|row| row.origin_job).collect();
     let mut checked_jobs = BTreeSet::new();
-    for row in unfinished.iter().filter(|row| row.space != job.space) {
+    for row in unfinished.iter().chain(&finishing).filter(|row| row.space != job.space) {
         if let Some(other) = row.job
             && match ancestors.get(&other) {
                 Some(ancestors) => ancestors.contains(&job.id),
@@ -155,8 +162,8 @@ async fn check_children(
         {
             ensure!(
                 !admin.get_job_spec(other).await?.groups.is_empty(),
-                "a worker has spawned the unfinished process {:?} of job {other} in space {:?}, \
-                 which a branch would share with its original; only space {:?} is copied",
+                "a worker has spawned process {:?} of job {other} in space {:?}, which has not \
+                 ended; a branch would share it with its original, since only space {:?} is copied",
                 row.name,
                 row.space,
                 job.space

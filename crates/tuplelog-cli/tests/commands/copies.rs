@@ -130,7 +130,8 @@ fn run_worker() {
     process.suspend("state").unwrap();
 }
 
-/// Spawns a child in the space `other` if it takes a request for that. Then it puts `ready`.
+/// Spawns a child in the space `other` if it takes a request for that. Then it puts `ready`. The child runs
+/// the test that `CHILD_TEST` names, or else sleeps.
 #[test]
 #[ignore = "this is the worker of another test"]
 fn run_spawning_worker() {
@@ -138,7 +139,12 @@ fn run_spawning_worker() {
     if process.try_take(&template!["spawn"]).unwrap().is_some() {
         let name = format!("launcher-{}", std::env::var("TUPLELOG_SPACE").unwrap());
         let mut launcher = OpenOptions::new().space("other").name(&name).open().unwrap();
-        launcher.spawn(&format!("child-of-{name}"), ["sleep", "600"]).unwrap();
+        let (path, test_name) = (std::env::current_exe().unwrap(), std::env::var("CHILD_TEST"));
+        let command = match &test_name {
+            Ok(test_name) => vec![path.to_str().unwrap(), "--exact", test_name, "--ignored"],
+            Err(_) => vec!["sleep", "600"],
+        };
+        launcher.spawn(&format!("child-of-{name}"), command).unwrap();
         launcher.finish().unwrap();
     }
     assert!(!process.is_suspend_requested().unwrap());
@@ -227,6 +233,31 @@ fn branch_of_an_implicit_job_is_refused_while_its_child_is_in_another_space() {
     assert!(cluster.expect_exit("job branch test copy", 1).1.contains("child-of-launcher-test"));
 
     cluster.expect_exit("job cancel other", 0);
+    cluster.expect_exit("job branch test copy", 0);
+}
+
+#[test]
+#[ignore = "this is the child of a worker"]
+fn run_finishing_child() {
+    tuplelog::open().unwrap().finish().unwrap();
+    let mut server = OpenOptions::new().name("server").open().unwrap();
+    server.put(tuple!["finished"]).unwrap();
+    server.take(&template!["exit"]).unwrap();
+    server.finish().unwrap();
+}
+
+#[test]
+fn branch_is_refused_while_a_finished_child_runs_in_another_space() {
+    let options = "--env CHILD_TEST=copies::run_finishing_child";
+    let cluster =
+        start_parent_job(|cluster| submit_program(cluster, options, "copies::run_spawning_worker"));
+    cluster.expect_exit("tuple take --space other finished", 0);
+
+    assert!(cluster.expect_exit("job branch test copy", 1).1.contains("child-of-launcher-test"));
+
+    assert!(!cluster.expect_exit("space list", 0).0.contains("copy"));
+    cluster.expect_exit("tuple put --space other exit", 0);
+    cluster.expect_exit("job attach other", 0);
     cluster.expect_exit("job branch test copy", 0);
 }
 
