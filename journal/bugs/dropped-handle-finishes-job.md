@@ -26,7 +26,11 @@ it, and did not write it, closed a listener that polls. Each successor polled be
 
 **Still open.** An error that the client cannot see, in a later incarnation of the handle, looks like that deliberate close. The
 worker finishes, and `run` names the handle and exits with 1. That includes C++ with a static standard library.
-`worker_that_drops_a_handle_twice_at_one_position_is_restarted` is expected to fail.
+`worker_that_drops_a_handle_in_a_later_incarnation_is_restarted` is expected to fail.
+
+**Considered for that, and not built.** The `finish` of the own process could return without a commit while a handle is closed, and the exit of the worker could then
+decide on a restart. That serves both programs. But the code after that `finish` would run again, and the manual promises that it runs at most once. It would
+replace an error that `run` reports by effects that are repeated silently.
 
 **A lead that changed nothing.** Fortran's `tuplelog_open` of an open variable leaves the old handle allocated: three opens left three threads, with
 right results. Closing it there would free a handle that `handles(i) = process` has copied, so the program must close it, as in C.

@@ -43,8 +43,8 @@ so if the worker saves no checkpoints, and for the first and last handles of eac
 `AlreadyFinished` now replays it.
 
 **Limits.** A program that opens a name again after finishing it keeps the old bug, if its successor restores a checkpoint that was saved
-before the `finish` but was not yet durable then. A handle that is a member of a job is freed at once (`successor_opens_a_finished_handle_that_has_spawned_in_another_space`,
-expected to fail). A hold awaits a handle that finished before the last commit only once it is open again, so a changed
+before the `finish` but was not yet durable then (`successor_opens_a_refused_name_from_a_checkpoint_that_was_saved_before_the_finish`, expected to fail).
+A process that agents start is [freed at once](spawning-handle-blocks-successor.md), even if a worker has opened it as a further handle. A hold awaits a handle that finished before the last commit only once it is open again, so a changed
 program that [opens it late](late-handle-mixes-programs.md) can diverge after other processes have continued.
 
 **A cost that a tester found later.** The hold after a resume awaits a handle that finished after the last checkpoint. If its name contains the incarnation or

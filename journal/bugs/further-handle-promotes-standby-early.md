@@ -31,5 +31,5 @@ of the task handles that it enclosed. After a promotion, every unfinished handle
 |---|---|
 | A waited checkpoint with the restored bytes still promoted at once. | Fixed. |
 | The child of a fork inherited the count of replays, so its first call waited a lease. | Fixed (`child_of_a_fork_does_not_count_the_replays_of_its_parent`). |
-| After a promotion, an unfinished handle that no worker opens again keeps the logs of all later task handles, which fill the disks. | Open (`orphan_pins_handles_after_promotion`). The rule stays: without it, a valid program can lose tuples. |
-| The control shard does not learn of an open that the client has refused. The next successor opens that name, and diverges. | Open (`standby_forgets_refused_open`). No fix was tried. |
+| After a promotion, an unfinished handle that no worker opens again keeps the logs of all later task handles, which fill the disks. | [Fixed later](control-shard-misses-standby-handles.md). Dropping the rule would let a valid program lose tuples. |
+| The control shard does not learn of an open that the client has refused. The next successor opens that name, and diverges. | [Fixed later](control-shard-misses-standby-handles.md), with a request for the repeated `finish`. |

@@ -14,7 +14,8 @@ diverged only afterwards. Five tuples were lost, and the original program then g
 **Cost.** A program that restores the last checkpoint of a handle must make the same calls before the `finish`. A loop that drains with
 `try_take` polls once more after that restore, which the first version refused. So up to 16 calls with a timeout find nothing there, without a request
 (`poll_after_the_last_checkpoint_of_a_finished_handle_finds_nothing`). At first that included reads, and another tester got a wrong total from a `try_read` that
-denied an existing tuple. A read there is a `Divergence` again (`read_after_the_last_checkpoint_of_a_finished_handle_diverges`).
+denied an existing tuple. A read there is a `Divergence` again (`read_after_the_last_checkpoint_of_a_finished_handle_diverges`). So is
+[a take that had matched](repeated-poll-denies-a-tuple.md).
 
 **A regression of the first version**, found by a model that tested it and did not write it. A take without a key that was withdrawn before the `finish` is in no
 log, so an unchanged successor diverged. Such a call without a timeout now waits without a request, until a signal or another open in its OS process ends it

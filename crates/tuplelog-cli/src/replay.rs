@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
 use tuplelog_admin::Admin;
-use tuplelog_protocol::call::DeterminantPosition;
+use tuplelog_protocol::call::{DeterminantPosition, LastCall};
 use tuplelog_protocol::ids::{ProcessId, Sequence, ShardId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{environment, is_shell_process_name};
@@ -82,28 +82,40 @@ async fn format_awaited_handles(admin: &Admin, owner: ProcessId) -> anyhow::Resu
     for handle in handles.iter().filter(|handle| !is_shell_process_name(&handle.name)) {
         let frontier = match handle.state {
             ProcessState::Finished => None,
-            _ => find_frontier(admin, &admin.find_space(&handle.space).await?, handle.id).await?,
+            _ => find_last_call(admin, &admin.find_space(&handle.space).await?, handle.id).await?,
         };
-        let frontier = frontier.unwrap_or(Sequence(u64::MAX));
-        if handle.checkpoint.is_none_or(|manifest| manifest.mark.sequence < frontier) {
+        let frontier =
+            frontier.unwrap_or(LastCall { sequence: Sequence(u64::MAX), ..LastCall::default() });
+        if handle.checkpoint.is_none_or(|manifest| manifest.mark.sequence < frontier.sequence) {
             lines += &format_awaited_line(handle.id, frontier);
         }
     }
     Ok(lines)
 }
 
-/// Returns the last call of `process` on any tuple shard, or `None` if it has finished.
+/// Returns the sequence number of [`find_last_call`].
 pub async fn find_frontier(
     admin: &Admin,
     space: &Space,
     process: ProcessId,
 ) -> anyhow::Result<Option<Sequence>> {
+    Ok(find_last_call(admin, space, process).await?.map(|call| call.sequence))
+}
+
+/// Returns the last call of `process` on any tuple shard, or `None` if it has finished.
+async fn find_last_call(
+    admin: &Admin,
+    space: &Space,
+    process: ProcessId,
+) -> anyhow::Result<Option<LastCall>> {
     let start = DeterminantPosition { sequence: Sequence(u64::MAX), index: 0 };
     let request = Request::Gather { process, start };
     let shards = (0..space.tuple_shard_count).map(ShardId::tuple);
     let responses = try_join_all(shards.map(|shard| admin.request(shard, request.clone()))).await?;
-    Ok(responses.iter().try_fold(Sequence(0), |frontier, response| match response {
-        Response::Gathered(row) => Some(frontier.max(row.last_call.sequence)),
+    Ok(responses.iter().try_fold(LastCall::default(), |frontier, response| match response {
+        Response::Gathered(row) => {
+            Some(std::cmp::max_by_key(frontier, row.last_call, |it| it.sequence))
+        }
         _ => None,
     }))
 }

@@ -1,10 +1,11 @@
 //! What to open, and how.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
-use tuplelog_protocol::ids::SpaceId;
+use tuplelog_protocol::ids::{ProcessId, SpaceId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::space::SpaceSettings;
 
@@ -52,6 +53,8 @@ pub struct SessionOptions {
     pub has_agent: bool,
     /// Whether this worker has closed the process itself, so that the open is no recovery from a crash.
     pub is_reopened: bool,
+    /// The last call of each further handle at the start of `tuplelog process replay`, which compares its hash.
+    pub awaited_calls: BTreeMap<ProcessId, LastCall>,
     /// Present if that agent also keeps peer checkpoints.
     pub peer_checkpoints: Option<PeerCheckpointConfig>,
     /// How long the worker has run before this open, which each recovery repeats.
@@ -91,6 +94,7 @@ impl SessionOptions {
             copy_target: None,
             has_agent: false,
             is_reopened: false,
+            awaited_calls: BTreeMap::new(),
             peer_checkpoints: None,
             time_since_launch: Duration::ZERO,
             location: WorkerLocation::default(),

@@ -234,10 +234,13 @@ impl Process {
         self.executor.check_finish(context)?;
         // The log answers this `finish`, and the other handles of the standby may be far behind.
         if self.finish_state == FinishState::Retained
-            && context.is_standby()
             && !self.is_promoting_in_background()
+            && let Some(standby) = context.standby
         {
-            self.complete_finish(context);
+            context.cancel(|_| true);
+            let request = ControlRequest::RepeatFinish { standby, process: context.process };
+            context.send_control(request, Purpose::Finish);
+            self.stage = Stage::Finishing;
             return Ok(());
         }
         self.supervision.handle_call_start(context);
@@ -278,7 +281,12 @@ impl Process {
     fn send_finish(&mut self, context: &mut Context) {
         context.cancel(|_| true);
         let Context { process, incarnation, .. } = *context;
-        context.send_control(ControlRequest::Finish { process, incarnation }, Purpose::Finish);
+        let missed_polls = self.executor.missed_polls.hashes.clone();
+        let request = match missed_polls.is_empty() {
+            true => ControlRequest::Finish { process, incarnation },
+            false => ControlRequest::FinishAfterPolls { process, incarnation, missed_polls },
+        };
+        context.send_control(request, Purpose::Finish);
         self.stage = Stage::Finishing;
         self.relay_finish_at =
             context.options.has_agent.then(|| context.now + FINISH_RELAY_INTERVAL);
@@ -444,6 +452,7 @@ impl Process {
                 self.checkpointer.handle_promotion(&opened);
                 self.finish_state = opened.finish_state;
                 self.executor.has_logged_finish = opened.finish_state != FinishState::Unfinished;
+                self.executor.missed_polls.logged_hashes = opened.missed_polls;
                 self.executor.groups.memberships = opened.memberships;
             }
             Purpose::Gather => match (&mut self.restore, &mut self.promotion) {

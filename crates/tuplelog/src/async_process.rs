@@ -97,7 +97,10 @@ impl AsyncProcess {
         options.is_reopened = closed_handles::record_open_start(&options);
         let is_further_handle = options.worker.is_some() && options.assignment.is_none();
         HAS_FURTHER_HANDLE.fetch_or(is_further_handle, Ordering::Relaxed);
-        crate::standby_handles::check_open(&options)?;
+        if is_read_only_replay {
+            options.awaited_calls = crate::replay_result::read_awaited_calls();
+        }
+        crate::standby_handles::prepare_open();
         let session = Session::with_last_open_reader(options, Instant::now(), read_last_open)?;
         let driver = SessionDriver::start(dialer, agent_socket, session);
         let restored_checkpoint =

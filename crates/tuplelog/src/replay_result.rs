@@ -1,13 +1,15 @@
 //! Tells `tuplelog process replay` how a read-only replay ended. The exit status of the program
 //! cannot: a complete replay is an error to it, and a wrapper script may hide a divergence.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use tuplelog_protocol::ids::Sequence;
+use tuplelog_protocol::call::LastCall;
+use tuplelog_protocol::ids::{ProcessId, Sequence};
 use tuplelog_protocol::job::{REPLAY_COMPLETE_LINE, environment};
 use tuplelog_protocol::replay_report::{ReplayReport, format_awaited_line};
 use tuplelog_session::{Session, SessionOptions};
@@ -39,25 +41,27 @@ pub(crate) fn is_replayed_process(options: &SessionOptions) -> bool {
         .all(|(variable, name)| std::env::var(variable).as_ref() == Ok(name))
 }
 
-/// Returns the last call that the command awaits from the open `session`.
-pub(crate) fn find_awaited_call(session: &Session) -> Option<Sequence> {
-    read_report()?.awaited_handles.get(&session.process_id()).copied()
+/// Returns the last call that the command awaits from each further handle.
+pub(crate) fn read_awaited_calls() -> BTreeMap<ProcessId, LastCall> {
+    read_report().unwrap_or_default().awaited_handles
 }
 
 /// Reports an event of `session`, and returns whether it has repeated its log up to `awaited_call`.
-pub(crate) fn report_replay_progress(session: &Session, awaited_call: Sequence) -> bool {
+pub(crate) fn report_replay_progress(session: &Session, awaited_call: LastCall) -> bool {
     let is_complete = match session.failure() {
         Some(error) => matches!(error, Error::ReplayComplete { .. }),
         // The handle had finished before the replay.
-        None if awaited_call == Sequence(u64::MAX) => session.is_finished(),
-        None => session.sequence() >= awaited_call.min(session.recovery_statistics().frontier),
+        None if awaited_call.sequence == Sequence(u64::MAX) => session.is_finished(),
+        None => {
+            session.sequence() >= awaited_call.sequence.min(session.recovery_statistics().frontier)
+        }
     };
     let second = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     if !is_complete && LAST_PROGRESS_SECOND.swap(second, Ordering::Relaxed) == second {
         return false;
     }
-    let sequence = if is_complete { Sequence(0) } else { awaited_call };
-    let line = format_awaited_line(session.process_id(), sequence);
+    let call = if is_complete { LastCall::default() } else { awaited_call };
+    let line = format_awaited_line(session.process_id(), call);
     get_result_path().is_some_and(|path| append_line(&path, &line).is_ok()) && is_complete
 }
 

@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::task::JoinHandle;
 use tracing::subscriber::NoSubscriber;
-use tuplelog_protocol::ids::{CheckpointId, Sequence};
+use tuplelog_protocol::call::LastCall;
+use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::job::environment;
 use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
@@ -21,7 +22,7 @@ use crate::agent_directory::{report_open, report_promotion};
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
 use crate::replay_result::{self, append_replay_result};
-use crate::standby_handles::{self, ReplayRegistration};
+use crate::standby_handles::ReplayRegistration;
 use crate::{Error, Result, closed_handles, finished_handles};
 
 /// How long closing a handle waits for the withdrawal of its call: the lowest deadline. Afterwards
@@ -44,7 +45,7 @@ pub(crate) struct State {
     progress: Progress,
     replay_registration: ReplayRegistration,
     /// The last call that `tuplelog process replay` awaits, until this further handle has repeated it.
-    awaited_call: Option<Sequence>,
+    awaited_call: Option<LastCall>,
     is_caller_polling: bool,
     background_waker: Option<Waker>,
 }
@@ -92,14 +93,14 @@ impl State {
             match event {
                 Event::Opened { restored_checkpoint } => {
                     self.progress.opened = Some(restored_checkpoint);
-                    self.awaited_call = replay_result::find_awaited_call(session);
+                    self.awaited_call =
+                        session.options().awaited_calls.get(&session.process_id()).copied();
                 }
                 Event::Promoted => report_promotion(),
                 Event::CallCompleted(output) => {
                     if session.is_finished() {
                         closed_handles::record_finish(session);
                         finished_handles::record_finish(session);
-                        standby_handles::record_finish(session);
                         report_open(session);
                     }
                     self.progress.output = Some(output);

@@ -1,6 +1,5 @@
 //! What the handles of one standby know of each other. Any of them can promote the whole worker.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -8,11 +7,10 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use tuplelog_session::{OpenMode, Session, SessionOptions};
+use tuplelog_session::Session;
 
 use crate::agent_directory::is_promoted;
 use crate::session_driver::print_warning;
-use crate::{Error, Result};
 
 /// How long [`end_standby`] waits for the shim, which a container may hide the request from.
 const KILL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,8 +20,6 @@ const PROMOTION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 static REPLAYING_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// The OS process whose sessions that counts.
 static COUNTING_PID: AtomicU32 = AtomicU32::new(0);
-/// The space and the name of each handle whose `finish` was repeated without the control shard.
-static FINISHED_NAMES: Mutex<BTreeSet<(String, String)>> = Mutex::new(BTreeSet::new());
 
 /// The part of one session in [`REPLAYING_COUNT`].
 #[derive(Default)]
@@ -55,11 +51,6 @@ impl Drop for ReplayRegistration {
     }
 }
 
-fn with_finished_names<T>(action: impl FnOnce(&mut BTreeSet<(String, String)>) -> T) -> T {
-    let _guard = crate::defer_fork();
-    action(&mut FINISHED_NAMES.lock().unwrap_or_else(PoisonError::into_inner))
-}
-
 /// The child of a fork never drives or drops the sessions of its parent.
 fn reset_inherited_count(count: &AtomicUsize, owner_pid: &AtomicU32, pid: u32) {
     if owner_pid.swap(pid, Ordering::Relaxed) != pid {
@@ -67,28 +58,12 @@ fn reset_inherited_count(count: &AtomicUsize, owner_pid: &AtomicU32, pid: u32) {
     }
 }
 
-/// Records that `session` has finished.
-pub(crate) fn record_finish(session: &Session) {
-    let SessionOptions { space, name, .. } = session.options();
-    if session.is_standby() {
-        with_finished_names(|names| names.insert((space.clone(), name.clone())));
-    }
-}
-
-/// Refuses the open of a handle that this worker has finished as a standby, as the control shard would
-/// after a `finish` (R31). A worker that opens its own process again is its own successor.
-pub(crate) fn check_open(options: &SessionOptions) -> Result<()> {
-    let SessionOptions { space, name, .. } = options;
-    with_finished_names(|names| {
-        reset_inherited_count(&REPLAYING_COUNT, &COUNTING_PID, std::process::id());
-        if options.assignment.is_some() && options.is_reopened {
-            names.clear();
-        }
-        match options.mode == OpenMode::Recover && names.contains(&(space.clone(), name.clone())) {
-            true => Err(Error::AlreadyFinished { process: name.clone() }),
-            false => Ok(()),
-        }
-    })
+/// Must precede each open. The lock keeps another open from counting its session before the reset.
+pub(crate) fn prepare_open() {
+    static LOCK: Mutex<()> = Mutex::new(());
+    let _fork_guard = crate::defer_fork();
+    let _guard = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    reset_inherited_count(&REPLAYING_COUNT, &COUNTING_PID, std::process::id());
 }
 
 /// Makes the shim kill the whole standby, by extending `standby_path`. An error would end only one

@@ -184,3 +184,31 @@ fn read_after_the_last_checkpoint_of_a_finished_handle_diverges() {
     let text = output + &error;
     assert!(text.contains("LateFinish"), "{text}");
 }
+
+/// Takes one of two tasks through a handle, and saves its last checkpoint. The first worker then crashes.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_that_repeats_a_matched_poll() {
+    let mut process = tuplelog::open().unwrap();
+    process.put_many(vec![tuple!["task"], tuple!["task"]]).unwrap();
+    let mut handle = OpenOptions::new().name("phase").open().unwrap();
+    handle.try_take(&template!["task"]).unwrap();
+    handle.try_take(&template!["absent"]).unwrap();
+    handle.checkpoint_and_wait(vec![0]).unwrap();
+    handle.finish().unwrap();
+    assert!(process.incarnation().0 > 1, "the first worker crashes");
+    process.finish().unwrap();
+}
+
+#[test]
+fn poll_that_had_matched_diverges_after_the_last_checkpoint_of_a_finished_handle() {
+    let cluster = TestCluster::start(1);
+    let (output, error) = spawn_with_worker(
+        &cluster,
+        "run --space test --",
+        "run_worker_that_repeats_a_matched_poll",
+    )
+    .expect_exit(1);
+    let text = output + &error;
+    assert!(text.contains("LateFinish"), "{text}");
+}

@@ -373,6 +373,6 @@ fn worker_may_complete_a_dropped_handle_after_its_own_finish() {
 /// It is expected to fail; see journal/bugs/dropped-handle-finishes-job.md.
 #[test]
 #[should_panic(expected = "is unfinished, so work may be missing")]
-fn worker_that_drops_a_handle_twice_at_one_position_is_restarted() {
+fn worker_that_drops_a_handle_in_a_later_incarnation_is_restarted() {
     expect_three_results("--env PUT_COUNTS=113");
 }

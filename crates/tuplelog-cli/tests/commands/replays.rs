@@ -2,7 +2,7 @@
 
 use std::process::{Command, Output};
 
-use tuplelog::{OpenOptions, template, tuple};
+use tuplelog::{OpenMode, OpenOptions, template, tuple};
 use tuplelog_protocol::job::{REPLAY_COMPLETE_LINE, environment};
 
 use crate::support::{TestCluster, expect_exit, wait_until};
@@ -39,8 +39,12 @@ fn run_worker() {
 }
 
 fn run_with_worker(command: &mut Command) -> Output {
+    run_with_test(command, "replays::run_worker")
+}
+
+fn run_with_test(command: &mut Command, test_name: &str) -> Output {
     command.arg("--").arg(std::env::current_exe().unwrap());
-    command.args(["--exact", "replays::run_worker", "--ignored"]).output().unwrap()
+    command.args(["--exact", test_name, "--ignored"]).output().unwrap()
 }
 
 #[test]
@@ -61,5 +65,40 @@ fn replay_succeeds_only_if_a_detached_thread_repeats_the_log_of_its_handle() {
         assert!(replay_with("SAMPLE", "changed", 1).contains("the replay failed"));
         assert!(replay_with("EXIT", "1", 1).contains(r#"its further handle "model""#));
         replay_with("SAMPLE", "logged", 0);
+    }
+}
+
+/// Puts `SAMPLE` through a further handle in each step. A replay lets the live worker run one more step
+/// between its two opens.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_worker_with_a_monitor() {
+    let mut process = tuplelog::open().unwrap();
+    if std::env::var_os(environment::READ_ONLY_REPLAY).is_some() {
+        let name = format!("driver-{}", std::process::id());
+        let mut driver = OpenOptions::new().name(name).mode(OpenMode::Recover).open().unwrap();
+        driver.put(tuple!["step"]).unwrap();
+        driver.take(&template!["sample", "logged"]).unwrap();
+        driver.finish().unwrap();
+    }
+    let mut monitor = OpenOptions::new().name("monitor").open().unwrap();
+    loop {
+        monitor.put(tuple!["sample", std::env::var("SAMPLE").unwrap().as_str()]).unwrap();
+        process.take(&template!["step"]).unwrap();
+    }
+}
+
+#[test]
+fn replay_compares_the_puts_of_a_handle_whose_log_grows_past_the_own_log() {
+    let (cluster, test_name) = (TestCluster::start(1), "replays::run_worker_with_a_monitor");
+    let mut command = cluster.build_command("run --space test --detach --env SAMPLE=logged");
+    expect_exit(run_with_test(&mut command, test_name), 0);
+    cluster.expect_exit("tuple take sample logged", 0);
+
+    for (sample, expected_code) in [("logged", 0), ("changed", 1)] {
+        let mut command = cluster.build_command("process replay worker-0");
+        let output = run_with_test(command.env("SAMPLE", sample), test_name);
+        let (_, error) = expect_exit(output, expected_code);
+        assert_eq!(error.contains("the replay failed"), expected_code == 1, "{error}");
     }
 }

@@ -325,3 +325,36 @@ fn neither_a_finished_nor_a_blocked_handle_promotes_a_standby_that_replays() {
     observer.put(tuple!["stop"]).unwrap();
     job.expect_exit(0);
 }
+
+/// Skips a duplicate task when its name is refused. A standby crashes after that.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_worker_with_a_duplicate_task() {
+    let mut process = tuplelog::open().unwrap();
+    let is_standby = process.is_standby();
+    let open_task = || OpenOptions::new().name("task").open();
+    if process.restored_checkpoint().is_none() {
+        open_task().unwrap().finish().unwrap();
+        process.put(tuple!["step"]).unwrap();
+        process.take(&template!["continue"]).unwrap();
+        process.checkpoint_and_wait(vec![1]).unwrap();
+    }
+    assert!(matches!(open_task(), Err(Error::AlreadyFinished { .. })));
+    assert!(!is_standby, "the promoted standby crashes");
+    process.finish().unwrap();
+}
+
+#[test]
+fn successor_of_a_promoted_standby_gets_the_same_refusal_of_a_finished_name() {
+    let cluster = start_cluster();
+    let mut command = cluster.build_command("run --space test --standby --");
+    command.arg(std::env::current_exe().unwrap());
+    let test_name = "standbys::run_worker_with_a_duplicate_task";
+    let job = Background::spawn(command.args(["--exact", test_name, "--ignored"]));
+    cluster.expect_exit("tuple read --space test step", 0);
+
+    cluster.0.kill_rack(&find_agent(&cluster).replace("agent", "rack")).unwrap();
+
+    cluster.expect_exit("tuple put --space test continue", 0);
+    job.expect_exit(0);
+}

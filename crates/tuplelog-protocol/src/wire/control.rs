@@ -36,9 +36,9 @@ pub enum ControlRequest {
     Open(Open, OpenGuard),
     /// Returns what `Open` would, but for the current incarnation and without changing anything.
     Describe { space: String, name: String },
-    /// Like `Describe`, for the worker of `standby`. The response is `Opened`, `Promoted`, or
-    /// `IncarnationChanged(0)` if no process has that name.
-    DescribeForStandby { standby: AssignmentId, space: String, name: String },
+    /// Like `Describe`, and records that the worker of `standby` uses the process. `token` identifies a retry.
+    /// The response is `Opened`, `Promoted`, or `IncarnationChanged(0)` if no process has that name.
+    DescribeForStandby { standby: AssignmentId, space: String, name: String, token: u64 },
     /// The response is `Opened` for a takeover, and otherwise `Promoted`.
     Promote(Promotion),
     /// Reports the progress of a recovery, for status and for counting repeated failures.
@@ -132,6 +132,10 @@ pub enum ControlRequest {
     /// Reserves disk space for the last checkpoint of a further handle, which outlasts its `finish` (R31), if
     /// even `spare_bytes` more would cause no pressure. The response is `FlushRoom`. It is not logged.
     ReserveFlushRoom { process: ProcessId, length: u64, spare_bytes: u64 },
+    /// Closes the name of a retained handle to the worker of `standby`, without promoting that (R31).
+    RepeatFinish { standby: AssignmentId, process: ProcessId },
+    /// Like `Finish`, for a further handle that has [`Opened::missed_polls`].
+    FinishAfterPolls { process: ProcessId, incarnation: Incarnation, missed_polls: Vec<u64> },
 }
 
 /// A response of the control shard. Requests whose description names none get `Response::Done`.
@@ -215,6 +219,9 @@ pub struct Opened {
     pub is_held: bool,
     /// Whether an earlier incarnation has called `finish`.
     pub finish_state: FinishState,
+    /// The hashes of the takes with a timeout whose last outcome before the first `finish` was "no match".
+    /// `None` if there was no `finish`, or if it is older than control format 6.
+    pub missed_polls: Option<Vec<u64>>,
     /// The groups of the process. `None` if it is older than control format 4, or was opened or spawned
     /// by such a process. Its collectives then have version 1 or 2, which form no groups.
     pub memberships: Option<Memberships>,

@@ -272,6 +272,8 @@ impl ControlRequest {
             | Self::JoinGroup(_)
             | Self::Spawn { .. }
             | Self::Finish { .. }
+            | Self::FinishAfterPolls { .. }
+            | Self::RepeatFinish { .. }
             | Self::ForceFinish { .. }
             | Self::SubmitJob { .. }
             | Self::ChangeJob { .. }

@@ -3,20 +3,24 @@
 
 use std::collections::BTreeMap;
 
-use crate::ids::{ProcessId, Sequence};
+use crate::call::LastCall;
+use crate::ids::{CallHash, ProcessId, Sequence};
 use crate::job::REPLAY_COMPLETE_LINE;
 
 const AWAITED_PREFIX: &str = "awaited ";
 
-/// Returns the line that awaits the calls of the further handle `id` up to `sequence` or to the end of its log.
+/// Returns the line that awaits the calls of the further handle `id` up to `call` or to the end of its log.
 /// Sequence 0 reports that it has repeated them.
-pub fn format_awaited_line(id: ProcessId, sequence: Sequence) -> String {
-    format!("{AWAITED_PREFIX}{} {}\n", id.0, sequence.0)
+pub fn format_awaited_line(id: ProcessId, call: LastCall) -> String {
+    let hash = u64::from_le_bytes(call.call_hash.0);
+    format!("{AWAITED_PREFIX}{} {} {hash}\n", id.0, call.sequence.0)
 }
 
-fn parse_awaited_line(line: &str) -> Option<(ProcessId, Sequence)> {
-    let (id, sequence) = line.strip_prefix(AWAITED_PREFIX)?.split_once(' ')?;
-    Some((ProcessId(id.parse().ok()?), Sequence(sequence.parse().ok()?)))
+fn parse_awaited_line(line: &str) -> Option<(ProcessId, LastCall)> {
+    let mut words = line.strip_prefix(AWAITED_PREFIX)?.split(' ');
+    let mut parse_number = || words.next()?.parse::<u64>().ok();
+    let (id, sequence) = (ProcessId(parse_number()?), Sequence(parse_number()?));
+    Some((id, LastCall { sequence, call_hash: CallHash(parse_number()?.to_le_bytes()) }))
 }
 
 /// The state of a replay.
@@ -25,7 +29,7 @@ pub struct ReplayReport {
     /// Whether the replayed process has reached the end of its log.
     pub is_own_log_complete: bool,
     /// The further handles that have calls left to repeat, each with the last of those.
-    pub awaited_handles: BTreeMap<ProcessId, Sequence>,
+    pub awaited_handles: BTreeMap<ProcessId, LastCall>,
     /// The number of lines, which increases each second in which an awaited handle makes a call.
     pub line_count: usize,
     /// The first error of any handle.
@@ -39,8 +43,10 @@ impl ReplayReport {
         for line in text.lines() {
             report.line_count += 1;
             match parse_awaited_line(line) {
-                Some((id, Sequence(0))) => _ = report.awaited_handles.remove(&id),
-                Some((id, sequence)) => _ = report.awaited_handles.insert(id, sequence),
+                Some((id, LastCall { sequence: Sequence(0), .. })) => {
+                    _ = report.awaited_handles.remove(&id)
+                }
+                Some((id, call)) => _ = report.awaited_handles.insert(id, call),
                 None if line == REPLAY_COMPLETE_LINE => report.is_own_log_complete = true,
                 None => _ = report.failure.get_or_insert_with(|| line.to_owned()),
             }

@@ -164,6 +164,7 @@ impl Service for ControlService {
         let now = self.clock.advance_to(leader.now());
         if let Ok(Response::Control(response)) = &output.result
             && let ControlResponse::Opened(opened) = &**response
+            && output.event != Some(ControlEvent::StandbyOpened)
         {
             self.record_request(leader.state(), opened.process);
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
@@ -211,9 +212,6 @@ impl Service for ControlService {
             }
             ControlRequest::ServerHeartbeat(heartbeat) => {
                 return self.handle_heartbeat(leader, origin, heartbeat);
-            }
-            ControlRequest::DescribeForStandby { standby, space, name } => {
-                state.describe_for_standby(standby, &space, &name)
             }
             ControlRequest::Describe { space, name } => {
                 state.describe_process(&space, &name).map(ControlResponse::Opened)
@@ -324,7 +322,13 @@ impl ControlService {
             }
             Request::Open(open, guard) => {
                 if let Some(member) = open.worker {
-                    self.verifications.handle_open(leader, &self.health, member, self.clock.now());
+                    self.verifications.handle_open(
+                        leader,
+                        &self.health,
+                        member,
+                        open.worker_epoch,
+                        self.clock.now(),
+                    );
                 }
                 Command::Open(open, guard)
             }
@@ -333,7 +337,8 @@ impl ControlService {
             }
             Request::Promote(promotion) => {
                 let (member, now) = (promotion.standby.process, self.clock.now());
-                self.verifications.handle_open(leader, &self.health, member, now);
+                let epoch = Some(promotion.standby.epoch);
+                self.verifications.handle_open(leader, &self.health, member, epoch, now);
                 Command::Promote(promotion)
             }
             Request::ReportRecovery { process, incarnation, progress } => {
@@ -356,6 +361,15 @@ impl ControlService {
             }
             Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
+            Request::FinishAfterPolls { process, incarnation, missed_polls } => {
+                Command::FinishAfterPolls { process, incarnation, missed_polls }
+            }
+            Request::DescribeForStandby { standby, space, name, token } => {
+                Command::OpenForStandby { standby, space, name, token }
+            }
+            Request::RepeatFinish { standby, process } => {
+                Command::RepeatFinish { standby, process }
+            }
             Request::ForceFinish { process, incarnation } => {
                 Command::UnguardedFinish { process, incarnation }
             }
@@ -475,7 +489,6 @@ impl ControlService {
             }
             Request::Describe { .. }
             | Request::DescribeById { .. }
-            | Request::DescribeForStandby { .. }
             | Request::ListJobs(_)
             | Request::ListJobEvents { .. }
             | Request::GetJobSpec { .. }

@@ -14,8 +14,8 @@ use tuplelog_protocol::job::{
 use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
 use tuplelog_protocol::limits::{
-    MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
-    MAX_SHARD_COUNT,
+    MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_MISSED_POLL_COUNT,
+    MAX_PAGE_LENGTH, MAX_SHARD_COUNT,
 };
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
@@ -39,7 +39,8 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             validate_name("process", &open.name)?;
             validate_space(&open.space, &open.space_settings)
         }
-        ControlRequest::Describe { space, name } => {
+        ControlRequest::Describe { space, name }
+        | ControlRequest::DescribeForStandby { space, name, .. } => {
             validate_name("space", space)?;
             validate_name("process", name)
         }
@@ -59,6 +60,11 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         | ControlRequest::CommitDeferredCheckpoint { manifest, .. } => {
             validate_checkpoint_length(manifest.length)
         }
+        ControlRequest::FinishAfterPolls { missed_polls, .. } => require_range(
+            "the length of missed_polls",
+            missed_polls.len(),
+            1..=MAX_MISSED_POLL_COUNT,
+        ),
         ControlRequest::JoinGroup(Join { group, .. }) => {
             validate_name("group", &group.name)?;
             require_range("the size of the group", group.size, 1..=MAX_GROUP_SIZE)?;

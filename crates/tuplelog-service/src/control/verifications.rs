@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::cluster::WorkerActivity;
 use tuplelog_protocol::control::Open;
-use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
+use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::Response;
 use tuplelog_state::control::{ControlCommand, ControlState, Process, SilenceCause};
@@ -53,12 +53,13 @@ pub(super) struct Verifications {
 
 impl Verifications {
     /// Holds the job of `member` if its other workers may all be gone. This must precede the proposal
-    /// of an open by the worker of `member`, or of the promotion of its standby.
+    /// of an open by the worker of `member`, or of the promotion of its standby. `epoch` is that of the sender.
     pub fn handle_open(
         &mut self,
         leader: &mut impl Leader<ControlService>,
         health: &HealthTable,
         member: ProcessId,
+        epoch: Option<AssignmentEpoch>,
         now: Uptime,
     ) {
         let state = leader.state();
@@ -66,7 +67,10 @@ impl Verifications {
         let silence = self.heard_at.insert(job, now).map(|heard_at| now - heard_at);
         let is_silent = silence.is_none_or(|silence| silence >= SILENCE_TIMEOUT);
         let Some(opener) = state.get_process(member) else { return };
-        let standby_agent = opener.get_standby().map(|(agent, _)| agent);
+        // A worker that returns from a pause may have a standby, and is no restart.
+        let standby =
+            opener.get_standby().filter(|&(_, standby_epoch)| Some(standby_epoch) == epoch);
+        let standby_agent = standby.map(|(agent, _)| agent);
         // An agent reports each exit at once. One that died with the last that started says nothing.
         let max_silence =
             AGENT_SILENCE_TIMEOUT.min(now - self.agent_started_at.unwrap_or_default());

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::call::{Access, Determinant, LastCall};
+use tuplelog_protocol::call::{Determinant, LastCall};
 use tuplelog_protocol::control::{FinishState, Opened};
 use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
 use tuplelog_protocol::message::Response;
@@ -20,6 +20,7 @@ use crate::event::RecoveryStatistics;
 use crate::execution::abort::{compute_abort_hash, create_abort_record, get_start_hash};
 use crate::execution::groups::Groups;
 use crate::execution::live::LiveStep;
+use crate::execution::missed_polls::MissedPolls;
 use crate::execution::plan::{OutputShape, Planner, plan_record};
 use crate::execution::step::{Expectation, Routed, Step};
 use crate::execution::watches::Watches;
@@ -39,10 +40,9 @@ struct CurrentStep {
     live: Option<LiveStep>,
     /// The payloads of the fetcher that belong to this step and have not been consumed.
     unfetched_count: u64,
+    /// Present for a take with a timeout of a further handle.
+    poll_hash: Option<u64>,
 }
-
-/// A program that polls more often in place of a logged `finish` is waiting for a tuple, and has diverged.
-const MAX_REPEATED_POLL_COUNT: u32 = 16;
 
 pub(crate) struct CallExecutor {
     pub fetcher: Fetcher,
@@ -53,7 +53,7 @@ pub(crate) struct CallExecutor {
     pub needs_promotion: bool,
     /// Whether a `finish` follows the frontier call, so that no other call may (R31).
     pub has_logged_finish: bool,
-    repeated_poll_count: u32,
+    pub missed_polls: MissedPolls,
     log: ReplayLog,
     pub space: Space,
     planner: Planner,
@@ -84,7 +84,7 @@ impl CallExecutor {
             },
             needs_promotion: false,
             has_logged_finish: opened.finish_state != FinishState::Unfinished,
-            repeated_poll_count: 0,
+            missed_polls: MissedPolls::new(opened.missed_polls.clone()),
             log: ReplayLog::default(),
             statistics: RecoveryStatistics::default(),
             space: opened.space.clone(),
@@ -113,6 +113,9 @@ impl CallExecutor {
         assert_eq!(log.restore_point, self.last_call);
         self.needs_promotion = false;
         self.log = ReplayLog::new(log, &mut self.fetcher);
+        if let Some(&row) = context.options.awaited_calls.get(&context.process) {
+            self.log.add_earlier_row(row);
+        }
         self.groups.may_be_stale = context.is_read_only();
         self.statistics.frontier = self.log.frontier();
         self.fetcher.fill_window(context);
@@ -178,8 +181,14 @@ impl CallExecutor {
         };
         let call = LastCall { sequence: Sequence(sequence.0 - 1), ..self.last_call };
         let expectation = Expectation::default();
-        self.current =
-            Some(CurrentStep { call, expectation, held: None, live: None, unfetched_count });
+        self.current = Some(CurrentStep {
+            call,
+            expectation,
+            held: None,
+            live: None,
+            unfetched_count,
+            poll_hash: None,
+        });
         self.plan_abort(Step::Record(Bytes::new()));
     }
 
@@ -192,20 +201,14 @@ impl CallExecutor {
         self.check_writable(context)
     }
 
-    /// A program that restores the checkpoint just before its `finish` may repeat the takes that had ended
-    /// its loop. Those find nothing again, without a request. A read may have matched a tuple that remains.
-    fn is_repeated_poll(&self, step: &Step) -> bool {
+    /// Returns whether the next step repeats a poll that had found nothing before the restored checkpoint and
+    /// the logged `finish`. It then finds nothing again, without a request.
+    fn try_repeat_poll(&mut self) -> bool {
         self.has_logged_finish
             && self.log.frontier() > Sequence(0)
             && self.statistics.checkpoint_sequence == self.log.frontier()
-            && self.repeated_poll_count < MAX_REPEATED_POLL_COUNT
-            && match step {
-                Step::Keyed { selectors, timeout: Some(_) } => {
-                    selectors.iter().all(|(_, selector)| selector.access == Access::Take)
-                }
-                Step::Scatter { selector, timeout: Some(_), .. } => selector.access == Access::Take,
-                _ => false,
-            }
+            && (self.later_steps[0].hash_poll(&mut self.hash_buffer))
+                .is_some_and(|hash| self.missed_polls.try_repeat_poll(hash))
     }
 
     /// A withdrawn scatter is in no log, so one can precede a logged `finish`. It waits without a request.
@@ -269,9 +272,8 @@ impl CallExecutor {
                 return Ok(Some(self.output_shape.build_output(&mut self.tuples)));
             };
             let expectation = step.get_expectation();
-            if self.is_repeated_poll(step) {
+            if self.try_repeat_poll() {
                 self.later_steps.pop_front();
-                self.repeated_poll_count += 1;
                 continue;
             }
             if self.is_waiting_past_finish() {
@@ -346,8 +348,16 @@ impl CallExecutor {
         } else {
             self.log.check_call(context, &mut self.fetcher, &mut call, &step)?
         };
-        let mut current =
-            CurrentStep { call, expectation, held: None, live: None, unfetched_count: 0 };
+        let is_further_handle = context.options.is_further_handle();
+        let poll_hash = is_further_handle.then(|| step.hash_poll(&mut self.hash_buffer)).flatten();
+        let mut current = CurrentStep {
+            call,
+            expectation,
+            held: None,
+            live: None,
+            unfetched_count: 0,
+            poll_hash,
+        };
         match action {
             ReplayAction::Replay { match_count } if match_count < expectation.min_match_count => {
                 let cause = DivergenceCause::TimeoutRemoved;
@@ -421,6 +431,10 @@ impl CallExecutor {
         assert!(current.call.sequence >= self.last_call.sequence, "calls complete in order (I2)");
         checkpointer.record_call(context, current.call.sequence, current.expectation);
         self.statistics.replayed_call_count += u64::from(is_replayed);
+        if let Some(hash) = current.poll_hash {
+            // A poll is the only step of its call.
+            self.missed_polls.record_outcome(hash, !self.tuples.is_empty());
+        }
         self.last_call = current.call;
         self.current = None;
         Ok(true)

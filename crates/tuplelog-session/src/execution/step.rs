@@ -140,6 +140,18 @@ impl Step {
         LastCall { sequence: previous.sequence.next(), call_hash }
     }
 
+    /// Returns the hash of the arguments, if the step is a take with a timeout. `buffer` is scratch space.
+    pub fn hash_poll(&self, buffer: &mut Vec<u8>) -> Option<u64> {
+        let has_timeout = matches!(
+            self,
+            Self::Keyed { timeout: Some(_), .. } | Self::Scatter { timeout: Some(_), .. }
+        );
+        (has_timeout && self.get_expectation().is_take).then(|| {
+            self.encode_arguments(buffer, append_tuple);
+            xxh3_64(buffer)
+        })
+    }
+
     /// Timeouts and recorded values are left out, because they may differ between incarnations.
     fn encode_arguments(
         &self,

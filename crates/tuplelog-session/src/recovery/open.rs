@@ -21,7 +21,8 @@ impl Opening {
             Self { token: context.random.u64(..), spaces_version: SpaceTableVersion::default() };
         if let Some(standby) = context.standby {
             let (space, name) = (context.options.space.clone(), context.get_name());
-            let request = ControlRequest::DescribeForStandby { standby, space, name };
+            let request =
+                ControlRequest::DescribeForStandby { standby, space, name, token: opening.token };
             context.send_control(request, Purpose::Open);
         } else if context.is_read_only() {
             let (space, name) = (context.options.space.clone(), context.get_name());

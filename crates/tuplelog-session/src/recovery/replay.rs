@@ -88,6 +88,15 @@ impl ReplayLog {
         }
     }
 
+    /// Adds a row that a live process has since overwritten. A read-only replay may end before the later ones.
+    pub fn add_earlier_row(&mut self, row: LastCall) {
+        if self.verified_sequence < row.sequence && row.sequence < self.frontier {
+            let index = self.rows.partition_point(|(_, other)| other.sequence < row.sequence);
+            // Only the frontier call uses the shard.
+            self.rows.insert(index, (ShardId::CONTROL, row));
+        }
+    }
+
     pub fn frontier(&self) -> Sequence {
         self.frontier
     }

@@ -393,6 +393,8 @@ fn is_write(body: &ClientMessageBody) -> bool {
                 | ControlRequest::Promote(_)
                 | ControlRequest::Spawn { .. }
                 | ControlRequest::Finish { .. }
+                | ControlRequest::FinishAfterPolls { .. }
+                | ControlRequest::RepeatFinish { .. }
         ),
         ClientMessageBody::Shard(_, request) => {
             matches!(

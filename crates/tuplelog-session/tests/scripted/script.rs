@@ -89,6 +89,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         resume_count: None,
         is_held: false,
         finish_state: tuplelog_protocol::control::FinishState::Unfinished,
+        missed_polls: None,
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
         memberships: None,

@@ -77,6 +77,9 @@ fn standby_repeats_the_finish_of_a_retained_handle_without_a_promotion() {
 
     script.start_call(Call::Finish);
 
+    let finish = script.take_request();
+    assert!(matches!(finish.get_control_request(), ControlRequest::RepeatFinish { .. }));
+    script.reply(&finish, Response::Done);
     script.assert_no_request();
     script.take_output();
     assert!(script.session.is_finished());

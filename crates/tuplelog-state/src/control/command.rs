@@ -144,6 +144,22 @@ pub enum ControlCommand {
     EndHoldAtDeadline(JobId),
     /// Fails the job of a held child that has kept its worker from repeating its logs.
     FailBlockedReplay(ProcessId),
+    /// The request `DescribeForStandby`.
+    OpenForStandby {
+        standby: AssignmentId,
+        space: String,
+        name: String,
+        token: u64,
+    },
+    RepeatFinish {
+        standby: AssignmentId,
+        process: ProcessId,
+    },
+    FinishAfterPolls {
+        process: ProcessId,
+        incarnation: Incarnation,
+        missed_polls: Vec<u64>,
+    },
 }
 
 /// Why the leader has not heard the workers of a job.
@@ -273,6 +289,8 @@ pub enum ControlEvent {
     ProcessesAssigned,
     /// A [`ControlCommand::ChangeStandbys`].
     StandbysChanged,
+    /// A [`ControlCommand::OpenForStandby`], which starts no incarnation.
+    StandbyOpened,
     /// A [`ControlCommand::FormGroup`], with or without an effect.
     FormationApplied,
     /// The process reported its frontier, which settles its newest failure.
@@ -286,11 +304,13 @@ impl ControlCommand {
             | Self::CommitDeferredCheckpoint { process, .. }
             | Self::CommitFinalCheckpoint { process, .. }
             | Self::UnguardedFinish { process, .. }
+            | Self::FinishAfterPolls { process, .. }
             | Self::Finish { process, .. } => Some(ControlEvent::UploadEnded(*process)),
             Self::ExpireLeases(_) => Some(ControlEvent::LeasesExpired),
             Self::FormGroup(_) => Some(ControlEvent::FormationApplied),
             Self::Cluster(_) => Some(ControlEvent::ClusterChanged),
             Self::ChangeStandbys { .. } => Some(ControlEvent::StandbysChanged),
+            Self::OpenForStandby { .. } => Some(ControlEvent::StandbyOpened),
             Self::AssignProcesses(..) => Some(ControlEvent::ProcessesAssigned),
             Self::ReportRecovery {
                 process, progress: RecoveryProgress::Replaying { .. }, ..

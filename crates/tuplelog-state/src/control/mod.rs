@@ -27,6 +27,7 @@ mod recoveries;
 mod reports;
 mod retained_handles;
 mod spaces;
+mod standby_handles;
 mod standbys;
 mod supervision;
 mod suspensions;
@@ -134,6 +135,9 @@ impl ControlState {
         let response = match command {
             Command::Open(open, guard) => self.open_guarded_process(open, guard)?,
             Command::Promote(promotion) => self.promote_standby(promotion)?,
+            Command::OpenForStandby { standby, space, name, token } => {
+                self.open_for_standby(standby, &space, &name, token)?
+            }
             Command::ChangeStandbys { ended, started } => {
                 self.change_standbys(&ended, &started);
                 return Ok(Response::Done);
@@ -224,14 +228,17 @@ impl ControlState {
                 return Ok(Response::Done);
             }
             Command::Finish { process, incarnation } => {
-                self.check_worker_is_current(process)?;
-                self.check_opener(process)?;
-                self.check_handles_are_not_suspended(process)?;
-                self.check_finishing_incarnation(process, incarnation)?;
-                if !self.retain_handle(process) {
-                    self.finish_opened_process(process);
-                }
-                return Ok(Response::Done);
+                return respond_with_done(self.finish_for_worker(process, incarnation, Vec::new()));
+            }
+            Command::FinishAfterPolls { process, incarnation, missed_polls } => {
+                return respond_with_done(self.finish_for_worker(
+                    process,
+                    incarnation,
+                    missed_polls,
+                ));
+            }
+            Command::RepeatFinish { standby, process } => {
+                return respond_with_done(self.repeat_finish(standby, process));
             }
             Command::UnguardedFinish { process, incarnation } => {
                 self.check_finishing_incarnation(process, incarnation)?;

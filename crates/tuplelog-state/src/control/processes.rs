@@ -444,6 +444,7 @@ impl ControlState {
                 Some(_) if is_retained => FinishState::Retained,
                 Some(_) => FinishState::Reopened,
             },
+            missed_polls: process.retention.missed_polls.clone(),
             // Commands of older formats fill this field until the migration resets it.
             memberships: process.groups.memberships.clone().filter(|_| self.format >= 4),
             group_origin: GroupOrigin {
@@ -511,6 +512,23 @@ impl ControlState {
         let current = current.ok_or(Refusal::Finished)?;
         if incarnation != current || current == Incarnation(0) {
             return Err(Refusal::Fenced { current });
+        }
+        Ok(())
+    }
+
+    /// Applies the `finish` that a program has called. See [`Opened::missed_polls`].
+    pub(super) fn finish_for_worker(
+        &mut self,
+        id: ProcessId,
+        incarnation: Incarnation,
+        missed_polls: Vec<u64>,
+    ) -> Result<(), Refusal> {
+        self.check_worker_is_current(id)?;
+        self.check_opener(id)?;
+        self.check_handles_are_not_suspended(id)?;
+        self.check_finishing_incarnation(id, incarnation)?;
+        if !self.retain_handle(id, missed_polls) {
+            self.finish_opened_process(id);
         }
         Ok(())
     }

@@ -165,8 +165,7 @@ impl ControlState {
     fn check_no_standby_is_promoted(&self, id: ProcessId) -> Result<(), Refusal> {
         let opener = self.get_process(id).and_then(Process::get_opener);
         let owner = opener.and_then(|opener| self.get_process(opener.process));
-        let is_promoted =
-            owner.is_some_and(|it| it.agent.is_some() && it.epoch == it.standby_epoch);
+        let is_promoted = owner.is_some_and(Process::has_promoted_worker);
         if self.format >= 5 && is_promoted { self.check_opener(id) } else { Ok(()) }
     }
 }

@@ -10,12 +10,15 @@ use std::collections::BTreeSet;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::{Open, RecoveryProgress};
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{
     AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId,
 };
 use tuplelog_protocol::job::{AssignmentId, is_shell_process_name};
 use tuplelog_protocol::message::Refusal;
 
+use super::feed::get_id_range;
+use super::standby_handles::StandbyHandles;
 use super::{ControlState, Process};
 
 /// The part of a process row that decides when retained handles are released.
@@ -40,9 +43,14 @@ pub(super) struct Retention {
     has_reopened_handle: bool,
     /// Whether a worker has tried to open it after its own `finish`. The program then expects a refusal
     /// from there on.
-    was_refused: bool,
+    pub was_refused: bool,
     /// The feed version of the last commit of a `suspend`, after whose saving the program did nothing.
     pub suspend_version: FeedVersion,
+    /// See [`Opened::missed_polls`](tuplelog_protocol::control::Opened::missed_polls).
+    #[serde(with = "AddedIn::<6>")]
+    pub missed_polls: Option<Vec<u64>>,
+    #[serde(with = "AddedIn::<6>")]
+    pub standby_handles: StandbyHandles,
 }
 
 impl Retention {
@@ -117,12 +125,18 @@ impl ControlState {
     ) -> Result<Option<Incarnation>, Refusal> {
         let worker = open.worker.zip(open.worker_epoch);
         let worker = worker.map(|(process, epoch)| AssignmentId { process, epoch });
+        if let Some(worker) = worker {
+            self.check_no_repeated_finish(worker, id, open.token)?;
+        }
         if let Some(handle) = worker.and_then(|worker| self.get_reopenable_handle(id, worker)) {
             return Ok(Some(handle.incarnation));
         }
-        if let Some(handle) = self.tables.retained_handles.get_mut(&id) {
-            handle.retention.was_refused |=
-                handle.get_opener() == worker && handle.open_token != Some(open.token);
+        if let Some(handle) = self.tables.retained_handles.get(&id) {
+            if let Some(worker) = worker.filter(|&it| handle.get_opener() == Some(it))
+                && handle.open_token != Some(open.token)
+            {
+                self.record_refused_open(id, worker.process);
+            }
             return Err(Refusal::Finished);
         }
         let is_foreign = |handle: &Process| {
@@ -132,6 +146,18 @@ impl ControlState {
         if self.get_process(id).is_some_and(is_foreign) { Err(Refusal::Finished) } else { Ok(None) }
     }
 
+    /// Records that a worker of `owner` has tried to open the handle `id` after its own `finish` of that.
+    pub(super) fn record_refused_open(&mut self, id: ProcessId, owner: ProcessId) {
+        let Some(handle) = self.get_process_row_mut(id) else { return };
+        if !std::mem::replace(&mut handle.retention.was_refused, true)
+            && self.format >= 6
+            && let Some((_, job)) = self.get_member(owner)
+            && self.get_held_revision(job).is_some()
+        {
+            self.get_verification_mut(job).refused_handles.insert(id);
+        }
+    }
+
     /// Lets the next incarnation of `owner` open the handles that were finished beside the current one,
     /// even under the same epoch. A program can open its own process again, and an agent that has lost the
     /// record of a worker starts it again. No worker has epoch 0.
@@ -139,6 +165,11 @@ impl ControlState {
         let Process { worker_epoch, epoch, .. } = self.tables.processes[&owner];
         if worker_epoch != Some(epoch) {
             self.pin_retained_handles(owner);
+        }
+        let process = self.tables.processes.get_mut(&owner).expect("it was read");
+        let standby_handles = &mut process.retention.standby_handles;
+        if worker_epoch == Some(epoch) || standby_handles.has_opened(epoch, owner) {
+            standby_handles.forget_finishes(epoch);
         }
         let process = &self.tables.processes[&owner];
         for id in &process.retention.handles {
@@ -162,7 +193,13 @@ impl ControlState {
 
     /// Makes process `id` unfinished again, if it is a retained handle.
     pub(super) fn restore_retained_handle(&mut self, id: ProcessId) {
-        if let Some(handle) = self.remove_retained_handle(id) {
+        if let Some(mut handle) = self.remove_retained_handle(id) {
+            // Its job may have ended. It leaves that job, because a replay spawns nothing.
+            if let Some(job) = handle.job.take().and_then(|job| self.tables.jobs.get_mut(job)) {
+                job.process_ids.remove(get_id_range(id));
+                job.process_count -= 1;
+                job.finished_count -= 1;
+            }
             let owner = handle.worker.expect("a retained handle has an owner");
             self.tables
                 .processes
@@ -195,12 +232,13 @@ impl ControlState {
     }
 
     /// Finishes process `id` as a retained handle, if its worker can be restarted. Returns whether it did.
-    pub(super) fn retain_handle(&mut self, id: ProcessId) -> bool {
+    pub(super) fn retain_handle(&mut self, id: ProcessId, missed_polls: Vec<u64>) -> bool {
         let Some(owner) = self.get_owner(id).filter(|_| self.format >= 5) else { return false };
         let handle = &self.tables.processes[&id];
-        // A job counts the finish of each member once.
+        // A `spawn` in another space has made the handle a member of an implicit job, without a launch.
+        let implicit_job = handle.job;
         if self.tables.processes[&owner].is_finished()
-            || handle.job.is_some()
+            || (handle.job.is_some() && (self.format < 6 || handle.launch.is_some()))
             || is_shell_process_name(&handle.name)
         {
             return false;
@@ -214,8 +252,16 @@ impl ControlState {
         let owner_incarnation = self.tables.processes[&owner].incarnation;
         let retention = &mut self.tables.processes.get_mut(&id).expect("it was read").retention;
         retention.owner_incarnation = owner_incarnation;
+        // A successor that has restored a checkpoint knows only the polls after it.
+        if self.format >= 6 && retention.finish_version.is_none() {
+            retention.missed_polls = Some(missed_polls);
+        }
         (retention.finish_version, retention.owner_checkpoint) = (Some(version), checkpoint);
+        if let Some(job) = implicit_job.and_then(|job| self.tables.jobs.get_mut(job)) {
+            job.finished_count += 1;
+        }
         self.move_to_retained_handles(id, owner);
+        self.stop_awaiting_checkpoint(implicit_job, id);
         self.stop_awaiting_checkpoint(job, id);
         true
     }
@@ -354,7 +400,11 @@ impl ControlState {
             // A resume can retain a handle again whose commits follow its `finish`.
             let versions = handle.retention.get_version_before_checkpoint().0.min(end)..=end;
             // A promoted standby takes a handle over only when it next changes it.
-            if is_of_worker(handle) || (process.epoch == process.standby_epoch && end == u64::MAX) {
+            let is_open_in_standby = match self.format {
+                ..6 => process.epoch == process.standby_epoch,
+                6.. => process.retention.standby_handles.has_opened(process.epoch, id),
+            };
+            if is_of_worker(handle) || (is_open_in_standby && end == u64::MAX) {
                 worker_versions.insert(versions.clone());
             }
             all_versions.insert(versions);

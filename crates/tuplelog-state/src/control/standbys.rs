@@ -21,7 +21,10 @@ impl Process {
 
     /// Returns whether its current worker is a promoted standby.
     pub fn has_promoted_worker(&self) -> bool {
-        self.agent.is_some() && self.epoch == self.standby_epoch
+        // The start of the next standby changes `standby_epoch`.
+        self.agent.is_some()
+            && (self.epoch == self.standby_epoch
+                || self.retention.standby_handles.has_epoch(self.epoch))
     }
 
     /// Returns the lowest epoch that no assignment or standby has had.
@@ -84,7 +87,7 @@ impl ControlState {
     }
 
     /// Refuses a standby that has ended, or that was promoted and then replaced.
-    fn check_standby(&self, standby: AssignmentId) -> Result<(), Refusal> {
+    pub(super) fn check_standby(&self, standby: AssignmentId) -> Result<(), Refusal> {
         let process = self.get_process(standby.process).ok_or(Refusal::Finished)?;
         let is_promoted = process.epoch == standby.epoch && process.agent.is_some();
         if is_promoted || self.get_standby_agent(standby).is_some() {
@@ -95,7 +98,7 @@ impl ControlState {
     }
 
     /// Describes the process `name` in `space` to the worker of `standby`, until that is promoted.
-    pub fn describe_for_standby(
+    pub(super) fn describe_for_standby(
         &self,
         standby: AssignmentId,
         space: &str,

@@ -40,6 +40,9 @@ pub(super) struct Verification {
     /// Whether a worker has failed in it.
     #[serde(with = "AddedIn::<5>")]
     has_failure: bool,
+    /// The finished handles that a worker has first tried to open again in it.
+    #[serde(with = "AddedIn::<6>")]
+    pub refused_handles: BTreeSet<ProcessId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -155,12 +158,17 @@ impl ControlState {
     }
 
     /// Undoes what the last hold of `job` has recorded, if the job stopped before it ended. Nothing was
-    /// logged then, so no log needs its acceptances, and its new children belong to no program.
+    /// logged then, so no log needs its acceptances or refusals, and its new children belong to no program.
     pub(super) fn revert_unfinished_hold(&mut self, job: JobId) {
         let Some(verification) = self.get_verification(job).cloned() else { return };
         for (id, accepted) in verification.replaced_acceptances {
             if let Some(process) = self.get_process_row_mut(id) {
                 process.accepted_incarnation = accepted;
+            }
+        }
+        for id in verification.refused_handles {
+            if let Some(process) = self.get_process_row_mut(id) {
+                process.retention.was_refused = false;
             }
         }
         for id in verification.new_children {

@@ -150,6 +150,7 @@ fn answer_open(open: Open) -> ControlResponse {
         resume_count: None,
         is_held: false,
         finish_state: tuplelog_protocol::control::FinishState::Unfinished,
+        missed_polls: None,
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
         memberships: None,

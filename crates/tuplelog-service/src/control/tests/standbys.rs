@@ -1,7 +1,7 @@
 use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::LivenessReport;
-use tuplelog_protocol::control::{Promotion, Takeover};
+use tuplelog_protocol::control::{Promotion, RecoveryProgress, Takeover};
 use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
 use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
 
@@ -395,4 +395,27 @@ fn second_handle_of_a_promoted_standby_starts_no_hold() {
 
         assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
     }
+}
+
+#[test]
+fn second_handle_of_a_promoted_standby_starts_no_hold_beside_the_next_standby() {
+    let mut harness = start_job_with(5, build_job(1));
+    let agent = (0..5).find(|&agent| !harness.list_assignments(agent).is_empty()).unwrap();
+    harness.disconnect_machine(agent);
+    harness.run_with_reports(1.5);
+    let (agent, assignment) = harness.list_standbys().remove(0);
+    let (standby, process) = (assignment.get_id(), assignment.process);
+    let takeover =
+        Some(Takeover { process, incarnation: Incarnation(2), token: 9, position: Sequence(0) });
+    harness.call_control(ControlRequest::Promote(Promotion { standby, takeover }));
+    let (incarnation, progress) = (Incarnation(2), RecoveryProgress::Live);
+    harness.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
+    harness.disconnect_machine(agent);
+    harness.run_with_reports(1.5);
+    assert_eq!(harness.list_standbys().len(), 1);
+    assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
+
+    harness.call_control(ControlRequest::Promote(Promotion { standby, takeover: None }));
+
+    assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
 }

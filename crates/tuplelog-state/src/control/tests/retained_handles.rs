@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::control::{Branch, FinishState, Promotion, Takeover};
-use tuplelog_protocol::job::{AssignmentId, format_shell_process_name};
+use tuplelog_protocol::job::{AssignmentId, JobState, format_shell_process_name};
 
 use super::*;
 
@@ -83,19 +83,56 @@ impl Fixture {
     }
 
     fn start_standby(&mut self) -> AssignmentId {
-        self.state.add_agent(2, 2, 1);
+        self.start_standby_on(2)
+    }
+
+    fn start_standby_on(&mut self, agent: u64) -> AssignmentId {
+        self.state.add_agent(agent, 2, 1);
         let epoch = self.state.build_next_assignment(self.worker.process).unwrap().epoch;
         let placement = ProcessPlacement {
             process: self.worker.process,
             epoch,
-            agent: AgentId(2),
+            agent: AgentId(agent),
             assignment_bytes: 1,
             previous_agent: None,
         };
         let command =
             ControlCommand::ChangeStandbys { ended: Vec::new(), started: vec![placement] };
         self.state.run_command(command).unwrap();
-        self.state.list_assignments(2)[0].get_id()
+        self.state.list_assignments(agent)[0].get_id()
+    }
+
+    fn open_for_standby(
+        &mut self,
+        standby: AssignmentId,
+        name: &str,
+        token: u64,
+    ) -> Result<(), Refusal> {
+        let (space, name) = (SPACE.into(), name.into());
+        self.state
+            .run_command(ControlCommand::OpenForStandby { standby, space, name, token })
+            .map(drop)
+    }
+
+    /// Promotes `standby`, which is on agent 2, through its own process.
+    fn promote_standby(&mut self, standby: AssignmentId) {
+        let process = standby.process;
+        let incarnation = self.state.get_process(process).unwrap().incarnation.next();
+        let takeover = Some(Takeover { process, incarnation, token: 99, position: Sequence(1) });
+        self.state.run_command(ControlCommand::Promote(Promotion { standby, takeover })).unwrap();
+        self.worker = self.state.list_assignments(2).remove(0);
+    }
+
+    /// Finishes the handle `tile`, and starts a standby that repeats this with the token 1.
+    fn repeat_finish_in_standby(&mut self) -> AssignmentId {
+        self.commit_own_checkpoints(1);
+        let process = self.open_and_finish("tile");
+        let standby = self.start_standby();
+        self.open_for_standby(standby, "worker-0", 1).unwrap();
+        self.open_for_standby(standby, "tile", 1).unwrap();
+        self.state.run_command(ControlCommand::RepeatFinish { standby, process }).unwrap();
+        self.state = ControlState::restore_snapshot(&self.state.encode_snapshot()).unwrap();
+        standby
     }
 
     fn suspend_job(&mut self) {
@@ -313,6 +350,31 @@ fn name_that_was_refused_to_its_worker_is_opened_only_from_a_checkpoint_before_t
 }
 
 #[test]
+fn stop_within_a_hold_reverts_only_the_refusals_of_that_hold() {
+    for is_refused_before_hold in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.open_and_finish("setup");
+        if is_refused_before_hold {
+            fixture.open_handle("setup").unwrap_err();
+        }
+        for is_changed in [true, false] {
+            fixture.suspend_job();
+            fixture.resume_job(JobChange::Resume);
+            fixture.open_handle("worker-0").unwrap();
+            fixture.open_and_finish("setup");
+            if is_changed {
+                fixture.open_handle("setup").unwrap_err();
+            }
+        }
+
+        fixture.restart_worker();
+        fixture.report_restore(1);
+
+        assert_eq!(fixture.open_handle("setup").is_err(), is_refused_before_hold);
+    }
+}
+
+#[test]
 fn resume_finishes_a_handle_that_the_last_program_has_only_opened_again() {
     let mut fixture = Fixture::new();
     let tile = fixture.open_and_finish("tile");
@@ -354,22 +416,44 @@ fn hold_awaits_a_handle_that_has_finished_since_the_checkpoint() {
     }
 }
 
+#[test]
+fn successor_opens_a_finished_handle_that_has_spawned_in_another_space() {
+    for has_child_finished in [false, true] {
+        let mut fixture = Fixture::new();
+        for incarnation in 1..4 {
+            let (worker, worker_epoch) = (Some(fixture.worker.process), Some(fixture.worker.epoch));
+            let open = build_open("tile", incarnation - 1, incarnation);
+            let open = Open { space: "other".into(), worker, worker_epoch, ..open };
+            fixture.state.run_command(build_first_open(open)).unwrap();
+            let tile = fixture.state.find_process_id("other", "tile").unwrap();
+            fixture.state.run_command(build_spawn(tile, incarnation, 1, "child")).unwrap();
+            if has_child_finished {
+                fixture.state.finish_process(tile.next());
+            }
+            fixture.state.assert_invariants();
+
+            fixture.state.request_finish(tile, incarnation).unwrap();
+
+            assert!(fixture.has_log(tile));
+            let jobs = fixture.state.list_jobs();
+            assert_eq!((jobs.len(), jobs[1].state == JobState::Finished), (2, has_child_finished));
+            fixture.restart_worker();
+        }
+    }
+}
+
 /// It is expected to fail; see journal/bugs/finished-handle-blocks-successor.md.
 #[test]
 #[should_panic(expected = "the successor is refused")]
-fn successor_opens_a_finished_handle_that_has_spawned_in_another_space() {
+fn successor_opens_a_refused_name_from_a_checkpoint_that_was_saved_before_the_finish() {
     let mut fixture = Fixture::new();
-    let (worker, worker_epoch) = (Some(fixture.worker.process), Some(fixture.worker.epoch));
-    let open = Open { space: "other".into(), worker, worker_epoch, ..build_open("tile", 0, 1) };
-    fixture.state.run_command(build_first_open(open)).unwrap();
-    let tile = fixture.state.find_process_id("other", "tile").unwrap();
-    fixture.state.run_command(build_spawn(tile, 1, 1, "child")).unwrap();
-    fixture.state.request_finish(tile, 1).unwrap();
+    fixture.open_and_finish("tile");
+    fixture.open_handle("tile").unwrap_err();
+    fixture.commit_own_checkpoints(1);
     fixture.restart_worker();
+    fixture.report_restore(1);
 
-    let worker_epoch = Some(fixture.worker.epoch);
-    let open = Open { space: "other".into(), worker, worker_epoch, ..build_open("tile", 1, 2) };
-    fixture.state.run_command(build_first_open(open)).expect("the successor is refused");
+    fixture.open_handle("tile").expect("the successor is refused");
 }
 
 #[test]
@@ -516,24 +600,89 @@ fn standby_must_repeat_a_finish_that_the_hold_after_a_resume_awaits() {
 
 #[test]
 fn handle_that_a_promoted_standby_has_yet_to_take_over_keeps_the_logs_that_it_encloses() {
+    for (is_opened, has_next_standby) in [(true, false), (true, true), (false, false)] {
+        let mut fixture = Fixture::new();
+        fixture.open_handle("stage").unwrap();
+        let standby = fixture.start_standby();
+        if is_opened {
+            fixture.open_for_standby(standby, "stage", 1).unwrap();
+        }
+        fixture.promote_standby(standby);
+        if has_next_standby {
+            let next_standby = fixture.start_standby_on(3);
+            fixture.open_for_standby(next_standby, "stage", 2).unwrap();
+        }
+        fixture.commit_own_checkpoints(2);
+        let task = fixture.open_and_finish("task");
+
+        fixture.commit_own_checkpoints(3);
+
+        assert_eq!(fixture.has_log(task), is_opened, "has_next_standby is {has_next_standby}");
+    }
+}
+
+#[test]
+fn checkpoint_of_a_replaced_worker_is_refused_after_the_start_of_the_next_standby() {
     let mut fixture = Fixture::new();
-    fixture.open_handle("stage").unwrap();
+    let stage = fixture.open_handle("stage").unwrap().process;
     let standby = fixture.start_standby();
-    let takeover = Takeover {
-        process: standby.process,
-        incarnation: Incarnation(2),
-        token: 9,
-        position: Sequence(0),
-    };
-    let promotion = ControlCommand::Promote(Promotion { standby, takeover: Some(takeover) });
-    fixture.state.run_command(promotion).unwrap();
-    fixture.worker = fixture.state.list_assignments(2).remove(0);
-    fixture.commit_own_checkpoints(2);
-    let task = fixture.open_and_finish("task");
+    fixture.open_for_standby(standby, "stage", 1).unwrap();
+    fixture.promote_standby(standby);
 
-    fixture.commit_own_checkpoints(3);
+    fixture.start_standby_on(3);
 
-    assert!(fixture.has_log(task));
+    assert!(fixture.state.commit_manifest(stage, build_manifest(1, 1, 1)).is_err());
+}
+
+#[test]
+fn name_that_was_refused_to_a_standby_is_refused_to_its_successor() {
+    for (token_before_promotion, opens_after_promotion, is_refused) in
+        [(1, false, false), (2, false, true), (1, true, true)]
+    {
+        let mut fixture = Fixture::new();
+        let standby = fixture.repeat_finish_in_standby();
+        let result = fixture.open_for_standby(standby, "tile", token_before_promotion);
+        assert_eq!(result, Err(Refusal::Finished));
+        fixture.promote_standby(standby);
+        if opens_after_promotion {
+            assert_eq!(fixture.open_handle("tile"), Err(Refusal::Finished));
+        }
+
+        fixture.restart_worker();
+        fixture.report_restore(2);
+
+        assert_eq!(fixture.open_handle("tile").is_err(), is_refused);
+    }
+}
+
+#[test]
+fn standby_that_opens_its_own_process_again_may_repeat_a_finished_handle() {
+    let mut fixture = Fixture::new();
+    let standby = fixture.repeat_finish_in_standby();
+    for (token, is_opened) in [(1, false), (2, true)] {
+        fixture.open_for_standby(standby, "worker-0", token).unwrap();
+        assert_eq!(fixture.open_for_standby(standby, "tile", token).is_ok(), is_opened);
+    }
+
+    let mut fixture = Fixture::new();
+    let standby = fixture.repeat_finish_in_standby();
+    fixture.promote_standby(standby);
+    fixture.open_handle("worker-0").unwrap();
+    fixture.open_handle("tile").unwrap();
+}
+
+#[test]
+fn repeated_finish_keeps_the_missed_polls_of_the_first() {
+    let mut fixture = Fixture::new();
+    let Opened { process, incarnation, .. } = fixture.open_handle("drain").unwrap();
+    let finish = ControlCommand::FinishAfterPolls { process, incarnation, missed_polls: vec![7] };
+    fixture.state.run_command(finish).unwrap();
+    fixture.restart_worker();
+    fixture.open_and_finish("drain");
+
+    fixture.restart_worker();
+
+    assert_eq!(fixture.open_handle("drain").unwrap().missed_polls, Some(vec![7]));
 }
 
 #[test]
