@@ -53,7 +53,7 @@ and the drain was then refused. That is inferred: 13 runs did not fail, and a ru
 
 Three losses remained. One added server retired the restored replicas in their first run or after a reboot. Several, as the majority of their control shard,
 sent maps that deleted them. And the model that fixed those two found a third: a server that is declared lost during the restore is still a member, so its marks
-were believed when it returned.
+were believed when it returned, and the cluster stayed down.
 
 **Cause.** Each rule guessed from marks and placement versions which side is the old one. After a restore that has served, neither is.
 

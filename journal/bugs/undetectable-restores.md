@@ -53,7 +53,8 @@ rendezvous directory, and refuses a store that lacks it
 run with that directory. The first version counted the starts, [which was wrong in five ways](start-count-misjudged-copies.md).
 
 What remains is a copy made *while the server runs*, followed by a crash of the machine, and any cluster without that directory. Detecting
-the first would take a write to the shared directory for each commit.
+the first would take a write to the shared directory for each commit. So this is a choice of cost, and no proof: without that write, the copy has the files of a server
+that crashed at the time of the copy and was moved, as the Slurm script does after the loss of a node. Refusing both would end every such job until an operator acts, and neither way brings the writes back.
 [`sole_replica_serves_live_copy.py`](../../tools/known_issues/sole_replica_serves_live_copy.py) shows it, and is expected to fail.
 
 A copy of one *replicated* server that starts in place of its original has no marker. It is verified like a moved one, and so serves

@@ -24,9 +24,14 @@ def run_resume(binary: str, directory: Path, mode: str | None = None) -> tuple[b
     cluster.start_servers("s0")
     with tuplelog.open(cluster.client_file, "data", "taker") as taker:
         taker.take(("item",))
-    cluster.power_off("s0", "s1")
-    for name in ["disk"] if mode == "control" else paths:
-        cluster.copy_directory(directory / name, paths[name])
+    cluster.stop_servers("s0", "s1")
+    cluster.copy_directory(directory / "disk", paths["disk"])
+    # A snapshot keeps the change times of the links, by which the server recognizes a copy.
+    for path in (directory / "memory").glob("*/*"):
+        if not path.is_symlink():
+            (paths["memory"] / path.parent.name / path.name).write_bytes(path.read_bytes())
+    if mode == "control":
+        cluster.power_off("s0")
     cluster.start_servers("s0", "s2")
     try:
         found = tuplelog.open(cluster.client_file, "data", "late", deadline=15).try_take(("item",))

@@ -9,6 +9,8 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
+use crate::fs::ignore_not_found;
+
 /// The default parent. No backup or disk snapshot contains it, and a reboot empties it.
 pub const MEMORY_PARENT: &str = "/dev/shm";
 /// The default parent with `replica_count` 1. A sole replica serves with or without a marker, so
@@ -17,6 +19,8 @@ pub const PERSISTENT_PARENT: &str = "/var/tmp";
 
 const NAME_PREFIX: &str = "tuplelog-markers-";
 const LINK_NAME: &str = "data-directory";
+/// A link whose target is the change time of [`LINK_NAME`], which no copy preserves.
+const CREATION_LINK_NAME: &str = "created";
 /// `TMPFS_MAGIC` and `RAMFS_MAGIC` of `statfs(2)`.
 const MEMORY_FILE_SYSTEM_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
@@ -28,9 +32,14 @@ pub fn is_on_memory_file_system(path: &Path) -> io::Result<bool> {
 /// Returns the marker directory in `parent` for the canonical `data_path`, and creates it if needed.
 /// The caller holds the lock of `data_path`.
 pub fn open_marker_directory(parent: &Path, data_path: &Path) -> io::Result<PathBuf> {
-    let mut directories = list_marker_directories(parent)?.into_iter();
-    if let Some((path, _)) = directories.find(|(_, target)| target == data_path) {
-        return Ok(path);
+    let directories = list_marker_directories(parent)?.into_iter();
+    for (path, _) in directories.filter(|(_, target)| target == data_path) {
+        // A copy would vouch for the data directory of the same backup. Markers on a disk vouch for nothing.
+        if !is_copy(&path) || !is_on_memory_file_system(parent)? {
+            return Ok(path);
+        }
+        tracing::warn!("the rollback markers in {path:?} are a copy; discarding them");
+        fs::remove_dir_all(path)?;
     }
     let directory = tempfile::Builder::new()
         .prefix(NAME_PREFIX)
@@ -45,8 +54,24 @@ pub fn open_marker_directory(parent: &Path, data_path: &Path) -> io::Result<Path
 pub fn link_marker_directory(directory: &Path, data_path: &Path) -> io::Result<()> {
     match symlink(data_path, directory.join(LINK_NAME)) {
         Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-        result => result,
+        Err(cause) => Err(cause),
+        Ok(()) => {
+            let path = directory.join(CREATION_LINK_NAME);
+            ignore_not_found(fs::remove_file(&path))?;
+            symlink(read_creation_time(directory)?, path)
+        }
     }
+}
+
+fn read_creation_time(directory: &Path) -> io::Result<PathBuf> {
+    let metadata = directory.join(LINK_NAME).symlink_metadata()?;
+    Ok(format!("{}.{:09}", metadata.ctime(), metadata.ctime_nsec()).into())
+}
+
+/// Returns false for a `directory` from before 0.5.0, which has no [`CREATION_LINK_NAME`].
+fn is_copy(directory: &Path) -> bool {
+    let recorded_time = fs::read_link(directory.join(CREATION_LINK_NAME));
+    recorded_time.is_ok_and(|time| read_creation_time(directory).ok() != Some(time))
 }
 
 /// Removes this user's marker directories in `parent` whose data directory `is_selected` accepts.

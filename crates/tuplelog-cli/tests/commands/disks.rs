@@ -138,7 +138,13 @@ fn server_with_an_old_disk_and_its_old_rollback_marker_rebuilds_the_outdated_rep
     damage_each_server(Loss::Replicas, |directory, copy, _| {
         fs::remove_dir_all(directory).unwrap();
         fs::rename(copy, directory).unwrap();
-        copy_directory(&copy.with_extension("markers"), &find_markers(directory).unwrap());
+        // As after a snapshot of the memory, the links of the marker directory are unchanged.
+        let markers = find_markers(directory).unwrap();
+        for entry in fs::read_dir(copy.with_extension("markers")).unwrap().map(Result::unwrap) {
+            if entry.file_type().unwrap().is_file() {
+                fs::copy(entry.path(), markers.join(entry.file_name())).unwrap();
+            }
+        }
     });
 }
 

@@ -76,17 +76,32 @@ fn read_identities(cluster: &TestCluster) -> [Vec<u8>; 3] {
 
 #[test]
 fn machine_restored_with_its_whole_disk_blocks_until_the_current_server_is_up() {
+    verify_restored_machine_blocks(false);
+}
+
+#[test]
+fn machine_restored_with_a_copy_of_its_markers_blocks_until_the_current_server_is_up() {
+    verify_restored_machine_blocks(true);
+}
+
+fn verify_restored_machine_blocks(restores_markers: bool) {
     let mut cluster = start_with_items("");
     cluster.0.kill_node("server-2").unwrap();
     // Every shard has a leader without server-2 once this has found no match.
     assert_eq!(open_process(&cluster, "probe").try_take(&template![ANY]).unwrap(), None);
     back_up_server(&cluster, "server-0");
+    let markers = find_markers(&get_data_directory(&cluster, "server-0")).unwrap();
+    let marker_backup = cluster.0.directory().join("markers");
+    copy_directory(&markers, &marker_backup);
     // Within one boot a majority suffices.
     spawn_servers(&mut cluster, &["server-0"]);
     take_items(&cluster, ITEM_COUNT, get_item_length);
 
     cut_power(&cluster);
     restore_server(&cluster, "server-0");
+    if restores_markers {
+        copy_directory(&marker_backup, &markers);
+    }
     spawn_servers(&mut cluster, &["server-0", "server-2"]);
     wait_for_log(&cluster, "server-0", "start its server");
     let status = wait_for_status(&cluster, "the status names the cause", |status| {
