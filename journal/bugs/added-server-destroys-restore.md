@@ -73,6 +73,9 @@ and stores that in a file, because it would ignore the added server after a rest
 **Cost.** An added server that runs or resumes before the restored servers have restarted stops them until an operator acts. One control entry and one synced file on each server for
 each new leader process. Up to 650 bytes in a heartbeat, a map and a check response. One thread.
 
+**A refused server kept serving.** It stayed up to show a mistaken restore to the others. Two such servers, resumed beside a restarted restore, led their shards again, and 2 or 3 of 8 reads missed half
+of the new puts. A refused server now answers no request, and exits after 10 s.
+
 **The stricter test had timed out** in 3 of 3 runs, and that was a real gap. It required that `server-0` and `server-1` retire all 25 replicas, and each retired 19. The other
 6 were those that had moved to the added server and come back under a new id with the drain. The added server addresses that id, so the restored replica never
 asked it, and those shards kept a restored majority. Now the whole server stops.
@@ -83,7 +86,9 @@ the two tests `replica_that_was_added_after_a_backup_does_not_retire_*` and `sto
 ## Still open
 
 Added servers that are the majority of the control shard serve the abandoned history, on each shard of which they have a majority. While the restored servers are
-down, they have the disks and the messages of a cluster with a minority down, which has to serve.
+down, they have the disks and the messages of a cluster with a minority down, which has to serve. Added servers that resume from a pause serve in the same way until their
+first heartbeat is refused. If both histories have a control leader, a server is refused only when it reaches that of the other. So either side can be the one that exits. Of 6 runs with two or three
+resumed servers, those exited in 3, once after a stale read, and the restored servers in the other 3. A leader could yield when an active member shows it a map of another history; that was not built.
 [`added_majority_serves_abandoned_history.py`](../../tools/known_issues/added_majority_serves_abandoned_history.py) shows that, and is expected to fail.
 
 Two histories conflict only if each has a token after the backup. The abandoned one has none if it ended before 0.5.0, or if the backup was made while its control leader kept

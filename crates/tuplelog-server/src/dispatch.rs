@@ -168,6 +168,7 @@ impl Dispatcher {
                 CoordinatorEvent::CheckpointReserveChanged(reserve_bytes) => {
                     self.broadcast_input(|| EngineInput::CheckpointReserve(reserve_bytes));
                 }
+                CoordinatorEvent::Refused => self.broadcast_input(|| EngineInput::StopServing),
                 CoordinatorEvent::LeadersChanged(routes) => self.announce_leaders(&routes),
                 CoordinatorEvent::Bootstrapped => self.deliveries.push_back(Delivery::Bootstrapped),
             }

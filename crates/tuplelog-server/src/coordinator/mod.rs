@@ -46,6 +46,9 @@ const MAX_LIVENESS_DELAY: Duration = Duration::from_millis(250);
 /// The same for a renewal is the lease divided by this.
 const RENEWAL_DELAY_DIVISOR: u32 = 10;
 const RELAY_INTERVAL: Duration = Duration::from_millis(500);
+/// A refused server that has had a map exits after this long. The others were restored while it ran,
+/// perhaps by mistake, which only its replicas can show them.
+const REFUSAL_EXIT_DELAY: Duration = Duration::from_secs(10);
 /// Further renewals are dropped until the next heartbeat; their holders renew again.
 const MAX_RENEWAL_COUNT: usize = 1 << 17;
 
@@ -65,6 +68,8 @@ pub enum CoordinatorEvent {
     EvictionChanged(Option<EvictionCause>),
     /// Tell every engine to keep this many bytes free for the largest checkpoint.
     CheckpointReserveChanged(u64),
+    /// Tell every engine to stop serving, because of a [`StoreRefusal`].
+    Refused,
 }
 
 /// Why the control shard refuses the heartbeats of a store.
@@ -85,7 +90,8 @@ pub struct Coordinator {
     pub placement_versions: BTreeMap<ShardId, PlacementVersion>,
     /// See [`ServerHeartbeat::history`].
     pub history: HistoryReport,
-    refusal: Option<StoreRefusal>,
+    /// The first refusal, and the time at which the server exits.
+    refusal: Option<(StoreRefusal, Instant)>,
     /// See [`VerificationReport::unrecorded_losses`].
     unrecorded_losses: BTreeSet<StoreId>,
     started_at: Instant,
@@ -297,10 +303,9 @@ impl Coordinator {
         self.reports.values().map(|report| report.pressure).max().unwrap_or_default()
     }
 
-    /// Returns the refusal of the control shard if this server must stop. One that has had a map
-    /// stays: the others were restored while it ran, perhaps by mistake, which only its replicas show.
-    pub fn get_refusal(&self) -> Option<StoreRefusal> {
-        self.refusal.filter(|_| self.map.placements.is_empty())
+    /// Returns the refusal of the control shard if this server must exit at `now`.
+    pub fn get_refusal(&self, now: Instant) -> Option<StoreRefusal> {
+        self.refusal.filter(|(_, exit_at)| *exit_at <= now).map(|(refusal, _)| refusal)
     }
 
     /// Returns the next thing for the driver to do.
@@ -357,14 +362,16 @@ impl Coordinator {
     fn handle_heartbeat_reply(&mut self, now: Instant, reply: HeartbeatReply) {
         let refusal = (reply.abandoned_replica.map(StoreRefusal::AbandonedReplica))
             .or(reply.has_history_conflict.then_some(StoreRefusal::HistoryConflict));
-        let previous = std::mem::replace(&mut self.refusal, refusal);
-        if let Some(refusal) = refusal {
-            if previous.is_none() {
-                tracing::error!(
-                    ?refusal,
-                    "a restore from an older backup has separated this server from the control shard"
-                );
-            }
+        if let (None, Some(refusal)) = (self.refusal, refusal) {
+            tracing::error!(
+                "a restore has separated this server from the control shard; it stops serving"
+            );
+            let delay =
+                if self.map.placements.is_empty() { Duration::ZERO } else { REFUSAL_EXIT_DELAY };
+            self.refusal = Some((refusal, now + delay));
+            self.events.push_back(CoordinatorEvent::Refused);
+        }
+        if self.refusal.is_some() {
             return;
         }
         self.unrecorded_losses.clear();
@@ -479,7 +486,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn refused_server_stops_only_if_it_has_had_no_map() {
+    fn refused_server_stops_serving_and_delays_its_exit_if_it_has_had_a_map() {
         let server = ServerDescriptor { store: StoreId(1), name: "a".into(), rack: "a".into() };
         let (now, map) = (Instant::now(), crate::engine::create_bootstrap_map(server.store));
         for (map, expected) in [(Arc::default(), Some(StoreRefusal::HistoryConflict)), (map, None)]
@@ -488,7 +495,10 @@ mod tests {
             coordinator.map = map;
             let reply = HeartbeatReply { has_history_conflict: true, ..Default::default() };
             coordinator.handle_heartbeat_reply(now, reply);
-            assert_eq!(coordinator.get_refusal(), expected);
+            coordinator.handle_heartbeat_reply(now, HeartbeatReply::default());
+            assert!(matches!(coordinator.poll_event(), Some(CoordinatorEvent::Refused)));
+            assert_eq!(coordinator.get_refusal(now), expected);
+            assert!(coordinator.get_refusal(now + REFUSAL_EXIT_DELAY).is_some());
         }
     }
 

@@ -56,6 +56,8 @@ pub enum EngineInput {
     OtherLogs(OtherLogs),
     /// The disk space to keep free for the largest checkpoint.
     CheckpointReserve(u64),
+    /// The store belongs to another history than the control shard, so it answers no further request.
+    StopServing,
     /// The share of the disk that its commits leave to bulk transfers.
     BulkShare(Share),
     /// The wall clock, as the time since the Unix epoch. It may have stepped since the last reading.

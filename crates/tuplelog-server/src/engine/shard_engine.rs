@@ -43,6 +43,7 @@ pub(super) struct ShardEngine<S: Service> {
     flushes: FlushQueue,
     fetches: BTreeMap<u64, PendingFetch>,
     fetch_count: u64,
+    is_serving: bool,
     fetched_bytes: u64,
     processed_at: Instant,
     next_report_at: Instant,
@@ -76,6 +77,7 @@ impl<S: Service> ShardEngine<S> {
             flushes: FlushQueue::default(),
             fetches: BTreeMap::new(),
             fetch_count: 0,
+            is_serving: true,
             fetched_bytes: 0,
             processed_at: now,
             next_report_at: now,
@@ -280,6 +282,10 @@ impl<S: Service> ShardEngine<S> {
 impl<S: Service> Engine for ShardEngine<S> {
     fn handle_input(&mut self, now: Instant, input: EngineInput) {
         match input {
+            EngineInput::StopServing => self.is_serving = false,
+            EngineInput::Request(origin, shard, _) if !self.is_serving => {
+                self.replicas.reply(shard, origin, Err(Refusal::NotLeader(None)))
+            }
             EngineInput::Request(origin, shard, request) => {
                 self.handle_request(now, origin, shard, request)
             }

@@ -149,7 +149,7 @@ impl Coordination<'_> {
         if let Err(cause) = driver.poll(context) {
             tracing::warn!(%cause, "cannot connect to another server");
         }
-        if let Some(refusal) = driver.endpoint_mut().get_refusal() {
+        if let Some(refusal) = driver.endpoint_mut().get_refusal(now) {
             self.mailboxes.stop(Err(match refusal {
                 StoreRefusal::AbandonedReplica(shard) => {
                     describe_abandoned_replica(self.config, shard)

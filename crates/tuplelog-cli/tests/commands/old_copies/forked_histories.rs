@@ -79,7 +79,7 @@ fn wait_for_new_history(cluster: &TestCluster, names: &[&str]) {
 #[test]
 fn added_server_that_runs_through_a_restore_blocks_it_until_it_is_undone() {
     let (mut cluster, markers) = (start_with_items(""), tempfile::tempdir_in("/dev/shm").unwrap());
-    let (_, server) = add_server_after_backup(&mut cluster, markers.path());
+    let (mut command, server) = add_server_after_backup(&mut cluster, markers.path());
     cluster.expect_exit("node drain server-2 --wait", 0);
     put_items(&cluster, ITEM_COUNT..2 * ITEM_COUNT);
     wait_until_healthy(&cluster);
@@ -98,11 +98,11 @@ fn added_server_that_runs_through_a_restore_blocks_it_until_it_is_undone() {
         cluster.0.kill_all().unwrap();
     }
 
+    drop(server);
     SERVERS.iter().for_each(|name| undo_restore(&cluster, name));
+    let _server = Background::spawn(&mut command);
     spawn_servers(&mut cluster, &SERVERS);
     take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
-    server.send_signal(Signal::TERM);
-    server.expect_exit(0);
 }
 
 #[test]
@@ -126,6 +126,35 @@ fn added_server_that_is_paused_through_a_restore_deletes_no_later_put() {
     cluster.0.start_stopped_nodes().unwrap();
     take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
     assert_replicas_kept(&cluster, &SERVERS);
+}
+
+#[test]
+fn added_servers_that_resume_beside_the_restarted_restore_exit() {
+    let (mut cluster, markers) = (start_with_items(""), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (_, first) = add_server_after_backup(&mut cluster, markers.path());
+    let mut command = build_added_server_command(&cluster, "server-4", markers.path());
+    let servers = [first, Background::spawn(&mut command)];
+    wait_for_status(&cluster, "5 servers are registered", |status| status.servers.len() == 5);
+    cluster.expect_exit("node drain server-0 --wait", 0);
+    cluster.expect_exit("node activate server-0", 0);
+    wait_for_status(&cluster, "the control shard has 5 replicas", |status| {
+        status.healthy && status.shards[0].servers.len() == 5
+    });
+    servers.iter().for_each(|server| server.send_signal(Signal::STOP));
+    cluster.0.kill_all().unwrap();
+    restore_stopped_servers(&mut cluster);
+    put_items(&cluster, ITEM_COUNT..2 * ITEM_COUNT);
+    wait_for_new_history(&cluster, &SERVERS);
+    cut_power(&cluster);
+    cluster.0.start_stopped_nodes().unwrap();
+
+    servers.iter().for_each(|server| server.send_signal(Signal::CONT));
+
+    for server in servers {
+        let (_, error) = server.expect_exit(1);
+        assert!(error.contains("restored from an older backup"), "{error}");
+    }
+    take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
 }
 
 #[test]
