@@ -10,4 +10,10 @@
 tested it, and did not write it, found two regressions. Only a first incarnation bypasses a hold, so an interrupted command in a worker stalled a resume
 for 30 s. And the second open created a deleted space again. The change was reverted.
 
-**Still open.** A fix needs a withdrawal that leaves the incarnation usable. `take_of_a_command_keeps_its_position_in_the_queue` is expected to fail.
+**Fix.** The command makes one call with a timeout, and a signal expires that timeout at once. The shard then decides between the match and the timeout,
+as for any other, so the incarnation stays usable and no second open is needed.
+
+**Cost.** None.
+
+**Tests.** `take_of_a_command_keeps_its_position_in_the_queue` failed before. `interrupted_command_prints_an_earlier_match_and_finishes_its_process`
+and `deletion_of_the_space_ends_a_waiting_command` cover the ends of the call.

@@ -96,6 +96,8 @@ pub(crate) struct Context {
     pub open_token: u64,
     /// Whether nothing may go beyond the log, because the job has not been verified yet (R26).
     pub is_held: bool,
+    /// Whether the timeout of every take and read counts as expired.
+    pub are_timeouts_expired: bool,
     /// Whether the program has asked for `is_suspend_requested`, and so will call `suspend`.
     pub is_cooperative: bool,
     /// See [`WorkerActivity::is_stoppable`](tuplelog_protocol::cluster::WorkerActivity::is_stoppable).
@@ -147,6 +149,7 @@ impl Context {
             standby: options.standby.filter(|_| options.mode == OpenMode::Recover),
             open_token: 0,
             is_held: false,
+            are_timeouts_expired: false,
             is_cooperative: false,
             is_stoppable: false,
             uses_checkpoints: Cell::new(false),
@@ -309,6 +312,11 @@ impl Context {
             let due_since = request.unanswered_since.map(|since| since.max(progress_at));
             Some((&request.purpose, self.router.get_stall(*id)?, due_since))
         })
+    }
+
+    /// Returns whether the timeout of a take or read, which ends at `expires_at`, has expired.
+    pub fn is_timeout_expired(&self, expires_at: Instant) -> bool {
+        self.are_timeouts_expired || expires_at <= self.now
     }
 
     /// Lists the parts of the current step that a full shard has refused, each with the cause.

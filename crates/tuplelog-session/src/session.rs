@@ -167,6 +167,11 @@ impl Session {
         }
     }
 
+    /// Expires the timeout of the current take or read, and those of all later ones.
+    pub fn expire_timeouts(&mut self, now: Instant) {
+        self.advance(now, |context| context.are_timeouts_expired = true);
+    }
+
     /// Returns whether the program should call `checkpoint` now.
     pub fn is_checkpoint_due(&self, now: Instant) -> bool {
         let process = self.process.as_ref().filter(|_| self.is_active());

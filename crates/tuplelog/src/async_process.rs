@@ -4,10 +4,12 @@ use std::fmt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
+use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_session::{Call, CallOutput, Durability, OpenMode, Session, SessionOptions};
 use tuplelog_transport::Dialer;
 
@@ -191,6 +193,37 @@ impl AsyncProcess {
             Box::pin(self.begin_attempt()).await?;
         }
         Ok(())
+    }
+
+    /// A `take_timeout` or `read_timeout` that also times out when `stop` completes. Every later
+    /// timeout of the handle then expires at once.
+    #[doc(hidden)]
+    pub async fn match_until(
+        &mut self,
+        template: Template,
+        access: Access,
+        timeout: Duration,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Option<Tuple>> {
+        let call = match access {
+            Access::Take => Call::Take { template, timeout: Some(timeout) },
+            Access::Read => Call::Read { template, timeout: Some(timeout) },
+        };
+        self.check_no_exchange()?;
+        check_take_templates(&call)?;
+        self.skip_aborted_attempts().await?;
+        let driver = self.driver.get()?;
+        let start = |session: &mut Session| session.start_call(Instant::now(), call);
+        let mut completion =
+            std::pin::pin!(driver.run(start, |_, progress| progress.output.take()));
+        let output = tokio::select! {
+            output = &mut completion => output,
+            () = stop => {
+                driver.lock().session_mut().expire_timeouts(Instant::now());
+                completion.await
+            }
+        };
+        Ok(crate::calls::expect_tuple(output?).expect("the output of a take or read is `Tuple`"))
     }
 
     /// Starts `call` and sends its first requests. The background task does the rest.

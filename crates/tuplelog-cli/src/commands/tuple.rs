@@ -23,9 +23,8 @@ use crate::payloads::{ensure_space_exists, list_tuple_page, load_tuples};
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
 
-/// A wait is a series of calls with this timeout, so that Ctrl-C can end it between two of them
-/// and leave no waiter behind that would take a tuple.
-const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Stands for no limit. A signal ends a wait by expiring its timeout, so the call must have one.
+const MAX_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 const UNAVAILABLE_DEADLINE: Duration = Duration::from_secs(20);
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const NO_MATCH_EXIT_CODE: u8 = 3;
@@ -154,21 +153,18 @@ async fn match_tuple(
     let template = Template(arguments.fields);
     template.validate()?;
     let mut signals = StopSignals::install()?;
-    let (start_time, timeout) = (Instant::now(), arguments.timeout.unwrap_or(Duration::MAX));
+    let (start_time, timeout) = (Instant::now(), arguments.timeout.unwrap_or(MAX_TIMEOUT));
     tokio::select! {
         result = arguments.space.wait_until_created(global, timeout) => result?,
         signal = signals.receive_signal() => return Ok(get_exit_code(signal)),
     }
     let mut process = arguments.space.open_process(global).await?;
-    let exit_code = loop {
-        let remaining = timeout.saturating_sub(start_time.elapsed()).min(CALL_TIMEOUT);
-        let tuple = match (access, remaining.is_zero()) {
-            (Access::Take, true) => process.try_take(&template).await?,
-            (Access::Read, true) => process.try_read(&template).await?,
-            (Access::Take, false) => process.take_timeout(&template, remaining).await?,
-            (Access::Read, false) => process.read_timeout(&template, remaining).await?,
-        };
-        if let Some(tuple) = tuple {
+    let remaining = timeout.saturating_sub(start_time.elapsed()).min(MAX_TIMEOUT);
+    let mut stop_signal = None;
+    let stop = async { stop_signal = Some(signals.receive_signal().await) };
+    let tuple = process.match_until(template, access, remaining, stop).await?;
+    let exit_code = match (tuple, stop_signal) {
+        (Some(tuple), _) => {
             global.print_report(&convert_to_json(&tuple), &format_contents(&tuple)).map_err(
                 |cause| {
                     // This is no `io::Error`, so that a broken pipe is reported too.
@@ -178,14 +174,12 @@ async fn match_tuple(
                     )
                 },
             )?;
-            break ExitCode::SUCCESS;
+            ExitCode::SUCCESS
         }
-        if remaining.is_zero() {
+        (None, Some(signal)) => get_exit_code(signal),
+        (None, None) => {
             global.print_report(&json!(null), "no match")?;
-            break ExitCode::from(NO_MATCH_EXIT_CODE);
-        }
-        if let Ok(signal) = tokio::time::timeout(Duration::ZERO, signals.receive_signal()).await {
-            break get_exit_code(signal);
+            ExitCode::from(NO_MATCH_EXIT_CODE)
         }
     };
     process.finish().await?;

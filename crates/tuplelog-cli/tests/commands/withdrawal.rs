@@ -237,9 +237,7 @@ fn take_of_a_killed_command_is_withdrawn() {
     assert_eq!(cluster.get_json("tuple take --timeout 0 item any"), json!(["item", 1]));
 }
 
-/// It is expected to fail; see journal/bugs/shell-take-starves.md.
 #[test]
-#[should_panic(expected = "the command lost its position")]
 fn take_of_a_command_keeps_its_position_in_the_queue() {
     let cluster = TestCluster::start(0);
     let mut producer = cluster.open_process("producer");
@@ -255,6 +253,44 @@ fn take_of_a_command_keeps_its_position_in_the_queue() {
 
     assert_eq!(first.expect_exit(0).0, "(\"item\", 1)\n", "the command lost its position");
     assert_eq!(second.join().unwrap(), Ok(tuple!["item", 2]));
+}
+
+#[test]
+fn interrupted_command_prints_an_earlier_match_and_finishes_its_process() {
+    let cluster = TestCluster::start(0);
+    cluster.get_json("space create test");
+    for (template, is_matched) in [("item any", true), ("item any", false), ("any any", false)] {
+        let take = Background::spawn(&mut cluster.build_command(&format!("tuple take {template}")));
+        wait_until("the take", || cluster.get_json("status")["blocked"].get(0).cloned());
+        take.send_signal(Signal::STOP);
+        if is_matched {
+            cluster.get_json("tuple put item 1");
+        }
+        take.send_signal(Signal::INT);
+        take.send_signal(Signal::CONT);
+
+        let (output, _) = take.expect_exit(if is_matched { 0 } else { 130 });
+
+        assert_eq!(output.contains("item"), is_matched);
+        wait_for_waiter_count(&cluster, 0);
+        let processes = cluster.get_json("process list");
+        assert!(processes.as_array().unwrap().iter().all(|it| it["state"] == "finished"));
+    }
+}
+
+#[test]
+fn deletion_of_the_space_ends_a_waiting_command() {
+    let cluster = TestCluster::start(0);
+    for template in ["item any", "any any"] {
+        cluster.get_json("space create test");
+        let take = Background::spawn(&mut cluster.build_command(&format!("tuple take {template}")));
+        wait_until("the take", || cluster.get_json("status")["blocked"].get(0).cloned());
+
+        cluster.get_json("space delete test");
+
+        take.expect_exit(1);
+        assert_eq!(cluster.get_json("space list"), json!([]));
+    }
 }
 
 #[test]

@@ -281,7 +281,11 @@ impl LiveStep {
                     self.send_part(context, self.home_shard, Operation::Record(None));
                 }
             },
-            Some(StepPhase::Wait { expires_at, .. }) if *expires_at > context.now => return,
+            Some(StepPhase::Wait { expires_at, .. })
+                if !context.is_timeout_expired(*expires_at) =>
+            {
+                return;
+            }
             // The shard decides between the match and the timeout, in whichever order it gets the
             // two requests, and the response to `Try` carries that decision (R11).
             Some(StepPhase::Wait { shard, selector, .. }) => {

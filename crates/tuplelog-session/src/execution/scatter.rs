@@ -111,7 +111,8 @@ impl Scatter {
     }
 
     pub fn poll(&mut self, context: &mut Context, watches: &mut Watches) -> Option<ScatterResult> {
-        self.has_expired |= self.expires_at.take_if(|time| *time <= context.now).is_some();
+        self.has_expired |=
+            self.expires_at.take_if(|time| context.is_timeout_expired(*time)).is_some();
         if matches!(self.attempt, AttemptState::Parked(_)) {
             watches.ignore_contended_shards(context);
         }
