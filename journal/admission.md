@@ -51,7 +51,7 @@ The table has one run of `hundreds_of_producers_wait_at_the_disk_quota` in each 
 That also delayed a lone producer after the pressure had ended, and a scenario requires it to continue within 1 s. So the limit is 200 times the
 latency of the refusal, between 250 ms and 4 s. At a lower load, that passed in 74 s on 2 cores, beside 116 s with the limit of 250 ms. It was not run on 1 core.
 
-Not built: a probe without the payload would remove the remaining 100 MB/s, and a queue on the leader would bound each wait. Both need new messages.
+A probe without the payload, and a queue on the leader, [were built later](bugs/producers-pass-deadline-at-quota.md).
 
 ## Reads
 

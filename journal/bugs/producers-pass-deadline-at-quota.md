@@ -1,13 +1,32 @@
-# Producers passed their deadline at a disk quota, once
+# Producers passed their deadline at a disk quota
 
 **Found by** a model that ran the tests of the command line, with 20 threads on 32 cores under a load of about 130.
 
 **How it showed.** In `hundreds_of_producers_wait_at_the_disk_quota`, 191 of 300 producers of 1 MiB tuples waited 120 s for a chunk shard, and failed. The
 consumer then timed out.
 
-**What the output shows.** The consumer failed last, and had to: the items of the failed producers were never put. The other 109 producers did not fail
-during its wait, and a producer ends only when all 684 ids are assigned. So about 493 MiB passed through a quota of 256 MiB, and the consumer did free room.
-That fits a slow drain in which some producers [lose every retry](../admission.md#repeating-refused-chunks), since refused puts have no order.
+**Reproduction.** The whole test on one core beside one busy loop, which left it about a third of that core. In two runs, 251 and 234 producers failed. The consumer took tuples
+throughout, so it was a slow drain and no stall.
 
-**Not established.** The output has no timestamps, so it does not exclude a stall after the last id was assigned. 16 further runs, two or three at a time
-under a load of about 100, passed in 37 to 54 s. Neither the code nor the test was changed.
+**Causes.**
+
+- Refused puts had no order. On one whole core, the median put of 16 kB tuples took 7 s, and the slowest 99 s.
+- The repetitions of 300 producers took the processor from the consumer. Each carried its payload, and only chunks backed off beyond 250 ms.
+
+**Fix.**
+
+- A claim states how long its put has waited. Below `Full`, a shard holds back a backlog put while older ones wait. Only a lack of room adds a put to that queue, so it ends after the pressure.
+- A refused put is repeated as a probe without payloads, under its own request id.
+- Slow refusals also lengthen the backoff of small puts and of demand queries, but only to an eighth of the wait. A pipeline with short waits repeats as often as before.
+
+**A wrong guess** was that the payloads were most of the load. With the queue and the probe alone, the drain on one core was no faster: the wakeups for 3,000 small requests
+each second cost as much.
+
+**Cost.** The wire format. A put that has waited takes one more round trip. After the pressure, a shard admits its queue at about 1 MiB for each repetition, and a producer that crashed
+in it delays new puts for 2 to 10 s. On an overloaded server, a put that has waited long learns of a blocked consumer up to 4 s late.
+
+**What remains.** The test needs about 90 s of processor time. With a third of a core it still fails, for 183 and 11 producers. Puts that pass by demand on a shard that stays `Full` have
+no order: an older one may not be the one that a consumer needs.
+
+**Tests.** `new_put_does_not_overtake_a_refused_one_under_any_leader`, `refused_chunks_are_admitted_in_the_order_of_their_waits` and
+`refused_chunk_is_sent_again_only_after_a_successful_probe` failed before. `crashed_producers_delay_the_next_put_briefly_and_no_covered_put` limits the cost.

@@ -1,7 +1,5 @@
 # Repeated large reads deadlocked at the memory limit
 
-**The deadlock is fixed. Long waits remain open.**
-
 **Found by** two models at once, on real processes: the author of [the order of refused reads](simultaneous-reads-test-times-out.md), and one that tested it. The bug is older than that change.
 
 **How it showed.** 40 to 60 processes repeated a `read_all` and a checkpoint, without a fault. After 0 to 59 reads, none completed any more. Many held 9 to 11 of their 12 parts.
@@ -28,9 +26,23 @@ In one run of each version, on a busy machine, these were the completed reads, a
 
 **Cost.** The memory can exceed `Depleted` by one read for each permit. No format changes.
 
-**Still open.** If a read takes about a tenth of the limit, the memory stays full of parts, and the reads pass one at a time. The lowest id keeps overtaking another reader of the next
-round, whose permits block the current one. Of 40 readers, 36 completed no read in 90 s. Six stalled holders on one shard could also still deadlock, which was not seen.
-A full fix would reserve the memory of a call on all its shards before any part is logged, which needs a new request.
-
 **Tests.** `depleted_memory_admits_one_large_read_for_each_checkpoint` and `readers_with_lower_ids_get_few_further_permits_and_end_no_earlier_one` failed before.
-`tools/known_issues/repeated_large_reads_wait_for_minutes.py` is expected to fail.
+
+## The long waits that remained
+
+**How they showed.** If a read took about a tenth of the limit, 36 of 40 readers completed no read in 90 s.
+
+**Cause.** Each shard formed its rounds by its own clock, so the shards disagreed on them, and only the process id was common. The lowest id kept overtaking a reader
+of the next round, whose permits blocked the current one. A permit also admitted the next read of its holder until the shard had learned of the checkpoint between the two.
+
+**Fix.** Tickets replace the rounds, as in Lamport's bakery algorithm. A refusal offers one above all that the shard has seen. The client sends the same ticket to all shards, and keeps
+it until its next checkpoint, so a process that needs two reads for a checkpoint completes both. A permit admits no later ticket. That of an earlier incarnation ranks last, because
+its successor has a new ticket. In one run of 40 readers under 12 MiB, at a load of 200, 160 reads took 14 s in the median and at most 18 s.
+
+**A wrong guess** was that a fix must reserve the memory of a call on all its shards. A common order was enough.
+
+**Cost.** The wire format. A reader far from the front repeats its request up to 1 s apart, instead of 250 ms. Six stalled holders on one shard could still deadlock, which was not seen.
+
+**Tests.** `processes_that_repeat_a_large_read_are_admitted_in_turn` and `permit_of_an_earlier_incarnation_blocks_no_reader_at_depleted_memory` failed before.
+`repeated_reads_of_all_tuples_complete_in_every_process` replaces the script that showed the waits on real servers.
+`readers_with_lower_ids_get_few_further_permits_and_end_no_earlier_one` has the same assertions, but now delays readers with equal tickets, since a later one no longer overtakes.

@@ -26,8 +26,6 @@ SCRIPTS = [
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
     "reinstalled_servers_found_second_cluster",
-    "repeated_large_reads_wait_for_minutes",
-    "refused_puts_have_no_order",
     "cancelled_put_leaves_chunks",
     "copied_agents_share_id",
     "partial_restore_cannot_be_confirmed",

@@ -12,12 +12,20 @@ pub struct RouterConfig {
     pub min_backoff: Duration,
     /// The upper limit of that delay.
     pub max_backoff: Duration,
-    /// For a chunk that a full shard has refused, and whose put only lengthens a backlog, that limit
-    /// rises to this many times the latency of the refusal. Each repetition carries the payload, so
-    /// many producers would otherwise saturate the servers, and starve the consumers.
+    /// For a put that a full shard has refused, and that only lengthens a backlog, that limit rises to
+    /// this many times the latency of the refusal. Hundreds of producers then leave a busy server to
+    /// the consumers.
     pub backlog_backoff_ratio: u32,
-    /// The upper limit of the delay of such a chunk. It is at least `max_backoff`.
+    /// The upper limit of the delay of such a put. It is at least `max_backoff`.
     pub max_backlog_backoff: Duration,
+    /// Beyond `max_backoff`, that delay is at most the age of the request divided by this.
+    pub backlog_backoff_age_divisor: u32,
+    /// For a refused large read, the limit rises to this time for each reader that precedes it.
+    pub backoff_per_reader: Duration,
+    /// The upper limit of the delay of such a read. It is at least `max_backoff`.
+    pub max_reader_backoff: Duration,
+    /// A put that a full shard has refused is repeated without its payloads if they have this length.
+    pub min_probed_put_bytes: u64,
     /// How long to wait before trying another server, when any can answer. It doubles with each try.
     pub failover_timeout: Duration,
     /// How long to wait before repeating a request to the same leader. It doubles with each try.
@@ -79,6 +87,10 @@ impl Default for RouterConfig {
             max_backoff: Duration::from_millis(250),
             backlog_backoff_ratio: 200,
             max_backlog_backoff: Duration::from_secs(4),
+            backlog_backoff_age_divisor: 8,
+            backoff_per_reader: Duration::from_millis(50),
+            max_reader_backoff: Duration::from_secs(1),
+            min_probed_put_bytes: 4 << 10,
             failover_timeout: Duration::from_millis(750),
             retransmit_timeout: Duration::from_secs(4),
             max_timeout: Duration::from_secs(30),

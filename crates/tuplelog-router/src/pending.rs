@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{Call, Operation};
-use tuplelog_protocol::claim::PutPart;
+use tuplelog_protocol::claim::{Claim, PutPart, PutProbe};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
@@ -51,6 +51,10 @@ pub(crate) struct PendingRequest {
     /// The last target that answered `NotLeader`.
     pub refused_by: Option<(StoreId, Term)>,
     pub busy_cause: Option<BusyCause>,
+    /// Whether the last transmission was a `ProbePut` in place of the message.
+    pub is_probing: bool,
+    /// Whether that probe has succeeded, so that the next transmission is the message itself.
+    pub is_admissible: bool,
     /// When a healthy leader last refused it for the sake of another client.
     pub postponed_at: Option<Instant>,
     pub failure_count: u32,
@@ -74,6 +78,8 @@ impl PendingRequest {
             healthy_at: now,
             refused_by: None,
             busy_cause: None,
+            is_probing: false,
+            is_admissible: false,
             postponed_at: None,
             failure_count: 0,
             timeout_count: 0,
@@ -181,6 +187,26 @@ impl PendingRequest {
         (initial_timeout * (1 << self.timeout_count.min(6))).min(config.max_timeout)
     }
 
+    /// Returns what to transmit now: the message, or a probe for a put that is likely to be refused again.
+    pub fn select_message(&mut self, config: &RouterConfig) -> Arc<ClientMessage> {
+        let is_refused = !std::mem::take(&mut self.is_admissible)
+            && matches!(self.busy_cause, Some(BusyCause::Full | BusyCause::NeedsPermit));
+        let probe = is_refused.then(|| self.create_put_probe(config)).flatten();
+        self.is_probing = probe.is_some();
+        probe.map_or_else(|| Arc::clone(&self.message), Arc::new)
+    }
+
+    fn create_put_probe(&self, config: &RouterConfig) -> Option<ClientMessage> {
+        let ClientMessageBody::Shard(shard, Request::ClaimedPut(claim, part)) = &self.message.body
+        else {
+            return None;
+        };
+        let (part, length) =
+            part.omit_payloads().filter(|(_, length)| *length >= config.min_probed_put_bytes)?;
+        let request = Request::ProbePut(Box::new(PutProbe { claim: *claim, part, length }));
+        Some(ClientMessage { id: self.message.id, body: ClientMessageBody::Shard(*shard, request) })
+    }
+
     /// Returns whether the request is a chunk whose put lacks a claim to the space of its full shard,
     /// or a permit.
     pub fn is_refused_backlog_chunk(&self) -> bool {
@@ -203,13 +229,39 @@ impl PendingRequest {
         failure.echo_at.is_some_and(|time| time <= self.sent_at)
     }
 
-    pub fn back_off(&mut self, config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) {
-        let max_backoff = if self.target.is_some() && self.is_refused_backlog_chunk() {
-            ((now - self.sent_at) * config.backlog_backoff_ratio)
-                .clamp(config.max_backoff, config.max_backlog_backoff)
-        } else {
-            config.max_backoff
+    /// Makes the repetitions of a refused read carry `read_ticket`.
+    pub fn attach_read_ticket(&mut self, read_ticket: u64) {
+        if let (Some(call), Some(shard)) = (self.get_call(), self.get_shard()) {
+            let claim = Claim { read_ticket, ..Claim::default() };
+            let request = Request::ClaimedPut(claim, Box::new(PutPart::Call(call.clone())));
+            let body = ClientMessageBody::Shard(shard, request);
+            self.message = Arc::new(ClientMessage { id: self.message.id, body });
+        }
+    }
+
+    fn get_max_backoff(&self, config: &RouterConfig, now: Instant) -> Duration {
+        let is_backlog_put = match &self.message.body {
+            ClientMessageBody::Shard(_, Request::QueryDemand(_)) => true,
+            ClientMessageBody::Shard(_, Request::ClaimedPut(claim, _)) => {
+                claim.get_pressure_limit() == Pressure::Full
+            }
+            _ => false,
         };
+        let backoff = match self.target.and(self.busy_cause) {
+            Some(BusyCause::ReadQueued { position, .. }) => {
+                (config.backoff_per_reader * position).min(config.max_reader_backoff)
+            }
+            Some(BusyCause::Full) if is_backlog_put => ((now - self.sent_at)
+                * config.backlog_backoff_ratio)
+                .min((now - self.created_at) / config.backlog_backoff_age_divisor)
+                .min(config.max_backlog_backoff),
+            _ => Duration::ZERO,
+        };
+        backoff.max(config.max_backoff)
+    }
+
+    pub fn back_off(&mut self, config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) {
+        let max_backoff = self.get_max_backoff(config, now);
         let backoff = (config.min_backoff * (1 << self.failure_count.min(10))).min(max_backoff);
         self.failure_count = self.failure_count.saturating_add(1);
         self.target = None;

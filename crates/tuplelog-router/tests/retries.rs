@@ -30,6 +30,8 @@ struct Fixture {
     route: ShardRoute,
     silent_store: Option<StoreId>,
     queried_stores: Vec<StoreId>,
+    /// The number of transmitted requests that had the payload of a chunk.
+    sent_chunk_count: usize,
 }
 
 impl Fixture {
@@ -42,6 +44,7 @@ impl Fixture {
             route: create_route(1, Some(STORES[0])),
             silent_store: None,
             queried_stores: Vec::new(),
+            sent_chunk_count: 0,
         }
     }
 
@@ -62,7 +65,8 @@ impl Fixture {
                 self.router.handle_timeout(self.now);
             }
             while let Some(transmit) = self.router.poll_transmit() {
-                if matches!(transmit.message.body, ClientMessageBody::Shard(..)) {
+                if let ClientMessageBody::Shard(_, request) = &transmit.message.body {
+                    self.sent_chunk_count += usize::from(request.get_chunk().is_some());
                     receivers.push(transmit.store);
                 } else if Some(transmit.store) != self.silent_store {
                     self.queried_stores.push(transmit.store);
@@ -153,16 +157,38 @@ fn transient_refusals_and_disconnects_are_retried_after_a_backoff() {
     assert_eq!(fixture.router.poll_completion(), None);
 }
 
-#[test]
-fn slow_refusals_lengthen_the_backoff_of_a_chunk_until_its_tuple_is_awaited() {
+fn create_chunk_part() -> Box<PutPart> {
     let (process, sequence) = (ProcessId(1), Sequence(1));
     let (space, incarnation, call_hash) = Default::default();
     let owner = ChunkOwner::Put { sequence, index: 0, digest: Digest([0; 16]) };
-    let part = Box::new(PutPart::Chunk(StoreChunk {
+    Box::new(PutPart::Chunk(StoreChunk {
         header: CallHeader { space, process, incarnation, sequence, call_hash },
         chunk: ChunkId { process, owner, part: 0 },
         payload: Payload(vec![0; 1 << 20].into()),
-    }));
+    }))
+}
+
+#[test]
+fn refused_chunk_is_sent_again_only_after_a_successful_probe() {
+    let mut fixture = Fixture::new();
+    let id = fixture.send(Request::ClaimedPut(Claim::default(), create_chunk_part()));
+    for _ in 0..10 {
+        assert!((0..=1000).any(|_| !fixture.advance(1).is_empty()));
+        fixture.reply(STORES[0], id, Err(Refusal::Busy(BusyCause::Full)));
+    }
+    assert_eq!(fixture.advance(300), [STORES[0]]);
+    assert_eq!(fixture.sent_chunk_count, 1);
+
+    for _ in 0..2 {
+        fixture.reply(STORES[0], id, Ok(Response::Admissible));
+        fixture.advance(1);
+        assert_eq!((fixture.sent_chunk_count, fixture.router.poll_completion()), (2, None));
+    }
+}
+
+#[test]
+fn slow_refusals_lengthen_the_backoff_of_a_chunk_until_its_tuple_is_awaited() {
+    let part = create_chunk_part();
     let mut fixture = Fixture::new();
     let id = fixture.send(Request::ClaimedPut(Claim::default(), part.clone()));
     let measure_refusal_time = |fixture: &mut Fixture, refusal_count, latency_ms| {
@@ -175,6 +201,9 @@ fn slow_refusals_lengthen_the_backoff_of_a_chunk_until_its_tuple_is_awaited() {
         fixture.now - started_at
     };
     assert!(measure_refusal_time(&mut fixture, 20, 0) < Duration::from_secs(5));
+    // The age of the request limits these.
+    assert!(measure_refusal_time(&mut fixture, 5, 30) < Duration::from_secs(4));
+    measure_refusal_time(&mut fixture, 25, 30);
     assert!(measure_refusal_time(&mut fixture, 11, 30) > Duration::from_secs(20));
     let claim = Claim { demand: Demand::Awaited, ..Claim::default() };
     let update = |request: &mut Request| *request = Request::ClaimedPut(claim, part);

@@ -164,6 +164,25 @@ fn put_or_checkpoint_that_exceeds_the_quota_is_refused_with_the_cause() {
     }
 }
 
+/// The first would deplete the servers with a part of its chunks, and the second would never get a permit.
+#[test]
+fn awaited_put_that_needs_the_reserves_of_an_empty_cluster_is_refused_with_the_cause() {
+    let cluster = start_cluster("--disk-quota 256MiB");
+    wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
+    let mut consumer = open_process(&cluster, "consumer");
+    let take = thread::spawn(move || consumer.take(&template!["item", 0, FieldType::Bytes]));
+    for count in [225, 240] {
+        let mut producer = open_process(&cluster, &format!("producer-{count}"));
+        let message = producer.put_many(vec![create_item(0, MIB); count]).unwrap_err().to_string();
+        assert!(message.contains("can never fit") && message.contains("--disk-quota"), "{message}");
+    }
+    assert_eq!(cluster.get_json("status --timeout 60")["chunk_count"], 0);
+
+    open_process(&cluster, "producer").put(create_item(0, 1)).unwrap();
+
+    assert_eq!(take.join().unwrap(), Ok(create_item(0, 1)));
+}
+
 #[test]
 fn put_that_exceeds_the_free_space_waits_with_both_sizes() {
     let cluster = start_cluster("--disk-quota 256MiB");
@@ -291,6 +310,40 @@ fn run_readers(memory_limit: &str, reader_count: usize, ids: Range<i64>) -> u64 
 fn simultaneous_reads_of_all_tuples_stay_within_the_memory_limit() {
     // The determinants of all readers would take 115 MB.
     assert!(run_readers("24MiB", 60, 0..40_000) < 200 << 20);
+}
+
+/// Each read takes an eighth of the memory, and fails after the deadline of its process.
+#[test]
+fn repeated_reads_of_all_tuples_complete_in_every_process() {
+    const READER_COUNT: i64 = 40;
+    const TUPLE_COUNT: i64 = 30_000;
+    let cluster = start_cluster("--memory-limit 12MiB");
+    let mut producer = open_process(&cluster, "producer");
+    producer.put_many((0..TUPLE_COUNT).map(|id| tuple!["cell", id, 0]).collect()).unwrap();
+    producer.finish().unwrap();
+    let open_reader = |rank| open_process(&cluster, &format!("reader-{rank}"));
+    let readers: Vec<_> = (0..READER_COUNT).map(open_reader).collect();
+    let read_cells = |reader: &mut Process| {
+        let cells = reader.read_all(&template!["cell", FieldType::Int, FieldType::Int], None);
+        assert_eq!(cells?.len(), TUPLE_COUNT as usize);
+        reader.checkpoint("read").map(drop)
+    };
+    let waiting_count = AtomicI64::new(READER_COUNT);
+    thread::scope(|scope| {
+        for mut reader in readers {
+            let waiting_count = &waiting_count;
+            scope.spawn(move || {
+                let result = read_cells(&mut reader);
+                waiting_count.fetch_sub(1, Ordering::Relaxed);
+                result.unwrap();
+                while waiting_count.load(Ordering::Relaxed) > 0 {
+                    read_cells(&mut reader).unwrap();
+                }
+                reader.finish().unwrap();
+            });
+        }
+    });
+    assert_servers_intact(&cluster);
 }
 
 #[test]

@@ -4,11 +4,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::call::Call;
+use crate::call::{Call, NewTuple, Operation, TupleBody};
 use crate::chunk::StoreChunk;
 use crate::cluster::Pressure;
+use crate::codec::Payload;
 use crate::ids::{ProcessId, Sequence, SpaceId};
 use crate::key::TupleKey;
 
@@ -59,6 +61,10 @@ pub struct Claim {
     pub is_expanding: bool,
     /// Whether the next checkpoint of its process frees several times as many tuples as the put has.
     pub is_shrinking: bool,
+    /// The time since a shard first refused a part of the put. The oldest put is admitted first.
+    pub waited_ms: u32,
+    /// For a large read, which uses no other field, its position in the order of all shards. Otherwise 0.
+    pub read_ticket: u64,
 }
 
 impl Claim {
@@ -99,6 +105,45 @@ pub enum PutPart {
     Call(Call),
     /// As `Request::StoreChunk`.
     Chunk(StoreChunk),
+}
+
+impl PutPart {
+    /// Returns this part with empty payloads, and the length of the omitted ones. A call that also
+    /// takes or records has no such form.
+    pub fn omit_payloads(&self) -> Option<(Self, u64)> {
+        match self {
+            Self::Chunk(store) => {
+                let empty_store = StoreChunk { payload: Payload(Bytes::new()), ..*store };
+                Some((Self::Chunk(empty_store), store.payload.0.len() as u64))
+            }
+            Self::Call(call @ Call { header, operation: Operation::Put(tuples) }) => {
+                let omit_payload = |tuple: &NewTuple| NewTuple {
+                    key: tuple.key.clone(),
+                    body: TupleBody::Inline(Payload(Bytes::new())),
+                };
+                let operation = Operation::Put(tuples.iter().map(omit_payload).collect());
+                Some((Self::Call(Call { header: *header, operation }), sum_inline_bytes(call)))
+            }
+            Self::Call(_) => None,
+        }
+    }
+}
+
+/// Returns the length of the tuples that `call` puts without chunks.
+pub fn sum_inline_bytes(call: &Call) -> u64 {
+    let bodies = call.operation.get_new_tuples().iter().map(|tuple| &tuple.body);
+    bodies.filter(|body| matches!(body, TupleBody::Inline(_))).map(TupleBody::get_length).sum()
+}
+
+/// Asks whether a shard would admit a part that it has refused. It stores nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PutProbe {
+    /// The current claim of the put.
+    pub claim: Claim,
+    /// The part, with empty payloads.
+    pub part: PutPart,
+    /// The length of the omitted payloads.
+    pub length: u64,
 }
 
 /// Asks a tuple shard about the tuples of a put whose chunks are refused. The response is `Demand`,

@@ -9,7 +9,7 @@ use crate::call::{
     ProbeResult, Revocation, Watch,
 };
 use crate::chunk::{ChunkId, DiscardChunks, ReleaseBatch, StoreChunk};
-use crate::claim::{Claim, Demand, DemandQuery, PermitRequest, PutPart};
+use crate::claim::{Claim, Demand, DemandQuery, PermitRequest, PutPart, PutProbe};
 use crate::cluster::{LeaseHolder, Pressure, ShardRoute, WorkerActivity};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
@@ -161,7 +161,7 @@ pub enum Request {
     /// The control shard.
     Control(Box<ControlRequest>),
 
-    /// Tuple and chunk shards: repeats a request that was refused for lack of space.
+    /// Tuple and chunk shards: repeats a put or a read that was refused for lack of space.
     ClaimedPut(Claim, Box<PutPart>),
     /// Tuple shards: returns the `Demand` for tuples whose chunks are refused.
     QueryDemand(DemandQuery),
@@ -173,6 +173,9 @@ pub enum Request {
     /// Servers only, to tuple shards: withdraws the forwarded call of this process that had the same
     /// request id, unless the process has sent another request since. It has no response.
     WithdrawCall(ProcessId),
+    /// Tuple and chunk shards: stands for a refused `ClaimedPut`, under its request id. It gets the
+    /// refusal that the put would get, or else `Admissible`.
+    ProbePut(Box<PutProbe>),
 }
 
 impl Request {
@@ -226,6 +229,7 @@ impl Request {
             Self::Control(request) => request.is_allowed_for(role),
             Self::Call(_)
             | Self::ClaimedPut(..)
+            | Self::ProbePut(_)
             | Self::QueryDemand(_)
             | Self::PermitPut(_)
             | Self::Watch(_)
@@ -374,6 +378,8 @@ pub enum Response {
     NotForwarded,
     /// The time since the server started. No restore has changed its data since.
     Uptime(Duration),
+    /// The answer to `ProbePut`: the client should now send the part with its payloads.
+    Admissible,
 }
 
 impl From<ControlResponse> for Response {
@@ -439,4 +445,7 @@ pub enum BusyCause {
     StandbyReplaying,
     #[error("its new leader waits for a blocked take that matches the put to be repeated")]
     AwaitingTaker,
+    /// `Full`, for a large read that `position` others precede. Its repetition has a `Claim::read_ticket`.
+    #[error("the shard is out of disk or memory; take tuples, checkpoint, or add servers")]
+    ReadQueued { next_ticket: u64, position: u32 },
 }

@@ -30,6 +30,7 @@ use crate::endpoint::{Endpoint, Transmit};
 use crate::failure_detector::FailureDetector;
 use crate::links::LinkMonitor;
 use crate::pending::{PendingRequest, Stall};
+use crate::read_ticket::ReadTicket;
 use crate::relays::Relays;
 use crate::routes::Routes;
 
@@ -62,6 +63,9 @@ pub struct Router {
     /// spares a scan of the requests for every reply. It has no meaning while none is pending.
     timeout: Option<Instant>,
     pressure: Option<(Pressure, Instant)>,
+    /// Whether a shard has refused any of the pending requests. It is exact only after `handle_timeout`.
+    has_refusal: bool,
+    read_ticket: ReadTicket,
     random: fastrand::Rng,
     transmits: VecDeque<Transmit>,
     completions: VecDeque<Completion>,
@@ -89,6 +93,8 @@ impl Router {
             config,
             timeout: None,
             pressure: None,
+            has_refusal: false,
+            read_ticket: ReadTicket::default(),
             random,
             transmits: VecDeque::new(),
             completions: VecDeque::new(),
@@ -160,6 +166,16 @@ impl Router {
             pending.send_at = now;
         }
         self.insert(pending);
+    }
+
+    /// Returns `false`, without a scan of the requests, if none has a [`Stall::cause`].
+    pub fn may_have_refusal(&self) -> bool {
+        self.has_refusal
+    }
+
+    /// Makes the next large read that a shard refuses wait behind the other readers.
+    pub fn release_read_ticket(&mut self) {
+        self.read_ticket.release_ticket();
     }
 
     /// Returns the highest pressure in recent replies.
@@ -283,7 +299,7 @@ impl Router {
         };
         request.send_at = now + request.get_timeout(&self.config);
         request.sent_at = now;
-        let message = Arc::clone(&request.message);
+        let message = request.select_message(&self.config);
         self.transmits.push_back(Transmit { store, channel: request.get_channel(), message });
         // A take that blocks gets no reply, and the periodic queries avoid a suspected server, so
         // nothing else would show in time that the new leader is healthy.
@@ -321,12 +337,23 @@ impl Router {
                 route
             }
             Err(Refusal::Busy(cause)) => {
-                request.busy_cause = Some(cause);
+                (request.busy_cause, self.has_refusal) = (Some(cause), true);
+                if let BusyCause::ReadQueued { next_ticket, .. } = cause {
+                    request.attach_read_ticket(self.read_ticket.acquire_ticket(next_ticket));
+                }
                 if cause == BusyCause::AwaitingTaker {
                     (request.healthy_at, request.postponed_at) = (now, Some(now));
                 }
                 request.back_off(&self.config, now, &mut self.random);
                 request.query_at = request.send_at + self.config.min_query_interval;
+                None
+            }
+            // This never completes the put, even if it answers an earlier probe.
+            Ok(Response::Admissible) => {
+                if request.is_probing && request.is_sent_to(from) {
+                    request.is_admissible = true;
+                    self.transmit(now, &mut request);
+                }
                 None
             }
             result => {
@@ -436,6 +463,7 @@ impl Endpoint for Router {
         if self.pending.values().any(|request| request.query_at <= now) {
             self.query_routes(now);
         }
+        self.has_refusal = self.pending.values().any(|request| request.busy_cause.is_some());
         self.timeout =
             self.pending.values().map(|request| request.send_at.min(request.query_at)).min();
     }

@@ -19,14 +19,17 @@
 //! to be admitted as overdue, and to store several chunks on a server that may fill meanwhile.
 
 mod demand;
+mod put_queue;
 mod reader_queue;
 mod reads;
+mod repetition;
 
 use tuplelog_protocol::claim::Claim;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
 pub(crate) use self::demand::DemandEstimator;
+pub(crate) use self::put_queue::{PutAttempt, PutQueue};
 pub(crate) use self::reads::ReadAdmission;
 
 /// Refuses a request, so that its client repeats it, unless `pressure` is below `limit`.

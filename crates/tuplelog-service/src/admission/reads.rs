@@ -6,11 +6,10 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{Access, Call, CallHeader};
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::{ProcessId, Sequence};
+use tuplelog_protocol::ids::{Incarnation, Sequence};
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
-use super::reader_queue::ReaderQueue;
-use super::require_pressure_below;
+use super::reader_queue::{ReaderQueue, ReaderRank};
 use crate::tuple::TupleService;
 use crate::{Leader, Origin};
 
@@ -27,10 +26,11 @@ const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// permit is granted in each `PERMIT_TIMEOUT`, up to twice as many.
 const MAX_PERMIT_COUNT: usize = 3;
 
-/// Lets `process` read on an exhausted shard. It ends when a checkpoint covers call `sequence`.
+/// Lets a process read on an exhausted shard. It ends when a checkpoint covers call `sequence`.
 #[derive(Clone, Copy, Debug)]
 struct Permit {
-    process: ProcessId,
+    rank: ReaderRank,
+    incarnation: Incarnation,
     sequence: Sequence,
     expires_at: Instant,
 }
@@ -41,7 +41,7 @@ pub(crate) struct ReadAdmission {
     unapplied_reads: VecDeque<(Origin, u64)>,
     unapplied_row_count: u64,
     refused_readers: ReaderQueue,
-    /// In descending order of their processes.
+    /// In the order in which they were granted.
     permits: Vec<Permit>,
 }
 
@@ -52,6 +52,7 @@ impl ReadAdmission {
         leader: &impl Leader<TupleService>,
         origin: Origin,
         Call { header, operation }: &Call,
+        ticket: u64,
     ) -> Result<(), Refusal> {
         let state = leader.state();
         let selectors = operation.get_selectors().iter();
@@ -75,21 +76,7 @@ impl ReadAdmission {
             && state.count_determinant_rows(header.process) + count_rows(ALLOWED_ROW_COUNT + 1)
                 > ALLOWED_ROW_COUNT
         {
-            let is_next = self.refused_readers.enqueue_reader(leader.now(), header)
-                && self.refused_readers.is_among_first(header.process, READER_WINDOW_LENGTH);
-            let is_depleted = leader.get_shard_memory_pressure() == Pressure::Depleted;
-            self.permits.retain(|permit| {
-                let row = state.sessions().get_row(permit.process);
-                (is_depleted || leader.now() < permit.expires_at)
-                    && row.is_ok_and(|row| row.checkpoint.sequence < permit.sequence)
-            });
-            match self.request_permit(leader.now(), header, is_next) {
-                // The parts of incomplete calls may hold the memory, and only a complete one frees any.
-                Some(permit) if is_depleted && permit.sequence == header.sequence => {}
-                Some(_) => require_pressure_below(pressure, Pressure::Depleted)?,
-                None if is_next => require_pressure_below(pressure, Pressure::Exhausted)?,
-                None => return Err(Refusal::Busy(BusyCause::Full)),
-            }
+            self.admit_large_read(leader, header, ticket, pressure)?;
         }
         if max_count > 1 {
             let max_row_count = room_bytes / ROOM_BYTES_PER_UNAPPLIED_ROW;
@@ -111,30 +98,58 @@ impl ReadAdmission {
         }
     }
 
-    /// A process gets a further permit if its id is below those of the holders. So if the shards have
-    /// chosen different readers, the one with the lowest id completes.
-    fn request_permit(
+    fn admit_large_read(
         &mut self,
-        now: Instant,
+        leader: &impl Leader<TupleService>,
         header: &CallHeader,
-        is_next: bool,
-    ) -> Option<Permit> {
-        let CallHeader { process, sequence, .. } = *header;
-        let lowest_holder = self.permits.last().map(|permit| permit.process);
+        ticket: u64,
+        pressure: Pressure,
+    ) -> Result<(), Refusal> {
+        let (rank, has_waited) = self.refused_readers.enqueue_reader(leader.now(), header, ticket);
+        let position = self.refused_readers.count_earlier_readers(rank);
+        let is_depleted = leader.get_shard_memory_pressure() == Pressure::Depleted;
+        self.permits.retain_mut(|permit| {
+            let Ok(row) = leader.state().sessions().get_row(permit.rank.process) else {
+                return false;
+            };
+            // The successor of a holder has a new ticket, so other shards may prefer any reader to it.
+            if row.incarnation > permit.incarnation {
+                permit.rank.ticket = u64::MAX;
+            }
+            (is_depleted || leader.now() < permit.expires_at)
+                && row.checkpoint.sequence < permit.sequence
+        });
+        if has_waited && position == 0 {
+            self.request_permit(leader.now(), header, rank);
+        }
+        // A higher ticket is from after a checkpoint, of which the shard has yet to learn.
+        let permit = (self.permits.iter()).rfind(|permit| {
+            permit.rank.process == rank.process
+                && (rank <= permit.rank || permit.sequence == header.sequence)
+        });
+        let is_admitted = match permit {
+            // The parts of incomplete calls may hold the memory, and only a complete one frees any.
+            Some(permit) if is_depleted && permit.sequence == header.sequence => true,
+            Some(_) => pressure < Pressure::Depleted,
+            None => has_waited && position < READER_WINDOW_LENGTH && pressure < Pressure::Exhausted,
+        };
+        if is_admitted { Ok(()) } else { Err(self.refused_readers.create_refusal(rank)) }
+    }
+
+    /// The first reader gets a further permit if its rank is below those of the holders. So if the
+    /// shards have chosen different readers, the one with the lowest rank completes.
+    fn request_permit(&mut self, now: Instant, header: &CallHeader, rank: ReaderRank) {
+        let CallHeader { process, incarnation, sequence, .. } = *header;
         let is_stalled = self.permits.last().is_some_and(|permit| now >= permit.expires_at);
         let max_count = if is_stalled { 2 * MAX_PERMIT_COUNT } else { MAX_PERMIT_COUNT };
-        // A holder that is slow may wait on another shard for a reader of the next round.
-        let may_overtake = self.refused_readers.is_in_current_round(process)
-            || self
+        if self.permits.len() < max_count
+            && self
                 .permits
-                .last()
-                .is_some_and(|permit| now + PERMIT_TIMEOUT / 2 >= permit.expires_at);
-        if lowest_holder.map_or(is_next, |holder| may_overtake && process < holder)
-            && self.permits.len() < max_count
-            && self.refused_readers.find_first_below(lowest_holder) == Some(process)
+                .iter()
+                .all(|permit| rank < permit.rank && process != permit.rank.process)
         {
-            self.permits.push(Permit { process, sequence, expires_at: now + PERMIT_TIMEOUT });
+            let expires_at = now + PERMIT_TIMEOUT;
+            self.permits.push(Permit { rank, incarnation, sequence, expires_at });
         }
-        self.permits.iter().copied().find(|permit| permit.process == process)
     }
 }

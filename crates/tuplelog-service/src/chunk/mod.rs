@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tuplelog_protocol::chunk::{ChunkOwner, StoreChunk};
-use tuplelog_protocol::claim::{Claim, PutPart};
+use tuplelog_protocol::claim::{Claim, PutPart, PutProbe};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
@@ -11,7 +11,7 @@ use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
-use crate::admission::{check_claim, require_pressure_below};
+use crate::admission::{PutAttempt, PutQueue, check_claim, require_pressure_below};
 use crate::validation::{refuse_wrong_shard, validate_discard, validate_store};
 use crate::{Backlog, Leader, Origin, Service};
 
@@ -19,6 +19,7 @@ use crate::{Backlog, Leader, Origin, Service};
 #[derive(Debug)]
 pub struct ChunkService {
     is_collecting_garbage: bool,
+    refused_puts: PutQueue,
     /// When to look for the garbage that the previous leader left.
     startup_time: Option<Instant>,
 }
@@ -32,13 +33,18 @@ impl ChunkService {
     ) -> Result<(), Refusal> {
         let command = match request {
             Request::StoreChunk(store) | Request::FlushChunk(store, _) => {
-                return store_chunk(leader, origin, store, Claim::default());
+                return self.store_chunk(leader, origin, store, Claim::default());
             }
             Request::ClaimedPut(claim, part) => {
                 let PutPart::Chunk(store) = *part else {
                     return Err(refuse_wrong_shard(ShardKind::Chunk));
                 };
-                return store_chunk(leader, origin, store, claim);
+                return self.store_chunk(leader, origin, store, claim);
+            }
+            Request::ProbePut(probe) => {
+                self.check_probe(leader, *probe)?;
+                leader.reply(origin, Ok(Response::Admissible));
+                return Ok(());
             }
             Request::DiscardChunks(request) => {
                 validate_discard(&request)?;
@@ -63,36 +69,67 @@ impl ChunkService {
             leader.propose(ChunkCommand::CollectGarbage, None);
         }
     }
-}
 
-fn store_chunk(
-    leader: &mut impl Leader<ChunkService>,
-    origin: Origin,
-    store: StoreChunk,
-    claim: Claim,
-) -> Result<(), Refusal> {
-    validate_store(&store)?;
-    if leader.state().check_store(&store)? == ChunkStatus::AlreadyStored {
-        leader.reply(origin, Ok(Response::Done));
-        return Ok(());
-    }
-    let is_small = store.chunk.part == 0 && store.payload.0.len() as u64 <= SMALL_CHECKPOINT_BYTES;
-    match store.chunk.owner {
-        ChunkOwner::Put { .. } | ChunkOwner::RepeatedPut { .. } => {
-            check_claim(leader.pressure(), leader.get_put_room_bytes(), claim)?
+    fn store_chunk(
+        &mut self,
+        leader: &mut impl Leader<Self>,
+        origin: Origin,
+        store: StoreChunk,
+        claim: Claim,
+    ) -> Result<(), Refusal> {
+        validate_store(&store)?;
+        if leader.state().check_store(&store)? == ChunkStatus::AlreadyStored {
+            leader.reply(origin, Ok(Response::Done));
+            return Ok(());
         }
-        ChunkOwner::Checkpoint(_) if is_small => {}
-        ChunkOwner::Checkpoint(_) => require_pressure_below(leader.pressure(), Pressure::Depleted)?,
+        let is_small =
+            store.chunk.part == 0 && store.payload.0.len() as u64 <= SMALL_CHECKPOINT_BYTES;
+        match store.chunk.owner {
+            ChunkOwner::Put { .. } | ChunkOwner::RepeatedPut { .. } => {
+                let (header, length) = (store.header, store.payload.0.len() as u64);
+                self.admit_put(leader, PutAttempt { header, claim, length, is_probe: false })?
+            }
+            ChunkOwner::Checkpoint(_) if is_small => {}
+            ChunkOwner::Checkpoint(_) => {
+                require_pressure_below(leader.pressure(), Pressure::Depleted)?
+            }
+        }
+        leader.propose(ChunkCommand::Store(store), Some(origin));
+        Ok(())
     }
-    leader.propose(ChunkCommand::Store(store), Some(origin));
-    Ok(())
+
+    fn check_probe(&mut self, leader: &impl Leader<Self>, probe: PutProbe) -> Result<(), Refusal> {
+        let PutProbe { claim, part: PutPart::Chunk(store), length } = probe else {
+            return Err(refuse_wrong_shard(ShardKind::Chunk));
+        };
+        if leader.state().check_store(&store)? == ChunkStatus::AlreadyStored {
+            return Ok(());
+        }
+        self.admit_put(leader, PutAttempt { header: store.header, claim, length, is_probe: true })
+    }
+
+    fn admit_put(
+        &mut self,
+        leader: &impl Leader<Self>,
+        attempt: PutAttempt,
+    ) -> Result<(), Refusal> {
+        let (now, pressure) = (leader.now(), leader.pressure());
+        let adjusted_pressure = self.refused_puts.adjust_pressure(now, pressure, &attempt);
+        let result = check_claim(adjusted_pressure, leader.get_put_room_bytes(), attempt.claim);
+        self.refused_puts.record_result(now, pressure, &attempt, &result);
+        result
+    }
 }
 
 impl Service for ChunkService {
     type Machine = ChunkState;
 
     fn new(now: Instant, _seed: u64) -> Self {
-        Self { is_collecting_garbage: false, startup_time: Some(now) }
+        Self {
+            is_collecting_garbage: false,
+            refused_puts: PutQueue::default(),
+            startup_time: Some(now),
+        }
     }
 
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {

@@ -3,15 +3,17 @@
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::Call;
-use tuplelog_protocol::claim::{Claim, Demand, DemandQuery};
+use tuplelog_protocol::claim::{Claim, Demand, DemandQuery, PutPart, PutProbe, sum_inline_bytes};
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::{ProcessId, SpaceId};
+use tuplelog_protocol::ids::{ProcessId, ShardKind, SpaceId};
 use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::message::{BusyCause, Refusal};
+use tuplelog_state::session::Delivery;
 
 use super::TupleService;
 use crate::Leader;
-use crate::admission::check_claim;
+use crate::admission::{PutAttempt, check_claim};
+use crate::validation::{refuse_wrong_shard, validate_call};
 
 /// If no tuple is taken for this long, the processes that pin memory may all be blocked.
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,11 +64,42 @@ impl TupleService {
         call: &Call,
         claim: Claim,
     ) -> Result<(), Refusal> {
-        self.check_put(leader, call, claim).inspect_err(|_| {
+        let (header, length) = (call.header, sum_inline_bytes(call));
+        let attempt = PutAttempt { header, claim, length, is_probe: false };
+        self.admit_in_order(leader, call, attempt).inspect_err(|_| {
             for selector in call.operation.get_selectors() {
                 self.demand.record_missed_poll(leader.now(), call.header.space, &selector.template);
             }
         })
+    }
+
+    pub(super) fn check_probe(
+        &mut self,
+        leader: &impl Leader<Self>,
+        probe: PutProbe,
+    ) -> Result<(), Refusal> {
+        let PutProbe { claim, part: PutPart::Call(call), length } = probe else {
+            return Err(refuse_wrong_shard(ShardKind::Tuple));
+        };
+        validate_call(&call)?;
+        if leader.state().sessions().check_call(&call.header)? == Delivery::Repeated {
+            return Ok(());
+        }
+        let attempt = PutAttempt { header: call.header, claim, length, is_probe: true };
+        self.admit_in_order(leader, &call, attempt)
+    }
+
+    fn admit_in_order(
+        &mut self,
+        leader: &impl Leader<Self>,
+        call: &Call,
+        attempt: PutAttempt,
+    ) -> Result<(), Refusal> {
+        let (now, pressure) = (leader.now(), leader.pressure());
+        let adjusted_pressure = self.refused_puts.adjust_pressure(now, pressure, &attempt);
+        let result = self.check_put(leader, call, attempt.claim, adjusted_pressure);
+        self.refused_puts.record_result(now, pressure, &attempt, &result);
+        result
     }
 
     fn check_put(
@@ -74,13 +107,14 @@ impl TupleService {
         leader: &impl Leader<Self>,
         Call { header, operation }: &Call,
         mut claim: Claim,
+        pressure: Pressure,
     ) -> Result<(), Refusal> {
         // Takes deplete memory too, and only a checkpoint after this put frees theirs. It still needs
         // a permit, which protects the disk.
         let pressure =
             match claim.is_shrinking && leader.get_shard_memory_pressure() == Pressure::Depleted {
                 true => Pressure::Exhausted,
-                false => leader.pressure(),
+                false => pressure,
             };
         let needs_consumer = self.expansion.is_limited(leader, claim);
         if needs_consumer || check_claim(pressure, u64::MAX, claim).is_err() {

@@ -35,7 +35,7 @@ use self::sampling::Sampler;
 use self::waits::{AwaitedOutcome, BlockedWaits};
 use self::watches::Watches;
 use self::withdrawals::Withdrawals;
-use crate::admission::{DemandEstimator, ReadAdmission};
+use crate::admission::{DemandEstimator, PutQueue, ReadAdmission};
 use crate::validation::{
     check_part_count, refuse_wrong_shard, validate_call, validate_revocation, validate_watch_slot,
 };
@@ -55,6 +55,7 @@ pub struct TupleService {
     sampler: Sampler,
     demand: DemandEstimator,
     expansion: ExpansionLimit,
+    refused_puts: PutQueue,
     reads: ReadAdmission,
     indexes: IndexManager,
     /// The call whose commit latency is being measured, and when it was proposed.
@@ -86,6 +87,10 @@ impl TupleService {
                 PutPart::Call(call) => self.handle_call(leader, origin, call, claim)?,
                 PutPart::Chunk(_) => return Err(refuse_wrong_shard(ShardKind::Tuple)),
             },
+            Request::ProbePut(probe) => {
+                self.check_probe(leader, *probe)?;
+                leader.reply(origin, Ok(Response::Admissible));
+            }
             Request::QueryDemand(query) => {
                 let demand = self.answer_demand_query(leader, &query)?;
                 leader.reply(origin, Ok(Response::Demand(demand)));
@@ -157,7 +162,7 @@ impl TupleService {
         let Some(call) = self.indexes.split_if_unindexed(leader, origin, call) else {
             return Ok(());
         };
-        self.reads.admit_call(leader, origin, &call)?;
+        self.reads.admit_call(leader, origin, &call, claim.read_ticket)?;
         for tuple in call.operation.get_new_tuples() {
             let invited = self.watches.invite_starved_takers(leader, call.header.space, &tuple.key);
             self.parking.invited_processes.extend(invited);
@@ -271,6 +276,7 @@ impl Service for TupleService {
             sampler: Sampler::new(now, random),
             demand: DemandEstimator::default(),
             expansion: ExpansionLimit::default(),
+            refused_puts: PutQueue::default(),
             reads: ReadAdmission::default(),
             indexes: IndexManager::new(now),
             timed_call: None,

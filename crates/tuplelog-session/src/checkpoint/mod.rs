@@ -167,6 +167,7 @@ impl Checkpointer {
         let is_urgent =
             std::mem::take(&mut self.is_due_for_suspension) || durability != Durability::Eventual;
         context.backpressure.record_checkpoint();
+        context.router.release_read_ticket();
         let usage = self.schedule.record_checkpoint_start(context.now, data.len() as u64);
         let checkpoint = self.add_checkpoint(context, last_call, data, usage);
         checkpoint.durability = durability;

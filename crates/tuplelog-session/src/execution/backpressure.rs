@@ -46,7 +46,9 @@ struct CurrentPut {
 impl CurrentPut {
     fn get_claim(&self, now: Instant) -> Claim {
         let has_permit = self.permitted_at.is_some_and(|time| now < time + PERMIT_DURATION);
-        Claim { has_permit, ..self.claim }
+        let wait = self.first_refused_at.map_or(Duration::ZERO, |time| now - time);
+        let waited_ms = u32::try_from(wait.as_millis()).unwrap_or(u32::MAX);
+        Claim { has_permit, waited_ms, ..self.claim }
     }
 }
 
@@ -160,9 +162,8 @@ impl Context {
     /// tuples that wait for those requests, if they are chunks.
     pub fn claim_space(&mut self, sequence: Sequence, uploading_tuples: &[(ShardId, NewTuple)]) {
         let put = &self.backpressure.put;
-        // The backoff of a refused chunk can be longer than the router remembers the pressure.
         let may_be_refused = put.first_refused_at.is_some() || put.claim.unstored_bytes > 0;
-        if !may_be_refused && self.router.get_pressure(self.now) < Pressure::Full {
+        if !may_be_refused && !self.router.may_have_refusal() {
             return;
         }
         let refusals = self.list_step_requests_without_space();

@@ -25,6 +25,9 @@ const OVERDUE_ROOM_DIVISOR: u64 = 3;
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The fraction of the floor that overdue puts then get in each `PERMIT_DURATION`.
 const DEADLOCK_ROOM_DIVISOR: u64 = 16;
+/// Logs with data reserve up to an eighth of their quota, which an empty server does not report. A put
+/// that needed that room would deplete the servers before it was complete.
+const PUT_BYTES_PER_RESERVE_BYTE: u64 = 7;
 const MAX_PUT_BYTES: u64 =
     MAX_CALL_PART_COUNT as u64 * (MAX_TUPLE_BYTES + TUPLE_OVERHEAD_BYTES) as u64;
 
@@ -129,7 +132,12 @@ impl Budget {
             let message = format!("length is {length}; a put has at most {MAX_PUT_BYTES} bytes");
             return Err(Refusal::Invalid(message));
         }
-        self.check_quota(length, || format!("a put of {length} bytes"))?;
+        let reserve_bytes = length / PUT_BYTES_PER_RESERVE_BYTE;
+        self.check_quota(length + reserve_bytes, || {
+            format!(
+                "a put of {length} bytes, beside {reserve_bytes} bytes of reserve for the logs,"
+            )
+        })?;
         let room = self.capacity.room;
         let needed_bytes = length.saturating_add(self.granted_bytes + reserved_bytes);
         let has_room = match pressure_limit {

@@ -47,6 +47,71 @@ fn put_into_a_long_queue_waits_until_the_shard_is_not_full() {
     }
 }
 
+/// Starts one producer of `tuple` each second.
+fn start_refused_producers(cluster: &mut Cluster, tuple: &Tuple, count: usize) -> Vec<Client> {
+    Vec::from_iter((0..count).map(|rank| {
+        let producer =
+            start_new_process(cluster, &format!("producer-{rank}"), make_put(tuple.clone()));
+        assert!(!completes_within(cluster, producer, 1));
+        producer
+    }))
+}
+
+#[test]
+fn new_put_does_not_overtake_a_refused_one_under_any_leader() {
+    for has_new_leader in [false, true] {
+        let mut cluster = create_full_cluster(Pressure::Full);
+        let oldest = start_refused_producers(&mut cluster, &make_item(-1), 3)[0];
+        if has_new_leader {
+            cluster.change_all_leaders();
+            cluster.set_pressure(Pressure::Full);
+            (0..50).for_each(|_| cluster.advance_time(Duration::from_millis(10)));
+        }
+        cluster.set_pressure(Pressure::High);
+
+        let newest = start_new_process(&mut cluster, "newest", make_put(make_item(-1)));
+
+        assert!(!completes_within(&mut cluster, newest, 0));
+        assert!(completes_within(&mut cluster, oldest, 1));
+        assert!(completes_within(&mut cluster, newest, 0));
+    }
+}
+
+#[test]
+fn refused_chunks_are_admitted_in_the_order_of_their_waits() {
+    let mut cluster = create_full_cluster(Pressure::Full);
+    let producers = start_refused_producers(&mut cluster, &make_large_tuple(1), 12);
+    cluster.hold_messages({
+        let older_producers = producers[..11].to_vec();
+        move |message| older_producers.contains(&message.client)
+    });
+    cluster.set_pressure(Pressure::High);
+    assert!(!completes_within(&mut cluster, producers[11], 1));
+
+    let repetitions = cluster.stop_holding();
+    cluster.deliver_messages(&repetitions);
+
+    assert!(producers.iter().all(|&producer| completes_within(&mut cluster, producer, 1)));
+}
+
+#[test]
+fn crashed_producers_delay_the_next_put_briefly_and_no_covered_put() {
+    let mut cluster = create_full_cluster(Pressure::Full);
+    for producer in start_refused_producers(&mut cluster, &make_item(-1), 5) {
+        cluster.crash_client(producer);
+    }
+    cluster.set_pressure(Pressure::Normal);
+    let producer = start_new_process(&mut cluster, "producer", make_put(make_item(-1)));
+    let worker = cluster.open_process("worker");
+    cluster.take_tuple(worker, &item_template());
+
+    cluster.start_call(worker, make_put(make_item(-1)));
+    cluster.advance_time(Duration::from_millis(10));
+
+    assert!(completes_within(&mut cluster, worker, 0));
+    assert!(completes_within(&mut cluster, producer, 3));
+}
+
 #[test]
 fn put_of_a_producer_into_a_short_queue_waits_only_from_critical_pressure() {
     for length in [10, 5 << 20] {
@@ -172,6 +237,61 @@ fn large_read_is_admitted_although_lower_ids_keep_reading() {
     }
 }
 
+#[test]
+fn processes_that_repeat_a_large_read_are_admitted_in_turn() {
+    for pressure in [Pressure::Exhausted, Pressure::Depleted] {
+        let mut cluster = create_full_cluster(Pressure::Normal);
+        cluster.set_memory_pressure(pressure);
+        let readers = Vec::from_iter((0..8).map(|rank| {
+            start_new_process(&mut cluster, &format!("reader-{rank}"), make_large_read())
+        }));
+        let mut ranks = Vec::new();
+        for _ in 0..1500 {
+            cluster.advance_time(Duration::from_millis(10));
+            for (rank, &reader) in readers.iter().enumerate() {
+                if completes_within(&mut cluster, reader, 0) {
+                    ranks.push(rank);
+                    cluster.commit_checkpoint(reader, "after the read");
+                    cluster.start_call(reader, make_large_read());
+                    cluster.deliver_feed();
+                }
+            }
+        }
+        assert!(ranks.len() >= 24, "{ranks:?}");
+        assert!(
+            ranks.windows(8).all(|round| (0..8).all(|rank| round.contains(&rank))),
+            "{ranks:?}"
+        );
+    }
+}
+
+#[test]
+fn reader_keeps_its_position_for_the_reads_before_its_next_checkpoint() {
+    let mut cluster = create_full_cluster(Pressure::Exhausted);
+    let [first, second] =
+        ["first", "second"].map(|name| start_new_process(&mut cluster, name, make_large_read()));
+    assert!(completes_within(&mut cluster, first, 1));
+
+    cluster.start_call(first, make_large_read());
+
+    assert!(completes_within(&mut cluster, first, 1));
+    assert!(!completes_within(&mut cluster, second, 0));
+}
+
+#[test]
+fn permit_of_an_earlier_incarnation_blocks_no_reader_at_depleted_memory() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    cluster.set_memory_pressure(Pressure::Depleted);
+    let [first, second] =
+        ["first", "second"].map(|name| start_new_process(&mut cluster, name, make_large_read()));
+    assert!(completes_within(&mut cluster, first, 1));
+
+    cluster.crash_client(first);
+    cluster.recover_process("first");
+
+    assert!(completes_within(&mut cluster, second, 1));
+}
+
 /// Parts of calls that wait for other shards can deplete the memory, and only a complete call frees any.
 #[test]
 fn depleted_memory_admits_one_large_read_for_each_checkpoint() {
@@ -197,8 +317,19 @@ fn readers_with_lower_ids_get_few_further_permits_and_end_no_earlier_one() {
     let readers =
         Vec::from_iter((0..5).map(|rank| cluster.open_process(&format!("reader-{rank}"))));
     cluster.set_memory_pressure(Pressure::Depleted);
+    // They get equal tickets, and are then silent until each is released.
+    readers.iter().for_each(|&reader| cluster.start_call(reader, make_large_read()));
+    let mut silent_readers = readers.clone();
+    cluster.hold_messages(|message| message.as_request().is_some());
+    assert!(!completes_within(&mut cluster, readers[0], 3));
+    let repetitions = cluster.take_held_messages();
     for (rank, is_admitted) in [(3, true), (2, true), (1, true), (0, false), (4, false)] {
-        cluster.start_call(readers[rank], make_large_read());
+        silent_readers.retain(|&reader| reader != readers[rank]);
+        let held_readers = silent_readers.clone();
+        cluster.hold_messages(move |message| held_readers.contains(&message.client));
+        for message in repetitions.iter().filter(|message| message.client == readers[rank]) {
+            cluster.deliver_message(message);
+        }
         assert_eq!(completes_within(&mut cluster, readers[rank], 1), is_admitted, "rank {rank}");
     }
 
