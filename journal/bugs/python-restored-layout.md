@@ -14,6 +14,10 @@ without gaps that shares with no other variable is restored with memory of its o
 **Rejected.** The results of calls stay views of a `bytearray`. NumPy computes in place in a large temporary that owns its memory, and may swap
 the operands for that, so the replay of an old log might get other bits. Those arrays are the same in every incarnation anyway.
 
+**A regression,** found by a model that tested the Python client: a taken array owned its memory only after a restore, so `factor * state.pop(name)`
+had other bits in the replay. An array of 256 KiB or more that does not own its memory now has a view with a flag, and is restored as a view. That costs one
+more copy at its restore. The test is `test_large_array_owns_its_memory_only_if_its_original_did`.
+
 **Unchanged.** A variable comes back as its field type: a `bytearray` as `bytes`. Released programs may rely on that, and a write to it raises.
 [An enumerator is refused](python-restored-types.md).
 

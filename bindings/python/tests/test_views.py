@@ -78,3 +78,21 @@ def test_sparse_view_of_a_copy_on_write_memmap_is_refused(process: Process, tmp_
     with pytest.raises(ValueError, match="compute with a copy"):
         process.checkpoint({"column": table[:, 3]})
     process.checkpoint({"rows": table[: 1 << 12, 1:-1], "column": table[:, 3].copy()})
+
+
+def test_large_array_owns_its_memory_only_if_its_original_did(open_process: Opener) -> None:
+    process = open_process("worker")
+    process.put(("field", numpy.exp(0.7j * numpy.arange(65536))))
+    taken = process.take(("field", numpy.ndarray))[1]
+    state = {"taken": taken, "copied": taken.copy(), "reshaped": taken.copy().reshape(2, -1).T}
+    process.checkpoint(state, wait=True)
+    process.close()
+
+    with open_process("worker") as successor:
+        restored = successor.restore_variables()
+
+    assert restored is not None
+    for name, array in state.items():
+        assert restored[name].flags.owndata == array.flags.owndata, name
+        assert restored[name].strides == array.strides
+        assert numpy.array_equal(restored[name], array)

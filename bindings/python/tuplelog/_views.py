@@ -20,6 +20,11 @@ _MAX_GAP_BYTES: Final = 64 << 20
 _MAX_EXPANSION: Final = 4
 # This bit of `memory_index` marks a read-only or shared mapping of a file.
 _MAPPED_FILE_FLAG: Final = 1 << 32
+# This bit marks an array that must not own its memory after a restore.
+_BORROWED_FLAG: Final = 1 << 33
+# NumPy computes in place in a temporary of this length that owns its memory, and may then swap the
+# operands. That changes the bits of a complex product, and the layout of a result.
+_MIN_ELIDED_BYTES: Final = 256 << 10
 # From `asm-generic/mman.h`. The module `mmap` has it only since Python 3.13.
 _MAP_NORESERVE: Final = 0x4000
 
@@ -56,11 +61,13 @@ def list_views(values: list[Any]) -> list[View | None]:
             memories.append((start, end, [index]))
     for start, end, indexes in memories:
         arrays = [values[index] for index in indexes]
-        if len(arrays) == 1 and _has_default_layout(arrays[0]):
+        is_borrowed = not arrays[0].flags.owndata and arrays[0].nbytes >= _MIN_ELIDED_BYTES
+        if len(arrays) == 1 and _has_default_layout(arrays[0]) and not is_borrowed:
             continue
         is_mapped_file = _is_mapped_file(arrays[0])
         _check_restored_length(arrays, end - start, is_mapped_file or _is_memmap(arrays[0]))
         memory_index = min(indexes) | (_MAPPED_FILE_FLAG if is_mapped_file else 0)
+        memory_index |= _BORROWED_FLAG if is_borrowed else 0
         for index, array in zip(indexes, arrays, strict=True):
             offset = _get_address(array) - start + start % _ALIGNMENT
             views[index] = View(memory_index, offset, array.strides, not array.dtype.isnative)
@@ -145,6 +152,8 @@ def restore_views(variables: dict[str, Any], views: dict[str, tuple[Any, ...]]) 
             offset = 0 if memory is None else view.offset + -_get_address(memory) % _ALIGNMENT
             variables[name] = numpy.ndarray(elements.shape, dtype, memory, offset, view.strides)
             variables[name][...] = elements
+            if memory_index & _BORROWED_FLAG:
+                variables[name] = variables[name].view()
 
 
 def _allocate_memory(viewed_arrays: list[tuple[Any, View]], is_mapped_file: bool) -> Any:
