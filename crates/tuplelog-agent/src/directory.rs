@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tuplelog_protocol::flush::FINISHED_HANDLES_EXTENSION;
+use tuplelog_protocol::flush::{CRASHED_HANDLES_EXTENSION, FINISHED_HANDLES_EXTENSION};
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, Launch};
 use tuplelog_transport::DirectoryLock;
@@ -210,6 +210,7 @@ impl DataDirectory {
     pub(crate) fn remove_worker_files(&self, process: ProcessId) {
         let path = self.get_last_open_path(process);
         let _ = fs::remove_file(path.with_extension(FINISHED_HANDLES_EXTENSION));
+        let _ = fs::remove_dir_all(path.with_extension(CRASHED_HANDLES_EXTENSION));
         let _ = fs::remove_file(path);
     }
 

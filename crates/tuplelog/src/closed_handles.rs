@@ -3,19 +3,30 @@
 //! An exception or a panic ends only its thread. If the worker then finished its own process, it would
 //! never be restarted, and nothing would complete the work of that thread. And if the own handle has
 //! ended, a thread that waits on a further handle keeps the worker from its exit and its restart.
+//! So does one that waits for a tuple of a crashed handle.
+
+mod crash_records;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
+use tuplelog_protocol::ids::Sequence;
+use tuplelog_protocol::job::is_shell_process_name;
 use tuplelog_session::{OpenMode, Session, SessionOptions};
 
+use self::crash_records::{Crash, CrashRecords};
 use crate::{AsyncProcess, Error, OpenOptions, Result};
 
 /// How long further handles may make calls after the own handle has crashed or suspended. In this time
 /// the program may open that again, or let its threads save their checkpoints.
 const ORPHAN_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a call may wait once the crash of a further handle is older than `ORPHAN_TIMEOUT`.
+const BLOCKED_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The minimum interval between two reads of the crash records for one handle.
+const CRASH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The space and the name of a process.
 type Key = (String, String);
@@ -24,31 +35,36 @@ type Key = (String, String);
 struct Handle {
     /// The seed of the newest session of the process. That fences the older ones, whose ends are ignored.
     seed: u64,
-    /// Whether it is the process that the worker was assigned.
-    is_own: bool,
+    /// The OS process that has opened it, if it is the process that the worker was assigned.
+    own_pid: Option<u32>,
     is_closed: bool,
-    has_crashed: bool,
+    /// Whether the crash of the newest session has been recorded. Another OS process may remove that record.
+    is_crash_recorded: bool,
+    next_check_time: Duration,
+    /// The call in which it last found an expired crash, and when it first did.
+    observed_call: Option<(Sequence, Duration)>,
 }
 
 #[derive(Default)]
 struct Handles {
     records: BTreeMap<Key, Handle>,
-    /// When the own handle crashed or suspended, unless it has been opened since. The process id
-    /// excludes a forked child, which would not learn of that open.
-    orphaned_at: Option<(u32, Instant)>,
+    /// Each stays until its handle is opened again or finished. The `suspend` of the own one counts too.
+    crashes: CrashRecords,
 }
 
 static HANDLES: Mutex<Handles> =
-    Mutex::new(Handles { records: BTreeMap::new(), orphaned_at: None });
-/// Whether `HANDLES` has an `orphaned_at`, which spares each call the lock.
-static IS_ORPHANED: AtomicBool = AtomicBool::new(false);
+    Mutex::new(Handles { records: BTreeMap::new(), crashes: CrashRecords::EMPTY });
+/// No crash reaches `ORPHAN_TIMEOUT` before this time of `read_clock`, which spares calls the records.
+static EARLIEST_TIMEOUT_SECONDS: AtomicU64 = AtomicU64::new(0);
 
 fn with_handles<T>(action: impl FnOnce(&mut Handles) -> T) -> T {
     let _guard = crate::defer_fork();
-    let mut handles = HANDLES.lock().unwrap_or_else(PoisonError::into_inner);
-    let result = action(&mut handles);
-    IS_ORPHANED.store(handles.orphaned_at.is_some(), Ordering::Relaxed);
-    result
+    action(&mut HANDLES.lock().unwrap_or_else(PoisonError::into_inner))
+}
+
+/// Unlike an `Instant`, its result can be passed to another OS process.
+fn read_clock() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default()
 }
 
 /// Returns `None` unless the handle belongs to a worker.
@@ -85,55 +101,97 @@ fn is_new_further_handle(session: &Session) -> bool {
 impl Handles {
     fn record_open_start(&mut self, options: &SessionOptions) -> bool {
         let Some(key) = build_key(options) else { return false };
-        self.orphaned_at.take_if(|_| options.assignment.is_some());
+        if options.assignment.is_some() {
+            self.crashes.remove(&None);
+        }
         let handle = self.records.entry(key).or_default();
-        handle.seed = options.seed;
+        (handle.seed, handle.is_crash_recorded) = (options.seed, false);
         handle.is_closed
     }
 
     fn record_open(&mut self, options: &SessionOptions) {
         if let Some(key) = build_key(options) {
-            let is_own = options.assignment.is_some();
-            self.records.insert(key, Handle { seed: options.seed, is_own, ..Handle::default() });
+            let own_pid = options.assignment.map(|_| std::process::id());
+            self.crashes.remove(&own_pid.is_none().then(|| key.clone()));
+            self.records.insert(key, Handle { seed: options.seed, own_pid, ..Handle::default() });
         }
     }
 
-    fn record_end(&mut self, session: &Session, is_unwinding: bool, now: Instant) {
+    fn record_end(&mut self, session: &Session, is_unwinding: bool, now: Duration) {
         let (options, failure) = (session.options(), session.failure());
         let Some(key) = build_key(options) else { return };
         let Some(handle) = self.records.get_mut(&key).filter(|it| it.seed == options.seed) else {
             return;
         };
+        let crash_key = options.assignment.is_none().then(|| key.clone());
         if session.is_finished() || matches!(failure, Some(Error::AlreadyFinished { .. })) {
             self.records.remove(&key);
-            // No later worker would continue the further handles.
-            self.orphaned_at.take_if(|_| options.assignment.is_some());
+            // After the own `finish`, no later worker would continue the further handles.
+            self.crashes.remove(&crash_key);
             return;
         }
         let has_crashed = has_crashed(session, is_unwinding);
         handle.is_closed |=
             session.incarnation().0 > 0 && !matches!(failure, Some(Error::Fenced { .. }));
-        if options.assignment.is_none() {
-            handle.has_crashed |= has_crashed;
-        } else if has_crashed || matches!(failure, Some(Error::Suspended { .. })) {
-            self.orphaned_at.get_or_insert((std::process::id(), now));
+        let is_suspended = matches!(failure, Some(Error::Suspended { .. }));
+        let starts_timeout = match crash_key {
+            None if has_crashed || is_suspended => true,
+            // No successor opens the handle of a shell command.
+            Some(_) if has_crashed && !is_shell_process_name(&options.name) => match failure {
+                None => is_unwinding,
+                Some(error) => !is_suspended && !matches!(error, Error::Interrupted),
+            },
+            _ => return,
+        };
+        if !std::mem::replace(&mut handle.is_crash_recorded, true) {
+            self.crashes.insert(Crash { key: crash_key, time: starts_timeout.then_some(now) });
         }
     }
 
-    fn record_program_crash(&mut self, now: Instant) {
-        if self.records.values().any(|handle| handle.is_own) {
-            self.orphaned_at.get_or_insert((std::process::id(), now));
+    /// Returns the worker's own handle, if this OS process has opened it and has not finished it.
+    fn find_own_handle(&mut self) -> Option<&mut Handle> {
+        self.records.values_mut().find(|handle| handle.own_pid == Some(std::process::id()))
+    }
+
+    fn record_program_crash(&mut self, now: Duration) {
+        if let Some(handle) = self.find_own_handle()
+            && !std::mem::replace(&mut handle.is_crash_recorded, true)
+        {
+            self.crashes.insert(Crash { key: None, time: Some(now) });
         }
     }
 
     fn list_crashed(&self) -> Vec<Key> {
-        let crashed = self.records.iter().filter(|(_, handle)| handle.has_crashed);
-        crashed.map(|(key, _)| key.clone()).collect()
+        self.crashes.list_crashes().into_iter().filter_map(|crash| crash.key).collect()
     }
 
-    fn is_orphan_timeout_over(&self, now: Instant) -> bool {
-        self.orphaned_at
-            .is_some_and(|(pid, time)| pid == std::process::id() && now >= time + ORPHAN_TIMEOUT)
+    /// Returns the keys of the crashes that are older than `ORPHAN_TIMEOUT`, the own one first.
+    fn list_expired_crashes(&self, now: Duration) -> Vec<Option<Key>> {
+        let mut crashes = self.crashes.list_crashes();
+        let oldest_time = crashes.iter().filter_map(|crash| crash.time).fold(now, Duration::min);
+        EARLIEST_TIMEOUT_SECONDS.store((oldest_time + ORPHAN_TIMEOUT).as_secs(), Ordering::Relaxed);
+        crashes.retain(|crash| crash.time.is_some_and(|time| now >= time + ORPHAN_TIMEOUT));
+        crashes.sort_by_key(|crash| crash.key.is_some());
+        crashes.into_iter().map(|crash| crash.key).collect()
+    }
+
+    /// Describes the crash for which the current call of `session` must fail, if there is one.
+    fn find_fatal_crash(&mut self, session: &Session, now: Duration) -> Option<String> {
+        let key = build_key(session.options()).filter(|(_, name)| !is_shell_process_name(name))?;
+        self.records.get(&key).filter(|handle| now >= handle.next_check_time)?;
+        let crash_key = self.list_expired_crashes(now).into_iter().next();
+        let can_restart = self.find_own_handle().is_some();
+        let handle = self.records.get_mut(&key)?;
+        handle.next_check_time = now + CRASH_CHECK_INTERVAL;
+        handle.observed_call.take_if(|call| call.0 != session.sequence() || crash_key.is_none());
+        let Some((_, name)) = crash_key? else {
+            let is_further_handle = session.options().assignment.is_none();
+            return is_further_handle
+                .then(|| "the worker's own process crashed or was suspended".into());
+        };
+        let (_, start_time) = *handle.observed_call.get_or_insert((session.sequence(), now));
+        (can_restart && now >= start_time + BLOCKED_CALL_TIMEOUT)
+            .then(|| format!("the handle {name:?} of this worker crashed"))
     }
 }
 
@@ -154,13 +212,13 @@ pub(crate) fn record_open(session: &Session) {
 /// Records the failure or the close of `session`. `is_unwinding` means that an exception or a panic
 /// causes it.
 pub(crate) fn record_end(session: &Session, is_unwinding: bool) {
-    with_handles(|handles| handles.record_end(session, is_unwinding, Instant::now()));
+    with_handles(|handles| handles.record_end(session, is_unwinding, read_clock()));
 }
 
 /// Records that an exception has ended the main thread, while the runtime waits for the other threads.
 /// That is a crash of the worker's own handle, unless it has finished.
 pub fn record_program_crash() {
-    with_handles(|handles| handles.record_program_crash(Instant::now()));
+    with_handles(|handles| handles.record_program_crash(read_clock()));
 }
 
 /// Records that `session` has finished.
@@ -180,17 +238,20 @@ pub(crate) fn fence_replaced_call(session: &mut Session) {
     }
 }
 
-/// Fails the call of a further handle whose worker should have exited.
+/// Fails a call that keeps its worker from the restart that a crashed handle needs.
 pub(crate) fn fail_orphaned_call(session: &mut Session) {
-    if IS_ORPHANED.load(Ordering::Relaxed)
-        && session.is_in_call()
-        && session.options().assignment.is_none()
-        && build_key(session.options()).is_some()
-        && with_handles(|handles| handles.is_orphan_timeout_over(Instant::now()))
-    {
+    let options = session.options();
+    if !session.is_in_call() || options.worker.is_none() || options.mode != OpenMode::Recover {
+        return;
+    }
+    let now = read_clock();
+    if now.as_secs() < EARLIEST_TIMEOUT_SECONDS.load(Ordering::Relaxed) {
+        return;
+    }
+    if let Some(cause) = with_handles(|handles| handles.find_fatal_crash(session, now)) {
         session.fail(Error::Refused(format!(
-            "the worker's own process crashed or was suspended over {ORPHAN_TIMEOUT:?} ago, and has \
-             not been opened again; exit, and the next worker recovers every handle"
+            "{cause} over {ORPHAN_TIMEOUT:?} ago, and has not been opened again; exit, and the next \
+             worker recovers every handle"
         )));
     }
 }
@@ -214,7 +275,11 @@ pub(crate) async fn forget_finished_handles(process: &mut AsyncProcess) {
         if !is_finished {
             return;
         }
-        with_handles(|handles| handles.records.remove(&(space, name)));
+        let key = (space, name);
+        with_handles(|handles| {
+            handles.records.remove(&key);
+            handles.crashes.remove(&Some(key));
+        });
     }
 }
 
@@ -233,6 +298,8 @@ pub(crate) fn check_finish(session: &Session) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, ProcessId, ShardId};
     use tuplelog_protocol::job::AssignmentId;
 
@@ -250,7 +317,7 @@ mod tests {
         handles.record_open_start(&options);
         let mut session = Session::new(options, Instant::now()).unwrap();
         session.fail(error);
-        handles.record_end(&session, false, Instant::now());
+        handles.record_end(&session, false, Duration::ZERO);
         (handles, session)
     }
 
@@ -280,7 +347,7 @@ mod tests {
         assert_eq!(handles.list_crashed().len(), 1);
         handles.record_open(&build_options(2));
 
-        handles.record_end(&failed, false, Instant::now());
+        handles.record_end(&failed, false, Duration::ZERO);
 
         assert_eq!(handles.list_crashed(), []);
     }
@@ -288,17 +355,12 @@ mod tests {
     #[test]
     fn further_handles_are_orphaned_until_the_own_one_is_opened_again() {
         let options = SessionOptions { assignment: WORKER, ..build_options(1) };
-        let start_time = Instant::now();
         let (mut handles, _) = fail_open(options.clone(), Error::Suspended { process: "".into() });
-        let end_time = Instant::now() + ORPHAN_TIMEOUT;
-        assert!(!handles.is_orphan_timeout_over(start_time));
-        assert!(handles.is_orphan_timeout_over(end_time));
-        let orphaned_at = handles.orphaned_at.map(|(pid, time)| (pid + 1, time));
-        let forked_child = Handles { orphaned_at, ..Handles::default() };
-        assert!(!forked_child.is_orphan_timeout_over(end_time));
+        assert_eq!(handles.list_expired_crashes(ORPHAN_TIMEOUT / 2), []);
+        assert_eq!(handles.list_expired_crashes(ORPHAN_TIMEOUT), [None]);
 
         handles.record_open_start(&options);
 
-        assert!(!handles.is_orphan_timeout_over(end_time));
+        assert_eq!(handles.list_expired_crashes(ORPHAN_TIMEOUT), []);
     }
 }

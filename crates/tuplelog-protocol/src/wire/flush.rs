@@ -19,6 +19,8 @@ pub const FLUSH_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// With this extension, [`LAST_OPEN_FILE`](crate::job::environment::LAST_OPEN_FILE) names the file in which the
 /// OS processes of a worker count its finished handles. Those make flushes due.
 pub const FINISHED_HANDLES_EXTENSION: &str = "handles";
+/// With this extension, it names the directory in which they record their crashed handles.
+pub const CRASHED_HANDLES_EXTENSION: &str = "crashes";
 
 /// Asks to start a flush, or renews the admission of one that has started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,92 @@
+"""The crash of one handle restarts its worker, whichever thread or OS process has the others."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import run_job
+
+
+def check_task_of_crashed_child_is_solved(job_cluster: Path, space: str, statement: str) -> None:
+    program = f"""if True:
+        import multiprocessing, os, tuplelog
+        def solve_task():
+            with tuplelog.open(name="solver") as handle:
+                handle.take(("task",))
+                if handle.incarnation == 1:
+                    {statement}
+                print("solved")
+        with tuplelog.open() as process:
+            process.put(("task",))
+            child = multiprocessing.get_context("fork").Process(target=solve_task)
+            child.start()
+            child.join()
+    """
+    assert "solved" in run_job(job_cluster, space, "--", sys.executable, "-c", program)
+
+
+def test_exception_in_a_child_process_prevents_the_finish_of_its_worker(
+    job_cluster: Path, space: str
+) -> None:
+    check_task_of_crashed_child_is_solved(job_cluster, space, "raise OSError")
+
+
+@pytest.mark.xfail(
+    raises=subprocess.CalledProcessError, strict=True, reason="see Known issues in README.md"
+)
+def test_killed_child_process_prevents_the_finish_of_its_worker(
+    job_cluster: Path, space: str
+) -> None:
+    check_task_of_crashed_child_is_solved(job_cluster, space, "os.kill(os.getpid(), 9)")
+
+
+@pytest.mark.parametrize(
+    ("child_type", "crashing_handle"), [("Process", "own"), ("Thread", "further")]
+)
+def test_wait_for_a_crashed_handle_does_not_prevent_the_restart(
+    job_cluster: Path, space: str, child_type: str, crashing_handle: str
+) -> None:
+    program = f"""if True:
+        import multiprocessing, tuplelog
+        from threading import Thread
+        Process = multiprocessing.get_context("fork").Process
+        def answer_request():
+            with tuplelog.open(name="server") as handle:
+                handle.put(("ready",))
+                handle.take(("request",))
+                assert handle.incarnation > 1 or {crashing_handle != "further"}
+                handle.put(("reply",))
+        with tuplelog.open() as process:
+            child = {child_type}(target=answer_request)
+            child.start()
+            process.take(("ready",))
+            assert process.incarnation > 1 or {crashing_handle != "own"}
+            process.put(("request",))
+            process.take(("reply",))
+            child.join()
+    """
+    run_job(job_cluster, space, "--", sys.executable, "-c", program)
+
+
+def test_handled_failures_of_child_processes_do_not_restart_their_worker(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import os, sys, tuplelog
+        with tuplelog.open() as process:
+            assert process.incarnation == 1
+            if os.fork() == 0:
+                with tuplelog.open(name="solver"):
+                    sys.exit(1)
+            os.wait()
+            tuplelog.open(name="closed").close()
+            with tuplelog.open(name="solver") as handle:
+                # This exceeds the 20 s after which a crash ends the other calls.
+                try:
+                    handle.take(("missing",), timeout=23)
+                except TimeoutError:
+                    pass
+            tuplelog.open(name="closed").finish()
+    """
+    run_job(job_cluster, space, "--", sys.executable, "-c", program)
