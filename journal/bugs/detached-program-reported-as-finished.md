@@ -29,6 +29,11 @@ worker then ran five times, and took five tasks. A failure now counts only for a
 and read a file or `/dev/null`, as a background command does. Counting only `/dev/null` missed `model < input &`, as another tester found. One that has failed before that exit goes unnoticed, as in a pipeline.
 The test is `exit_code_of_an_output_filter_does_not_fail_its_worker`.
 
+**Failed attempt at one rule for all forms.** The shim counted every code 0 without any open as a failure. Both open cases then failed their jobs, as they
+should. But so did every job of a command that does not use the space: 10 of the 39 other tests of exits, agents and jobs broke, and such a command would run five
+times, with its side effects. The statuses of all descendants would not separate the two either, since a correct script also has commands that fail. A
+fix needs the job to declare that its workers open their processes. The change was undone.
+
 **Tests.** `worker_that_leaves_its_program_running_before_any_open_fails`, `worker_that_detaches_its_program_after_a_shell_command_fails` and
 `failure_of_a_detached_program_fails_its_worker_but_a_stopped_daemon_does_not` fail without their fixes. `worker_killed_inside_a_pipeline_before_its_open_is_not_finished` is expected to fail.
 So is `tools/known_issues/failed_background_program_succeeds.py`.

@@ -18,5 +18,10 @@ start. Comparing only sequence numbers: a program that computes and checkpoints 
 **Cost.** A job that waits for outside input through three whole allocations needs a higher
 `TUPLELOG_MAX_IDLE_ALLOCATION_COUNT`. Requeues by SIGUSR1 or preemption are not counted.
 
+**Not fixed.** `is_suspend_requested` is a call, so a program that only polls it is requeued without end. Ignoring polls
+was rejected, by reasoning: a program that keeps its state in its own files, polls, and suspends with a constant
+checkpoint leaves the same records, and would be stopped although it makes progress.
+`polling_job_is_not_requeued_forever` is expected to fail.
+
 **Tests.** `job_without_progress_is_not_requeued_forever`, and `checkpoint_without_calls_counts_as_progress` against a
 false stop, in `deploy/tests/slurm_scenarios.py`.
