@@ -76,6 +76,15 @@ each new leader process. Up to 650 bytes in a heartbeat, a map and a check respo
 **A refused server kept serving.** It stayed up to show a mistaken restore to the others. Two such servers, resumed beside a restarted restore, led their shards again, and 2 or 3 of 8 reads missed half
 of the new puts. A refused server now answers no request, and exits after 10 s.
 
+**A model that tested this fix found two faults.**
+
+- The feed carried no history. A restored server followed the higher term to the abandoned control leader, and applied its deleted spaces and finished processes: up to all
+  tuples were lost in 5 of 6 runs. Each request for the feed or for chunk releases now has the history of its sender, and a server with a conflicting one refuses it
+  (`server_refuses_the_feed_and_the_releases_of_another_history`).
+- A member that was declared lost counted as an added server once it had been removed, and stopped the restored servers. The message then advised emptying its replacements.
+  That also failed a test of the fix in a third of its runs. A store that the replica knew at its verification is now ignored, and the message names the store to empty
+  (`member_that_was_declared_lost_in_a_restore_retires_no_replica`).
+
 **The stricter test had timed out** in 3 of 3 runs, and that was a real gap. It required that `server-0` and `server-1` retire all 25 replicas, and each retired 19. The other
 6 were those that had moved to the added server and come back under a new id with the drain. The added server addresses that id, so the restored replica never
 asked it, and those shards kept a restored majority. Now the whole server stops.
@@ -93,4 +102,4 @@ resumed servers, those exited in 3, once after a stale read, and the restored se
 
 Two histories conflict only if each has a token after the backup. The abandoned one has none if it ended before 0.5.0, or if the backup was made while its control leader kept
 running, against the runbook. Nor are they compared once one is 128 tokens longer. An added server still deletes nothing while the restored history is the
-longer one, but a member that was declared lost is then believed.
+longer one and the abandoned control shard is down. A member that was declared lost then stops the restored servers, but is believed by one that has no map yet, or after `node activate`.

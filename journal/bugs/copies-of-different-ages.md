@@ -21,7 +21,8 @@ It ran in every replay of every cluster, where a wrong alarm fails a job, and ma
 
 **Fix.** The servers refuse the mixture. With one replica, each start adds a token to the [history](../../docs/internals/replication.md#two-histories), and the control
 shard records the length that each store has synced. A store that is newer than the control shard has a token which that lacks, and an older one is shorter than its record.
-Either server exits at its first heartbeat. That covers finished processes too. Whoever must continue from the mixture deletes the file `history` of that store.
+Either server exits at its first heartbeat. That covers finished processes too. Whoever must continue from the mixture empties the file `history` of that store.
+At first a missing file meant that, and a model that tested the fix lost half of 100 puts with a backup from before 0.5.0, which has none.
 
 **Cost.** With one replica, a start costs one control entry, and one more for each server. Continuing from an old copy of one server takes that further step.
 
@@ -29,4 +30,4 @@ Either server exits at its first heartbeat. That covers finished processes too. 
 first heartbeats, look alike. A handle then notices the loss only on the shards of its last call. A server also answers until its first heartbeat does, which takes longer while the control shard is down.
 [`copies_of_different_ages.py`](../../tools/known_issues/copies_of_different_ages.py) shows the first, and is expected to fail.
 
-**Test.** `sole_replicas_from_copies_of_different_ages_are_refused_until_the_history_is_deleted`.
+**Test.** `sole_replicas_from_copies_of_different_ages_are_refused_until_the_history_is_emptied`.

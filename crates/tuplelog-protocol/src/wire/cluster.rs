@@ -232,6 +232,8 @@ pub struct ServerHeartbeat {
 pub struct HistoryReport {
     /// That of its map, or before the first map that of its store.
     pub newest: ClusterHistory,
+    /// Whether a short `newest` shows nothing: the store has no replica, or its file is empty or damaged.
+    pub is_unknown: bool,
     /// A length that the history in its store has reached durably.
     pub stored_length: u64,
     /// The random token of this start, until `newest` has it.

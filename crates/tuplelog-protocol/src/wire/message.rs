@@ -10,14 +10,14 @@ use crate::call::{
 };
 use crate::chunk::{ChunkId, DiscardChunks, ReleaseBatch, StoreChunk};
 use crate::claim::{Claim, Demand, DemandQuery, PermitRequest, PutPart, PutProbe};
-use crate::cluster::{LeaseHolder, Pressure, ShardRoute, WorkerActivity};
+use crate::cluster::{ClusterHistory, LeaseHolder, Pressure, ShardRoute, WorkerActivity};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
 use crate::datagram::{PathNotice, PathRequest};
 use crate::health::{LinkReport, Reporter};
 use crate::ids::{
-    Incarnation, JobId, OutboxPosition, ProcessId, Sequence, ShardId, ShardKind, SpaceId, StoreId,
-    TupleId,
+    FeedVersion, Incarnation, JobId, OutboxPosition, ProcessId, Sequence, ShardId, ShardKind,
+    SpaceId, StoreId, TupleId,
 };
 use crate::inspect::{Inspection, Report};
 use crate::key::TemplateKey;
@@ -176,6 +176,39 @@ pub enum Request {
     /// Tuple and chunk shards: stands for a refused `ClaimedPut`, under its request id. It gets the
     /// refusal that the put would get, or else `Admissible`.
     ProbePut(Box<PutProbe>),
+    /// Servers only: a request of a server that has this history. A server with a conflicting one
+    /// refuses it with `NotLeader`.
+    InHistory(Box<(ClusterHistory, RelayRequest)>),
+}
+
+/// The requests with which a server carries data between shards. Each stands for the request of its name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`Request` and `ControlRequest` describe the variants")]
+pub enum RelayRequest {
+    GetFeed(FeedVersion),
+    ApplyFeed(FeedUpdate),
+    ListReleases,
+    ReleaseChunks(Vec<ChunkId>),
+    AcknowledgeReleases(OutboxPosition),
+}
+
+impl RelayRequest {
+    /// Wraps this request in [`Request::InHistory`].
+    pub fn with_history(self, history: &ClusterHistory) -> Request {
+        Request::InHistory(Box::new((history.clone(), self)))
+    }
+}
+
+impl From<RelayRequest> for Request {
+    fn from(request: RelayRequest) -> Self {
+        match request {
+            RelayRequest::GetFeed(after) => ControlRequest::GetFeed { after }.into(),
+            RelayRequest::ApplyFeed(update) => Self::ApplyFeed(update),
+            RelayRequest::ListReleases => Self::ListReleases,
+            RelayRequest::ReleaseChunks(chunks) => Self::ReleaseChunks(chunks),
+            RelayRequest::AcknowledgeReleases(end) => Self::AcknowledgeReleases(end),
+        }
+    }
 }
 
 impl Request {
@@ -223,6 +256,7 @@ impl Request {
         match self {
             Self::ApplyFeed(_)
             | Self::ListReleases
+            | Self::InHistory(_)
             | Self::ReleaseChunks(_)
             | Self::WithdrawCall(_)
             | Self::AcknowledgeReleases(_) => role == Role::Server,

@@ -1,7 +1,7 @@
 //! What a server may read from its host at any time.
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::{Pressure, ReplicaStatus, ShardRoute};
+use tuplelog_protocol::cluster::{ClusterHistory, Pressure, ReplicaStatus, ShardRoute};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
 use tuplelog_protocol::verification::UnverifiedReplica;
 use tuplelog_state::StateMachine;
@@ -26,6 +26,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Returns the applied state of `shard` even if its disk may be an old copy. It is only a hint.
     pub fn get_unverified_state(&self, shard: ShardId) -> Option<&M> {
         self.get_replica(shard).map(Replica::get_unverified_state)
+    }
+
+    /// Returns the history of the newest map, or else the stored one.
+    pub fn get_history(&self) -> &ClusterHistory {
+        &self.context.resources.history
     }
 
     /// Lists the replicas that wait for their peers because the log has no rollback marker.

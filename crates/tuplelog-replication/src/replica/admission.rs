@@ -202,6 +202,8 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// highest of them with its vote spent.
     fn restrict_voting(&mut self) {
         self.admission = VerificationState::Restricted;
+        self.verification_peers =
+            self.membership.iter_members().chain(self.list_required_peers()).collect();
         let peer_terms = self.peers.iter().filter_map(|peer| Some(peer.check.as_ref()?.term));
         self.node.enter_term_without_vote(peer_terms.fold(self.node.get_term(), u64::max));
     }

@@ -212,10 +212,21 @@ impl<M: StateMachine, T> Replica<M, T> {
             let is_known = self.is_known_peer(from);
             let is_own_boot = evidence.boot_id == store.get_mark().boot_id;
             if !has_other_history && (is_known || is_own_boot || self.lacks_live_peers()) {
-                return Err(ReplicaFault::Stale { peer: from.store });
+                // The group may have acknowledged writes since it has continued without a lost store.
+                let is_forked = self.admission != VerificationState::Checking
+                    && !is_own_boot
+                    && context.lost_stores.contains(&from.store);
+                return Err(match is_forked {
+                    true => ReplicaFault::Forked { peer: from.store },
+                    false => ReplicaFault::Stale { peer: from.store },
+                });
             }
             // `from` may have joined in a history that a restore of the whole group has abandoned.
-            if !is_known && !has_restarted_since_restore(&context.resources, &response) {
+            if !is_known
+                && !self.verification_peers.iter().any(|peer| peer.store == from.store)
+                && !context.lost_stores.contains(&from.store)
+                && !has_restarted_since_restore(&context.resources, &response)
+            {
                 self.unknown_witness = Some(from);
             }
             return Ok(());

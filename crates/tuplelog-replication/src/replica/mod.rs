@@ -78,6 +78,8 @@ pub(crate) struct Replica<M, T> {
     leader_barrier: Option<LogPosition>,
     /// The stores that an operator declared lost while this replica waited for them.
     declared_lost_stores: Vec<StoreId>,
+    /// The peers at the time of the verification. One that it did not await is no unknown witness later.
+    verification_peers: Vec<Member>,
     /// A peer that has proved the disk old while no membership or placement listed it.
     unknown_witness: Option<Member>,
     /// The read of the entries that follow the log of a peer, which ends at that position.

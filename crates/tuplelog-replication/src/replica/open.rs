@@ -105,6 +105,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let reopened = Self::new(context, address, creation, snapshot, WriteTicket::default());
         let stopped = std::mem::replace(self, reopened);
         (self.peers.marks, self.placement) = (marks, stopped.placement);
+        self.verification_peers = stopped.verification_peers;
         context.resources.drop_later(address.shard, stopped.state);
         self.check_peers(context);
     }
@@ -144,6 +145,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             admission: VerificationState::Checking,
             leader_barrier: None,
             declared_lost_stores: Vec::new(),
+            verification_peers: Vec::new(),
             unknown_witness: None,
             tail_read: None,
             check_deadline_tick,

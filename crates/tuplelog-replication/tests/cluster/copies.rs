@@ -168,6 +168,63 @@ fn restart_restored_group_with_added_replica(is_rebooted: bool) {
 }
 
 #[test]
+fn member_that_was_declared_lost_in_a_restore_retires_no_replica() {
+    restart_lost_member(false, true);
+    restart_lost_member(true, false);
+}
+
+/// It is expected to fail; see journal/bugs/added-server-destroys-restore.md.
+#[test]
+#[should_panic(expected = "a restored replica is retired")]
+fn member_without_a_history_that_is_activated_after_a_restore_retires_no_replica() {
+    restart_lost_member(false, false);
+}
+
+fn restart_lost_member(is_replaced: bool, stays_lost: bool) {
+    let mut simulation = start_idle_shard(4, &[0, 1, 2]);
+    (0..2).for_each(|node| simulation.kill_node(node));
+    let backups = [0, 1].map(|node| simulation.nodes[node].disk.deep_copy());
+    simulation.cut_power(0);
+    (0..2).for_each(|node| simulation.start_node(node));
+    simulation.verify_convergence();
+    simulation.load_percent = 0;
+    (0..3).for_each(|node| simulation.kill_node(node));
+    simulation.forget_elections();
+    simulation.histories[0].clear();
+    simulation.controller.lost_stores = simulation.list_stores(&[2]);
+    for (node, backup) in backups.into_iter().enumerate() {
+        simulation.nodes[node].disk = backup;
+        simulation.nodes[node].disk.remove_rollback_marker();
+        simulation.start_node(node);
+    }
+    simulation.verify_convergence();
+    if is_replaced {
+        simulation.move_shard(0, &[0, 1, 3]);
+        simulation.verify_convergence();
+    }
+    if !stays_lost {
+        simulation.controller.lost_stores.clear();
+        simulation.run_for(1_000);
+    }
+    simulation.delivers_maps = false;
+
+    // Without a marker and with one peer, it stays out of Raft, so its state is not compared.
+    simulation.cut_power(2);
+    cut_links(&mut simulation, &[(1, 2), (3, 2)]);
+    simulation.start_node(2);
+    simulation.run_for(3_000);
+
+    let Node { failure, failed_shards, .. } = &simulation.nodes[0];
+    assert!(failed_shards.is_empty(), "a restored replica is retired");
+    match failure {
+        None => assert!(is_replaced),
+        Some(failure) => {
+            assert!(!is_replaced && matches!(failure, StoreFailure::Forked { .. }))
+        }
+    }
+}
+
+#[test]
 fn added_replica_stops_a_restored_majority_at_its_first_start() {
     for (is_live_copy, has_blocked_start) in [(false, false), (true, false), (false, true)] {
         let mut simulation = start_idle_shard(4, &[0, 1, 2]);

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, FeedUpdate};
+use tuplelog_protocol::cluster::ClusterHistory;
+use tuplelog_protocol::control::{ControlResponse, FeedUpdate};
 use tuplelog_protocol::ids::{FeedVersion, ShardId};
-use tuplelog_protocol::message::{Request, RequestId, Response};
+use tuplelog_protocol::message::{RelayRequest, RequestId, Response};
 use tuplelog_router::Router;
 use tuplelog_service::Backlog;
 
@@ -25,6 +26,8 @@ pub(super) struct FeedRelay {
     subscribers: BTreeMap<ShardId, Subscriber>,
     pending_pull: Option<RequestId>,
     may_have_next_page: bool,
+    /// The history of this server. The feed of another one would delete its spaces and logs.
+    pub history: ClusterHistory,
 }
 
 impl FeedRelay {
@@ -91,8 +94,11 @@ impl FeedRelay {
             self.subscribers.values().filter(|subscriber| subscriber.pending_update.is_none());
         let lowest_cursor = idle_subscribers.map(|subscriber| subscriber.cursor).min();
         if let (None, Some(after)) = (self.pending_pull, lowest_cursor) {
-            self.pending_pull =
-                Some(router.send(now, ShardId::CONTROL, ControlRequest::GetFeed { after }.into()));
+            self.pending_pull = Some(router.send(
+                now,
+                ShardId::CONTROL,
+                RelayRequest::GetFeed(after).with_history(&self.history),
+            ));
         }
     }
 
@@ -103,7 +109,11 @@ impl FeedRelay {
             if subscriber.pending_update.is_none()
                 && (update.from..update.to).contains(&subscriber.cursor)
             {
-                let id = router.send(now, shard, Request::ApplyFeed(update.clone()));
+                let id = router.send(
+                    now,
+                    shard,
+                    RelayRequest::ApplyFeed(update.clone()).with_history(&self.history),
+                );
                 subscriber.pending_update = Some((id, update.to));
             }
         }

@@ -461,6 +461,7 @@ impl Endpoint for Coordinator {
         if self.next_relay_at <= now {
             self.next_relay_at = now + RELAY_INTERVAL;
             let backlogs = self.collect_backlogs();
+            self.feed.history.clone_from(&self.history.newest);
             self.feed.handle_backlogs(now, &mut self.router, &backlogs);
             self.releases.handle_backlogs(now, &mut self.router, &backlogs);
         }

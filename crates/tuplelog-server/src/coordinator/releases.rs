@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tuplelog_protocol::chunk::{ChunkId, ReleaseBatch};
-use tuplelog_protocol::cluster::ClusterMap;
+use tuplelog_protocol::cluster::{ClusterHistory, ClusterMap};
 use tuplelog_protocol::ids::{OutboxPosition, ShardId, ShardKind};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
-use tuplelog_protocol::message::{Request, RequestId, Response};
+use tuplelog_protocol::message::{RelayRequest, RequestId, Response};
 use tuplelog_router::Router;
 use tuplelog_service::Backlog;
 
@@ -34,10 +34,12 @@ pub(super) struct ReleaseRelay {
     deliveries: BTreeMap<ShardId, Delivery>,
     /// 0 until a cluster map lists the chunk shards. No delivery starts before that.
     chunk_shard_count: u32,
+    history: ClusterHistory,
 }
 
 impl ReleaseRelay {
     pub fn handle_map(&mut self, map: &ClusterMap) {
+        self.history.clone_from(&map.history);
         let shards = map.placements.iter().map(|placement| placement.shard);
         self.chunk_shard_count =
             shards.filter(|shard| shard.kind == ShardKind::Chunk).count() as u32;
@@ -58,7 +60,9 @@ impl ReleaseRelay {
             return;
         }
         for (&shard, _) in backlogs.iter().filter(|(_, backlog)| backlog.has_releases) {
-            self.deliveries.entry(shard).or_insert_with(|| list_releases(now, router, shard));
+            self.deliveries
+                .entry(shard)
+                .or_insert_with(|| list_releases(now, router, &self.history, shard));
         }
     }
 
@@ -77,13 +81,13 @@ impl ReleaseRelay {
         let next_delivery = match (delivery.step, response) {
             (_, Some(_)) if !delivery.pending_requests.is_empty() => delivery,
             (Step::Listing, Some(Response::Releases(batch))) if !batch.values.is_empty() => {
-                release_chunks(now, router, shard, &batch, self.chunk_shard_count)
+                release_chunks(now, router, &self.history, shard, &batch, self.chunk_shard_count)
             }
             (Step::Releasing { end, batch_length }, Some(_)) => {
-                acknowledge_releases(now, router, shard, end, batch_length)
+                acknowledge_releases(now, router, &self.history, shard, end, batch_length)
             }
             (Step::Acknowledging { batch_length: LARGE_BATCH_LENGTH.. }, Some(_)) => {
-                list_releases(now, router, shard)
+                list_releases(now, router, &self.history, shard)
             }
             _ => return delivery.pending_requests.into_iter().for_each(|id| router.cancel(id)),
         };
@@ -91,29 +95,44 @@ impl ReleaseRelay {
     }
 }
 
-fn list_releases(now: Instant, router: &mut Router, shard: ShardId) -> Delivery {
+fn list_releases(
+    now: Instant,
+    router: &mut Router,
+    history: &ClusterHistory,
+    shard: ShardId,
+) -> Delivery {
     Delivery {
         step: Step::Listing,
-        pending_requests: vec![router.send(now, shard, Request::ListReleases)],
+        pending_requests: vec![router.send(
+            now,
+            shard,
+            RelayRequest::ListReleases.with_history(history),
+        )],
     }
 }
 
 fn acknowledge_releases(
     now: Instant,
     router: &mut Router,
+    history: &ClusterHistory,
     shard: ShardId,
     end: OutboxPosition,
     batch_length: usize,
 ) -> Delivery {
     Delivery {
         step: Step::Acknowledging { batch_length },
-        pending_requests: vec![router.send(now, shard, Request::AcknowledgeReleases(end))],
+        pending_requests: vec![router.send(
+            now,
+            shard,
+            RelayRequest::AcknowledgeReleases(end).with_history(history),
+        )],
     }
 }
 
 fn release_chunks(
     now: Instant,
     router: &mut Router,
+    history: &ClusterHistory,
     tuple_shard: ShardId,
     batch: &ReleaseBatch,
     chunk_shard_count: u32,
@@ -126,12 +145,23 @@ fn release_chunks(
     // and would block the outbox for every space.
     chunks_by_shard.retain(|shard, _| shard.number < chunk_shard_count);
     if chunks_by_shard.is_empty() {
-        return acknowledge_releases(now, router, tuple_shard, batch.end, batch.values.len());
+        return acknowledge_releases(
+            now,
+            router,
+            history,
+            tuple_shard,
+            batch.end,
+            batch.values.len(),
+        );
     }
     let mut pending_requests = Vec::new();
     for (shard, chunks) in chunks_by_shard {
         for page in chunks.chunks(MAX_PAGE_LENGTH) {
-            pending_requests.push(router.send(now, shard, Request::ReleaseChunks(page.to_vec())));
+            pending_requests.push(router.send(
+                now,
+                shard,
+                RelayRequest::ReleaseChunks(page.to_vec()).with_history(history),
+            ));
         }
     }
     Delivery {
@@ -167,8 +197,10 @@ mod tests {
         let listing_id = router.poll_transmit().unwrap().message.id;
         relay.handle_response(now, &mut router, listing_id, Some(Response::Releases(batch)));
 
-        let expected =
-            ClientMessageBody::Shard(shard, Request::AcknowledgeReleases(OutboxPosition(1)));
+        let expected = ClientMessageBody::Shard(
+            shard,
+            RelayRequest::AcknowledgeReleases(OutboxPosition(1)).with_history(&relay.history),
+        );
         assert_eq!(router.poll_transmit().map(|next| next.message.body.clone()), Some(expected));
     }
 }

@@ -88,6 +88,13 @@ impl<S: Service> ShardEngine<S> {
 
     fn handle_request(&mut self, now: Instant, origin: Origin, shard: ShardId, request: Request) {
         let host = &self.replicas.host;
+        if let Request::InHistory(wrapped) = request {
+            let (history, request) = *wrapped;
+            return match host.get_history().conflicts_with(&history) {
+                true => self.replicas.reply(shard, origin, Err(Refusal::NotLeader(None))),
+                false => self.handle_request(now, origin, shard, request.into()),
+            };
+        }
         // A fetch for another kind of shard goes to the service, which refuses it.
         if request.get_fetch_shard_kind() == Some(shard.kind)
             && let Some(state) = host.get_state(shard)

@@ -73,7 +73,10 @@ pub(super) fn describe_history_conflict(
          from the same backup or, if they were added after it, empty their directories; to keep the \
          running history, put the matching directory back, or {}",
         match config.settings.replica_count {
-            1 => format!("delete {:?} to continue from mixed copies", get_history_path(directory)),
+            1 => format!(
+                "run `truncate -s 0 {:?}` to continue from mixed copies",
+                get_history_path(directory)
+            ),
             _ => "start this server with an empty directory".into(),
         }
     );
@@ -97,8 +100,9 @@ pub(super) fn refuse_forked_store(
         return Ok(());
     }
     let problem = format!(
-        "has one of two histories: {}; to keep the restore, stop each server that was added after the \
-         backup, empty its directory, and delete {path:?}; to undo the restore and lose the writes \
+        "has one of two histories: {}; to keep the restore, stop the server of that store and any \
+         other that was left out of the restore, empty only their directories, and delete {path:?}; \
+         to undo the restore and lose the writes \
          since, stop all servers, put their previous directories back, and delete their rollback markers",
         String::from_utf8_lossy(&read_short_record(&path).unwrap_or_default())
     );

@@ -86,6 +86,8 @@ impl Coordination<'_> {
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
         coordinator.is_latest_copy = self.stop_record.is_latest_copy();
         coordinator.placement_versions = self.creation_versions.clone();
+        coordinator.history.is_unknown =
+            self.creation_versions.is_empty() || self.history_file.is_damaged;
         // A store without replicas can join any history.
         if !self.creation_versions.is_empty() {
             coordinator.history.newest = self.history_file.get_history();

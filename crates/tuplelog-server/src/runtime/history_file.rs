@@ -1,6 +1,6 @@
 //! Keeps the [`ClusterHistory`] of the newest map in the store.
 //!
-//! An outdated or missing file only hides a conflict, so no failure here stops the server.
+//! An outdated or damaged file only hides a conflict, so no failure here stops the server.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,6 +18,8 @@ const FILE_NAME: &str = "history";
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct HistoryFile {
+    /// Whether the file existed at the start, but had no history. An operator empties it to accept a copy.
+    pub is_damaged: bool,
     newest: watch::Sender<ClusterHistory>,
     /// The length of the history in the file.
     stored_length: AtomicU64,
@@ -27,13 +29,19 @@ impl HistoryFile {
     pub fn read(directory: &DataDirectory) -> Self {
         let path = get_history_path(directory);
         let result = fs::read(&path).and_then(|content| decode_history(&content));
+        let mut is_damaged = false;
         let history = result.unwrap_or_else(|cause| {
             if cause.kind() != io::ErrorKind::NotFound {
+                is_damaged = true;
                 tracing::warn!(%cause, "cannot read {path:?}; replacing it");
             }
             ClusterHistory::default()
         });
-        Self { stored_length: history.get_length().into(), newest: watch::Sender::new(history) }
+        Self {
+            is_damaged,
+            stored_length: history.get_length().into(),
+            newest: watch::Sender::new(history),
+        }
     }
 
     pub fn get_history(&self) -> ClusterHistory {

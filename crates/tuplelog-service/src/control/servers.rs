@@ -30,9 +30,9 @@ pub(super) fn find_refusal(
 ) -> Option<HeartbeatReply> {
     let abandoned_replica = find_registration_conflict(cluster, heartbeat);
     let history = &heartbeat.history.newest;
-    // A store without a history is new, or its operator has accepted the copy.
     let has_history_conflict = !cluster.get_history().starts_with(history)
-        || (1..cluster.get_history_length(heartbeat.server.store)).contains(&history.get_length());
+        || (!heartbeat.history.is_unknown
+            && history.get_length() < cluster.get_history_length(heartbeat.server.store));
     (abandoned_replica.is_some() || has_history_conflict).then(|| HeartbeatReply {
         abandoned_replica,
         has_history_conflict,

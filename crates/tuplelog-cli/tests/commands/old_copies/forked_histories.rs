@@ -218,7 +218,7 @@ fn server_that_was_declared_lost_in_a_restore_retires_no_restored_replica() {
 }
 
 #[test]
-fn sole_replicas_from_copies_of_different_ages_are_refused_until_the_history_is_deleted() {
+fn sole_replicas_from_copies_of_different_ages_are_refused_until_the_history_is_emptied() {
     let names = &SERVERS[..2];
     // One of the two has the control shard.
     for restored_name in names {
@@ -241,8 +241,16 @@ fn sole_replicas_from_copies_of_different_ages_are_refused_until_the_history_is_
         spawn_servers(&mut cluster, names);
 
         let refused_name = wait_for_exit(&cluster, names, "has another history");
-        fs::remove_file(find_store_file(&cluster, refused_name, "history").unwrap()).unwrap();
+        let path = find_store_file(&cluster, refused_name, "history").unwrap();
+        if refused_name == *restored_name {
+            // A copy from before 0.5.0 has no history.
+            fs::remove_file(&path).unwrap();
+            clear_logs(&cluster, &[refused_name]);
+            spawn_servers(&mut cluster, &[refused_name]);
+            wait_for_exit(&cluster, names, "has another history");
+        }
+        fs::write(path, "").unwrap();
         cluster.0.start_stopped_nodes().unwrap();
-        wait_until_healthy(&cluster);
+        take_items(&cluster, ITEM_COUNT, get_item_length);
     }
 }

@@ -8,7 +8,8 @@ mod replay;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use tuplelog_protocol::message::{Refusal, RequestId, Response};
+use tuplelog_protocol::ids::{FeedVersion, MapVersion};
+use tuplelog_protocol::message::{Refusal, RelayRequest, RequestId, Response};
 use tuplelog_storage::fs::MemoryFileSystem;
 
 use super::*;
@@ -100,6 +101,30 @@ impl TestStore {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn server_refuses_the_feed_and_the_releases_of_another_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = TestStore::open_directory(directory.path(), u64::MAX);
+    store.bootstrap_cluster();
+    let [own_map, other_map] = [1, 2].map(|token| {
+        let mut map = ClusterMap { version: MapVersion(u64::MAX), ..Default::default() };
+        map.history.add_token(token);
+        Arc::new(map)
+    });
+    store.deliver_map(&own_map);
+    for (shard, request) in [
+        (ShardId::CONTROL, RelayRequest::GetFeed(FeedVersion(0))),
+        (ShardId::tuple(0), RelayRequest::ApplyFeed(Default::default())),
+        (ShardId::tuple(0), RelayRequest::ListReleases),
+        (ShardId::chunk(0), RelayRequest::ReleaseChunks(Vec::new())),
+    ] {
+        let reply = store.send_request(shard, request.clone().with_history(&other_map.history));
+        assert!(matches!(reply, Some(Err(Refusal::NotLeader(None)))), "{reply:?}");
+        let reply = store.send_request(shard, request.with_history(&own_map.history));
+        assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
     }
 }
 
