@@ -308,6 +308,7 @@ impl Process {
         self.supervision.handle_call_end(context);
         // No checkpoint may precede the report of the frontier (R19). The next one is due after it.
         if self.is_promoting_in_background() {
+            self.checkpointer.schedule.record_answer(false);
             return Ok(None);
         }
         if durability == Durability::Final {
@@ -387,10 +388,11 @@ impl Process {
 
     pub fn is_checkpoint_due(&self, context: &Context, now: Instant) -> bool {
         context.uses_checkpoints.set(true);
-        if self.stage != Stage::Idle || context.options.mode == OpenMode::ReadOnlyReplay {
+        if !self.is_idle() || context.options.mode == OpenMode::ReadOnlyReplay {
             return false;
         }
         let is_due = match self.can_checkpoint(context) {
+            _ if self.is_promoting_in_background() => false,
             true => self.checkpointer.is_due(context, now),
             false => {
                 self.checkpointer.is_due_in_replay(context, now, self.executor.last_call().sequence)

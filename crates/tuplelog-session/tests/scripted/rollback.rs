@@ -14,12 +14,12 @@ use tuplelog_session::{Call, Durability, Endpoint, Error, Event};
 use crate::payloads::accept_chunks;
 use crate::script::{Script, Sent, create_opened, create_options, create_take, inline};
 
-fn create_lock_take() -> Call {
+pub fn create_lock_take() -> Call {
     create_take(template!["lock", ANY], None)
 }
 
 /// Completes a take, and returns it with the page that its shard then has.
-fn run_take(script: &mut Script) -> (Sent, Gathered) {
+pub fn run_take(script: &mut Script) -> (Sent, Gathered) {
     script.start_call(create_lock_take());
     let take = script.take_request();
     let determinant = script.reply_with_matches(&take, vec![inline(&tuple!["lock", 1])]);

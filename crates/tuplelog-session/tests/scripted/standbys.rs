@@ -4,22 +4,27 @@ use std::time::Duration;
 
 use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, FinishState, Opened};
-use tuplelog_protocol::ids::AssignmentEpoch;
+use tuplelog_protocol::ids::{AssignmentEpoch, ShardId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::tuple;
 use tuplelog_session::{Call, Durability, Event, SessionOptions};
 
+use crate::rollback::{create_lock_take, run_take};
 use crate::script::{PROCESS, Script, Sent, create_opened, create_options};
 
 /// Opens a standby with an empty log.
 fn open_standby(finish_state: FinishState) -> Script {
+    open_standby_with(Opened { finish_state, ..create_opened(1) }, |_| Gathered::default())
+}
+
+fn open_standby_with(opened: Opened, get_page: impl Fn(ShardId) -> Gathered) -> Script {
     let standby = Some(AssignmentId { process: PROCESS, epoch: AssignmentEpoch(2) });
     let options = SessionOptions { assignment: standby, standby, ..create_options() };
-    let mut script = Script::start(options, Opened { finish_state, ..create_opened(1) });
+    let mut script = Script::start(options, opened);
     for _ in 0..2 {
         for gather in script.take_requests() {
-            script.reply(&gather, Response::Gathered(Gathered::default()));
+            script.reply(&gather, Response::Gathered(get_page(gather.shard)));
         }
     }
     assert_eq!(script.take_events(), [Event::Opened { restored_checkpoint: None }]);
@@ -47,6 +52,38 @@ fn standby_without_calls_is_promoted_after_a_lease_and_then_saves_checkpoints() 
     assert!(script.session.is_checkpoint_due(script.now));
     let id = script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual);
     assert!(id.unwrap().is_some());
+}
+
+#[test]
+fn retention_limit_spares_a_program_that_could_save_nothing_during_such_a_promotion() {
+    let (take, page) = run_take(&mut Script::open());
+    let get_page = |shard| if shard == take.shard { page.clone() } else { Gathered::default() };
+    let create_limited = |incarnation| {
+        let mut opened = create_opened(incarnation);
+        opened.space.settings.limits.retention_limit_bytes = 1;
+        opened
+    };
+    for follows_schedule in [true, false] {
+        let mut script = open_standby_with(create_limited(1), get_page);
+        script.start_call(create_lock_take());
+        script.take_output();
+        script.advance_time(Duration::from_secs(10));
+        let promotion = script.take_request();
+        if follows_schedule {
+            assert!(!script.session.is_checkpoint_due(script.now));
+        } else {
+            let id =
+                script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual);
+            assert_eq!(id, Ok(None));
+        }
+
+        script.start_call(create_lock_take());
+        script.reply(&promotion, ControlResponse::Opened(create_limited(2)).into());
+        script.answer_fences(get_page);
+
+        assert_eq!(script.session.failure(), None);
+        assert_eq!(script.take_request().shard, take.shard);
+    }
 }
 
 #[test]
