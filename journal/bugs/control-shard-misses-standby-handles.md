@@ -12,14 +12,18 @@
 **Cause.** A standby opened handles, and repeated the `finish` of retained ones, without a commit. So the client refused a second open from a list of its own, in one OS
 process. And the control shard presumed that a promoted worker had every unfinished handle open. It recognized such a worker by `epoch == standby_epoch`, which the next standby changes.
 
-**Fix.** The open and the repeated `finish` of a standby are logged, in the row of its process and by epoch. Neither starts an incarnation or promotes. The control shard
-decides all four cases from that record, and the list in the client is gone.
+**Fix.** The control leader records the opens and the repeated finishes of a standby in memory, and logs that record just before the promotion. The control shard decides all four
+cases from it, and the list in the client is gone. A new leader lacks the record, so it ends the standby of a worker that has further handles.
+
+**Failed attempt.** The first version logged each open and `finish` at once. So a standby changed the control shard before its promotion, and its refused open could close a name
+to the successors of a live original. `r20_standby_replays_complete_calls_without_changing_any_shard` and one other scenario failed; they had not been run before that commit.
 
 **Rejected, by reasoning.** Reporting only the refusals of the client fixes the first row alone. Ending the presumption a lease after the promotion would free a log by time (I3).
 
-**Cost.** One commit for each open of a standby, instead of a confirmed read, and one for each repeated `finish`; not measured. An ordinary successor pays the same. Two commands and one
-field in control format 6.
+**Cost.** If the control leader changes during the replay of a standby whose worker has further handles, that process recovers after the lease instead. One request for each repeated
+`finish`, and one more log entry for each promoted standby; not measured. Three commands and one field in control format 6.
 
-**Tests.** `successor_of_a_promoted_standby_gets_the_same_refusal_of_a_finished_name` on real processes, `name_that_was_refused_to_a_standby_is_refused_to_its_successor`,
+**Tests.** `finishes_and_refusals_of_a_standby_are_logged_only_with_its_promotion`, `new_leader_ends_a_standby_with_unknown_handles_and_moves_its_process_after_the_lease`,
+`successor_of_a_promoted_standby_gets_the_same_refusal_of_a_finished_name` on real processes, `name_that_was_refused_to_a_standby_is_refused_to_its_successor`,
 `handle_that_a_promoted_standby_has_yet_to_take_over_keeps_the_logs_that_it_encloses`, `checkpoint_of_a_replaced_worker_is_refused_after_the_start_of_the_next_standby` and
 `standby_that_opens_its_own_process_again_may_repeat_a_finished_handle`.

@@ -20,6 +20,7 @@ mod progress;
 mod replacements;
 mod scheduler;
 mod servers;
+mod standby_handles;
 mod standbys;
 mod suspensions;
 #[cfg(test)]
@@ -213,6 +214,10 @@ impl Service for ControlService {
             ControlRequest::ServerHeartbeat(heartbeat) => {
                 return self.handle_heartbeat(leader, origin, heartbeat);
             }
+            ControlRequest::DescribeForStandby { standby, space, name, token } => {
+                let records = &mut self.standbys.records;
+                return records.handle_open(leader, origin, standby, (space, name), token);
+            }
             ControlRequest::Describe { space, name } => {
                 state.describe_process(&space, &name).map(ControlResponse::Opened)
             }
@@ -336,6 +341,11 @@ impl ControlService {
                 return leader.reply(origin, Err(Refusal::Busy(BusyCause::OriginalAlive)));
             }
             Request::Promote(promotion) => {
+                if let Err(refusal) =
+                    self.standbys.records.propose_record(leader, promotion.standby)
+                {
+                    return leader.reply(origin, Err(refusal));
+                }
                 let (member, now) = (promotion.standby.process, self.clock.now());
                 let epoch = Some(promotion.standby.epoch);
                 self.verifications.handle_open(leader, &self.health, member, epoch, now);
@@ -364,11 +374,8 @@ impl ControlService {
             Request::FinishAfterPolls { process, incarnation, missed_polls } => {
                 Command::FinishAfterPolls { process, incarnation, missed_polls }
             }
-            Request::DescribeForStandby { standby, space, name, token } => {
-                Command::OpenForStandby { standby, space, name, token }
-            }
             Request::RepeatFinish { standby, process } => {
-                Command::RepeatFinish { standby, process }
+                return self.standbys.records.handle_finish(leader, origin, standby, process);
             }
             Request::ForceFinish { process, incarnation } => {
                 Command::UnguardedFinish { process, incarnation }
@@ -489,6 +496,7 @@ impl ControlService {
             }
             Request::Describe { .. }
             | Request::DescribeById { .. }
+            | Request::DescribeForStandby { .. }
             | Request::ListJobs(_)
             | Request::ListJobEvents { .. }
             | Request::GetJobSpec { .. }

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use tuplelog_protocol::ids::{AgentId, CheckpointId, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, ExitReport};
-use tuplelog_state::control::{ControlCommand, ControlState};
+use tuplelog_state::control::{ControlCommand, ControlState, ProcessPlacement};
 
 use super::ControlService;
 use super::clock::Uptime;
 use super::health::HealthTable;
 use super::leases::get_lease;
 use super::penalty::{Penalty, PenaltyConfig};
+use super::standby_handles::StandbyRecords;
 use crate::Leader;
 
 /// The further silence that a machine is allowed after a false suspicion.
@@ -37,6 +38,10 @@ pub(super) struct Standbys {
     heard_since: BTreeMap<AssignmentId, Uptime>,
     /// The standbys whose original has been killed, by the report of its agent.
     without_original: BTreeSet<AssignmentId>,
+    pub records: StandbyRecords,
+    /// The workers whose standby has lost its record in a leader change. They wait for the lease, because further
+    /// changes could end every standby.
+    without_record: BTreeSet<AssignmentId>,
     pub is_change_unapplied: bool,
 }
 
@@ -69,6 +74,10 @@ impl Standbys {
 
     fn update_originals(&mut self, state: &ControlState, health: &HealthTable, now: Uptime) {
         self.without_original.retain(|standby| state.get_standby_agent(*standby).is_some());
+        self.without_record.retain(|worker| {
+            state.get_process(worker.process).is_some_and(|row| row.epoch() == worker.epoch)
+                && !health.evidence.is_worker_heard(&health.config, worker.process, now)
+        });
         let get_heard_time = |id| {
             let process = state.get_process(id)?;
             let standby = AssignmentId { process: id, epoch: process.get_standby()?.1 };
@@ -98,9 +107,9 @@ impl Standbys {
         }
     }
 
-    /// Lists the standbys whose original has been heard, or whose own machine has failed.
+    /// Lists the standbys whose original has been heard, whose own machine has failed, or whose record is lost.
     fn list_obsolete_standbys(
-        &self,
+        &mut self,
         state: &ControlState,
         health: &HealthTable,
         now: Uptime,
@@ -117,7 +126,11 @@ impl Standbys {
             let has_host_failed = self.is_suspected(host)
                 || health.is_agent_cut_off(host)
                 || state.agents()[&host].is_lost;
-            (is_original_alive || has_host_failed).then_some(standby)
+            let is_record_lost = self.records.get_record(state, standby).is_err();
+            if is_record_lost {
+                self.without_record.insert(AssignmentId { process: id, epoch: process.epoch() });
+            }
+            (is_original_alive || has_host_failed || is_record_lost).then_some(standby)
         };
         let standbys = state.agents().values().flat_map(|agent| agent.standbys());
         standbys.filter_map(check_standby).collect()
@@ -129,7 +142,12 @@ impl Standbys {
             state.agents()[agent].processes().filter(|id| !failed_processes.contains(id))
         });
         let has_standby = |id| state.get_process(id).and_then(|row| row.get_standby()).is_some();
-        processes.filter(|&id| state.is_eligible_for_standby(id) && !has_standby(id)).collect()
+        let needs_standby = |&id: &ProcessId| {
+            state.is_eligible_for_standby(id)
+                && !has_standby(id)
+                && !self.without_record.iter().any(|worker| worker.process == id)
+        };
+        processes.filter(needs_standby).collect()
     }
 }
 
@@ -182,6 +200,7 @@ impl ControlService {
         if standbys.is_change_unapplied {
             return;
         }
+        standbys.records.remove_ended(state);
         let ended = standbys.list_obsolete_standbys(state, &self.health, now);
         let processes = standbys.list_unprotected_processes(state);
         let started = self.create_planner(state).place_standbys(processes);
@@ -191,6 +210,9 @@ impl ControlService {
                 started_count = started.len(),
                 "standbys change"
             );
+            for &ProcessPlacement { process, epoch, .. } in &started {
+                self.standbys.records.record_start(AssignmentId { process, epoch });
+            }
             self.standbys.is_change_unapplied = true;
             leader.propose(ControlCommand::ChangeStandbys { ended, started }, None);
         }

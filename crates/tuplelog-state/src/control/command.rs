@@ -21,7 +21,7 @@ use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, ExitReport, JobSpec}
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 
-use super::OldCommand;
+use super::{OldCommand, StandbyRecord};
 
 /// One logged change. A variant without a description is the `ControlRequest` of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,7 +144,7 @@ pub enum ControlCommand {
     EndHoldAtDeadline(JobId),
     /// Fails the job of a held child that has kept its worker from repeating its logs.
     FailBlockedReplay(ProcessId),
-    /// The request `DescribeForStandby`.
+    /// The request `DescribeForStandby`, after a `StoreStandbyRecord`.
     OpenForStandby {
         standby: AssignmentId,
         space: String,
@@ -160,6 +160,8 @@ pub enum ControlCommand {
         incarnation: Incarnation,
         missed_polls: Vec<u64>,
     },
+    /// Precedes the first `Promote` of a standby.
+    StoreStandbyRecord(AssignmentId, StandbyRecord),
 }
 
 /// Why the leader has not heard the workers of a job.

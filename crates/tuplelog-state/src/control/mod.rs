@@ -64,6 +64,7 @@ pub use self::groups::{GroupLookup, GroupScope};
 use self::jobs::Jobs;
 pub use self::processes::Process;
 use self::spaces::Spaces;
+pub use self::standby_handles::StandbyRecord;
 use crate::versioned::{VersionedSnapshot, decode_any_format};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
@@ -238,7 +239,12 @@ impl ControlState {
                 ));
             }
             Command::RepeatFinish { standby, process } => {
-                return respond_with_done(self.repeat_finish(standby, process));
+                return respond_with_done(
+                    self.update_standby_record(standby, |it| it.record_finish(process)),
+                );
+            }
+            Command::StoreStandbyRecord(standby, record) => {
+                return respond_with_done(self.update_standby_record(standby, |it| *it = record));
             }
             Command::UnguardedFinish { process, incarnation } => {
                 self.check_finishing_incarnation(process, incarnation)?;

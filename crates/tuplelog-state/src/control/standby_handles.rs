@@ -3,7 +3,7 @@
 //! Their rows still name the original, even after another handle has promoted the standby. But the standby
 //! may run tasks within such a handle, and must not open one again that it has finished (R31).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::ControlResponse;
@@ -15,18 +15,58 @@ use super::ControlState;
 
 /// The handles of the standbys of one process, by epoch. That process is among them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct StandbyHandles(BTreeMap<AssignmentEpoch, BTreeMap<ProcessId, StandbyHandle>>);
+pub(super) struct StandbyHandles(BTreeMap<AssignmentEpoch, StandbyRecord>);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The handles of one standby. The leader keeps this in memory until it proposes the promotion.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyRecord {
+    handles: BTreeMap<ProcessId, StandbyHandle>,
+    /// Those that it has tried to open after their `finish`, until their rows are marked.
+    refused_handles: BTreeSet<ProcessId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct StandbyHandle {
     /// The token of its last open, which identifies a copy of that request.
     open_token: u64,
     is_finished: bool,
 }
 
+impl StandbyRecord {
+    /// Records or refuses the open of process `id` by this standby of `owner`.
+    pub fn record_open(
+        &mut self,
+        owner: ProcessId,
+        id: ProcessId,
+        open_token: u64,
+    ) -> Result<(), Refusal> {
+        let handle =
+            self.handles.entry(id).or_insert(StandbyHandle { open_token, is_finished: false });
+        let is_second_open = handle.open_token != open_token;
+        if handle.is_finished {
+            self.refused_handles.extend(is_second_open.then_some(id));
+            return Err(Refusal::Finished);
+        }
+        handle.open_token = open_token;
+        if id == owner && is_second_open {
+            self.forget_finishes();
+        }
+        Ok(())
+    }
+
+    /// Records that this standby has repeated the `finish` of the retained handle `id`.
+    pub fn record_finish(&mut self, id: ProcessId) {
+        self.handles.entry(id).and_modify(|it| it.is_finished = true);
+    }
+
+    fn forget_finishes(&mut self) {
+        self.handles.retain(|_, it| !it.is_finished);
+    }
+}
+
 impl StandbyHandles {
     fn get_handle(&self, epoch: AssignmentEpoch, id: ProcessId) -> Option<&StandbyHandle> {
-        self.0.get(&epoch)?.get(&id)
+        self.0.get(&epoch)?.handles.get(&id)
     }
 
     pub fn has_epoch(&self, epoch: AssignmentEpoch) -> bool {
@@ -39,14 +79,38 @@ impl StandbyHandles {
 
     /// A worker that opens its own process again is its own successor.
     pub fn forget_finishes(&mut self, epoch: AssignmentEpoch) {
-        self.0.entry(epoch).and_modify(|handles| handles.retain(|_, it| !it.is_finished));
+        self.0.entry(epoch).and_modify(StandbyRecord::forget_finishes);
     }
 }
 
 impl ControlState {
-    fn get_standby_handles_mut(&mut self, standby: AssignmentId) -> &mut StandbyHandles {
-        let owner = self.tables.processes.get_mut(&standby.process);
-        &mut owner.expect("a standby has a process").retention.standby_handles
+    /// Returns whether the log has the record of `standby`.
+    pub fn has_standby_record(&self, standby: AssignmentId) -> bool {
+        self.get_process(standby.process)
+            .is_some_and(|it| it.retention.standby_handles.has_epoch(standby.epoch))
+    }
+
+    /// Returns whether `owner` has an unfinished or a retained further handle.
+    pub fn has_further_handles(&self, owner: ProcessId) -> bool {
+        self.get_process(owner).is_some_and(|it| !it.retention.handles.is_empty())
+            || self.iter_further_handles(owner).next().is_some()
+    }
+
+    pub(super) fn update_standby_record<T>(
+        &mut self,
+        standby: AssignmentId,
+        update: impl FnOnce(&mut StandbyRecord) -> T,
+    ) -> Result<T, Refusal> {
+        self.check_standby(standby)?;
+        let owner = self.tables.processes.get_mut(&standby.process).expect("it was checked");
+        let records = &mut owner.retention.standby_handles.0;
+        records.retain(|&epoch, _| epoch == owner.epoch || epoch == owner.standby_epoch);
+        let record = records.entry(standby.epoch).or_default();
+        let result = update(record);
+        for id in std::mem::take(&mut record.refused_handles) {
+            self.record_refused_open(id, standby.process);
+        }
+        Ok(result)
     }
 
     /// Like [`Self::describe_for_standby`], and records the open.
@@ -59,31 +123,10 @@ impl ControlState {
     ) -> Result<ControlResponse, Refusal> {
         let response = self.describe_for_standby(standby, space, name)?;
         let ControlResponse::Opened(opened) = &response else { return Ok(response) };
-        self.check_no_repeated_finish(standby, opened.process, open_token)?;
-        let current_epoch = self.tables.processes[&standby.process].epoch;
-        let handles = self.get_standby_handles_mut(standby);
-        handles.0.retain(|&epoch, _| epoch == current_epoch || epoch == standby.epoch);
-        let handle = StandbyHandle { open_token, is_finished: false };
-        let previous = handles.0.entry(standby.epoch).or_default().insert(opened.process, handle);
-        if opened.process == standby.process
-            && previous.is_some_and(|it| it.open_token != open_token)
-        {
-            handles.forget_finishes(standby.epoch);
-        }
+        self.update_standby_record(standby, |it| {
+            it.record_open(standby.process, opened.process, open_token)
+        })??;
         Ok(response)
-    }
-
-    /// Records that `standby` has repeated the `finish` of the retained handle `id`.
-    pub(super) fn repeat_finish(
-        &mut self,
-        standby: AssignmentId,
-        id: ProcessId,
-    ) -> Result<(), Refusal> {
-        self.check_standby(standby)?;
-        if let Some(handles) = self.get_standby_handles_mut(standby).0.get_mut(&standby.epoch) {
-            handles.entry(id).and_modify(|it| it.is_finished = true);
-        }
-        Ok(())
     }
 
     /// Refuses the open of process `id` by `worker`, if that has repeated its `finish` as a standby.

@@ -98,7 +98,7 @@ impl ControlState {
     }
 
     /// Describes the process `name` in `space` to the worker of `standby`, until that is promoted.
-    pub(super) fn describe_for_standby(
+    pub fn describe_for_standby(
         &self,
         standby: AssignmentId,
         space: &str,

@@ -419,3 +419,66 @@ fn second_handle_of_a_promoted_standby_starts_no_hold_beside_the_next_standby() 
 
     assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
 }
+
+/// Starts a standby for a worker that has finished the further handle `tile`, and returns both.
+fn start_standby_with_finished_handle() -> (Harness, AssignmentId, ProcessId) {
+    let mut harness = start_job_with(3, build_job(1));
+    let agent = (0..3).find(|&agent| !harness.list_assignments(agent).is_empty()).unwrap();
+    let worker = harness.list_assignments(agent)[0].get_id();
+    open_tile(&mut harness, worker, 0).unwrap();
+    let process = worker.process.next();
+    harness.call(ControlRequest::Finish { process, incarnation: Incarnation(1) }).unwrap();
+    harness.disconnect_machine(agent);
+    harness.run_with_reports(1.5);
+    let standby = harness.list_standbys()[0].1.get_id();
+    (harness, standby, process)
+}
+
+fn open_tile(harness: &mut Harness, worker: AssignmentId, incarnation: u64) -> Result<(), Refusal> {
+    let JobSpec { space, space_settings, .. } = build_job(1);
+    let open = Open {
+        space,
+        space_settings,
+        name: "tile".into(),
+        expected_incarnation: Incarnation(incarnation),
+        token: 100 + incarnation,
+        assignment: None,
+        worker: Some(worker.process),
+        worker_epoch: Some(worker.epoch),
+    };
+    harness.call(ControlRequest::Open(open, OpenGuard::Spaces(Default::default()))).map(drop)
+}
+
+#[test]
+fn finishes_and_refusals_of_a_standby_are_logged_only_with_its_promotion() {
+    let (mut harness, standby, process) = start_standby_with_finished_handle();
+    let describe_tile = |token| ControlRequest::DescribeForStandby {
+        standby,
+        space: build_job(1).space,
+        name: "tile".into(),
+        token,
+    };
+    let old_state = format!("{:?}", harness.leader.state);
+
+    harness.call(describe_tile(1)).unwrap();
+    harness.call(ControlRequest::RepeatFinish { standby, process }).unwrap();
+
+    assert_eq!(harness.call(describe_tile(2)), Err(Refusal::Finished));
+    assert_eq!(format!("{:?}", harness.leader.state), old_state);
+    harness.call_control(ControlRequest::Promote(Promotion { standby, takeover: None }));
+    harness.change_leader();
+    assert_eq!(open_tile(&mut harness, standby, 1), Err(Refusal::Finished));
+}
+
+#[test]
+fn new_leader_ends_a_standby_with_unknown_handles_and_moves_its_process_after_the_lease() {
+    let (mut harness, standby, _) = start_standby_with_finished_handle();
+
+    harness.change_leader();
+    harness.run_with_reports(2.0);
+
+    assert!(harness.list_standbys().is_empty());
+    assert!(harness.call(ControlRequest::Promote(Promotion { standby, takeover: None })).is_err());
+    harness.run_with_reports(10.0);
+    assert!(harness.leader.state.get_process(standby.process).unwrap().epoch() > standby.epoch);
+}
