@@ -18,7 +18,10 @@ drains and one slow target, it lasted for the whole copy.
 configuration and the next one ends it. `Membership::voters` stays the union, so only the four places that counted a majority changed. They call `is_quorum`.
 
 That alone does not fix a drain or a repair. There the planner publishes four members, and dropped the old one only once the new one voted. So a leader now reports
-its current learners, the planner drops the old member on that report, and the leader delays a promotion to an even count above `replica_count`.
+its current learners, the planner drops the old member on that report, and the leader delays a promotion while the placement has surplus members.
+
+**A first attempt** delayed only for an even number of members. A model that tested it, and did not write it, drained two servers of one rack, which gave
+that rack four of the seven voters of the control shard.
 
 **Remaining limits.** That delay ends after 5 s, because a control shard that wants five members may find room for only four. So the window returns while the control
 shard is down for longer. The first choice, 10 s, failed a test that grows a shard to four members. The control shard has five members, and the fix helps only if both
@@ -26,5 +29,5 @@ the old and the new five survive the rack.
 
 **Cost.** A stored membership has one more field, and the wire has one more list. When two replicas of a shard move at once, the first votes only when the second is current.
 
-**Test.** The four tests of `tuplelog-replication/tests/cluster/racks.rs` lose each rack at every 25 ms of a move, a drain, a growth and a shrink. All four fail
-without joint changes. On real servers the tester's script failed in 3 of 3 runs before the fix, and in 0 of 5 after it.
+**Test.** The tests of `tuplelog-replication/tests/cluster/racks.rs` lose each rack at every 25 ms of a move, a drain, a growth and a shrink. Each fails
+without its part of the fix. On real servers the tester's script failed in 3 of 3 runs before the fix, and in 0 of 5 after it.

@@ -273,15 +273,16 @@ fn find_shard_without_majority(
             || servers.iter().filter(is_lost).any(|own| own.descriptor.store == member.store)
     };
     let lacks_majority = |summary: &&ShardSummary| {
-        let ShardSummary { placement, leader, current_voters, .. } = summary;
+        let ShardSummary { placement, leader, voters, current_voters, .. } = summary;
         let replicas = placement.members.iter().chain(&placement.retiring);
+        let is_voter = |member: &&Member| voters.contains(&member.store);
         let is_current = |member: &&Member| current_voters.contains(&member.store);
         let lost_count = replicas.clone().filter(is_lost_but_running).filter(is_current).count();
         let current_count = current_voters.len().saturating_sub(lost_count);
         replicas.clone().any(|member| member.store == store)
             && (leader.is_none_or(|leader| leader == store && !is_running)
-                || (lost_count > 0 && current_count <= placement.members.len() / 2)
-                || replicas.filter(is_remaining).count() <= placement.members.len() / 2)
+                || (lost_count > 0 && current_count <= voters.len() / 2)
+                || replicas.filter(is_remaining).filter(is_voter).count() <= voters.len() / 2)
     };
     shards.iter().find(lacks_majority).map(|shard| shard.placement.shard)
 }
@@ -290,6 +291,14 @@ fn find_shard_without_majority(
 mod tests {
     use super::*;
     use crate::test_support::{create_server, create_shard};
+
+    #[test]
+    fn lost_target_of_a_repair_is_not_needed_for_a_majority() {
+        let servers = [1, 2, 3, 4].map(|id| ServerSummary { is_up: id < 3, ..create_server(id) });
+        let mut shard = create_shard(&[1, 2]);
+        shard.placement.members.push(Member { replica: Default::default(), store: StoreId(4) });
+        assert_eq!(find_shard_without_majority(&servers, &[shard], StoreId(4), false), None);
+    }
 
     #[test]
     fn replica_that_is_rebuilt_in_place_is_no_part_of_the_majority_without_a_running_store() {

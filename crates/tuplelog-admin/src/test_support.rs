@@ -29,6 +29,7 @@ pub fn create_shard(current_ids: &[u64]) -> ShardSummary {
             preferred_leader: None,
         },
         leader: Some(StoreId(2)),
+        voters: members.map(|member| member.store).into(),
         current_voters: current_ids.iter().copied().map(StoreId).collect(),
         target_replica_count: 3,
     }

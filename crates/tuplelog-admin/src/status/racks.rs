@@ -1,8 +1,9 @@
 //! Whether the processes of each rack would resume within the recovery deadline if it were lost now.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::Serialize;
+use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::inspect::{AgentSummary, ClusterStatus, ShardSummary};
 use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
 
@@ -63,16 +64,20 @@ fn count_free_slots(agent: &AgentSummary) -> u64 {
     }
 }
 
+/// Without a leader the voters are unknown, and the members stand for them.
+fn loses_majority(shard: &ShardSummary, survivors: &BTreeSet<StoreId>) -> bool {
+    let members = Vec::from_iter(shard.placement.members.iter().map(|member| member.store));
+    let stores = if shard.voters.is_empty() { &members } else { &shard.voters };
+    2 * stores.iter().filter(|store| survivors.contains(store)).count() <= stores.len()
+}
+
 fn explain_lost_majority(cluster: &ClusterStatus, rack: &str) -> Option<String> {
-    let servers: BTreeMap<_, _> =
-        cluster.servers.iter().map(|server| (server.descriptor.store, server)).collect();
-    let loses_majority = |shard: &&ShardSummary| {
-        let members = &shard.placement.members;
-        let survivors = (members.iter().filter_map(|member| servers.get(&member.store)))
-            .filter(|server| server.is_up && server.descriptor.rack != rack);
-        2 * survivors.count() <= members.len()
-    };
-    let shard_count = cluster.shards.iter().filter(loses_majority).count();
+    let survivors = (cluster.servers.iter())
+        .filter(|server| server.is_up && server.descriptor.rack != rack)
+        .map(|server| server.descriptor.store)
+        .collect();
+    let shard_count =
+        cluster.shards.iter().filter(|shard| loses_majority(shard, &survivors)).count();
     (shard_count > 0).then(|| format!("{shard_count} shards would have no majority"))
 }
 
@@ -96,4 +101,19 @@ fn explain_slow_recovery(cluster: &ClusterStatus, agents: &[&AgentSummary]) -> O
          program, {download} s to download, and {replay} s to replay, twice after a second crash",
         1 + estimates.count()
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_shard;
+
+    #[test]
+    fn member_that_is_being_copied_is_no_part_of_the_majority() {
+        let mut shard = create_shard(&[1, 2]);
+        let survivors = [2, 3].map(StoreId).into();
+        assert!(!loses_majority(&shard, &survivors));
+        shard.voters = [1, 2, 4].map(StoreId).into();
+        assert!(loses_majority(&shard, &survivors));
+    }
 }

@@ -76,6 +76,9 @@ pub struct ShardPlacement {
     pub preferred_leader: Option<StoreId>,
 }
 
+/// The number of replicas of the control shard in a replicated cluster with that many servers.
+pub const CONTROL_REPLICA_COUNT: usize = 5;
+
 /// The identity and failure domain of a server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerDescriptor {

@@ -92,6 +92,8 @@ pub struct ShardSummary {
     pub placement: ShardPlacement,
     /// Its leader, if one has reported recently.
     pub leader: Option<StoreId>,
+    /// The voters that this leader knows. During a move they differ from the members of `placement`.
+    pub voters: Vec<StoreId>,
     /// The voters that respond and are up to date.
     pub current_voters: Vec<StoreId>,
     /// The number of voters that it should have.

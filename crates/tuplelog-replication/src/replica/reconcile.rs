@@ -1,7 +1,7 @@
 //! Moves the membership and the leadership of a shard toward its placement.
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::{Member, ShardPlacement};
+use tuplelog_protocol::cluster::{CONTROL_REPLICA_COUNT, Member, ShardPlacement};
 use tuplelog_protocol::ids::ReplicaId;
 use tuplelog_state::StateMachine;
 
@@ -97,13 +97,13 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
     }
 
-    /// Returns whether `step` promotes a learner for a placement with an even number of members, of which
-    /// one is surplus. The next placement drops that, and one joint change can then exchange them.
+    /// Returns whether `step` promotes a learner for a placement with surplus members. The next
+    /// placement drops those, and one joint change can then exchange them.
     fn is_promotion_early(&self, context: &Context<M, T>, step: &Step) -> bool {
         let (Step::Propose(next), Some(placement)) = (step, &self.placement) else { return false };
         let member_count = placement.members.len();
-        member_count.is_multiple_of(2)
-            && member_count > context.resources.config.replica_count.max(2) as usize
+        member_count != CONTROL_REPLICA_COUNT
+            && member_count > context.resources.config.replica_count.max(3) as usize
             && find_absent(&next.voters, &self.membership.voters)
                 .and_then(|learner| self.leadership.as_ref()?.followers.get(&learner.replica))
                 .is_some_and(|learner| learner.current_tick_count < REPLACEMENT_TICKS)

@@ -3,7 +3,7 @@
 use crate::simulation::Simulation;
 
 const RACK_COUNT: usize = 3;
-const NODE_COUNT: usize = 2 * RACK_COUNT;
+const NODE_COUNT: usize = 4 * RACK_COUNT;
 /// A leader takes one step in each tick of 50 ms.
 const INTERVAL_MS: u64 = 25;
 
@@ -68,6 +68,11 @@ fn shard_survives_the_loss_of_a_rack_while_two_replicas_move() {
 #[test]
 fn shard_survives_the_loss_of_a_rack_while_a_server_drains() {
     verify_rack_losses(&[0, 1, 2], &[&[0, 1, 2, 4], &[0, 2, 4]]);
+}
+
+#[test]
+fn shard_of_five_survives_the_loss_of_a_rack_while_two_of_its_servers_drain() {
+    verify_rack_losses(&[0, 1, 2, 3, 4], &[&[0, 1, 2, 3, 4, 6, 9], &[1, 2, 4, 6, 9]]);
 }
 
 #[test]

@@ -199,7 +199,10 @@ impl ServerMonitor {
             pressures.get(report.route.replicas.len() / 2).copied()
         };
         let records = cluster.placements().values();
-        let own = records.filter(|record| record.stores().any(|member| member == store));
+        // A retiring member votes until its replacement has been copied.
+        let own = records.filter(|PlacementRecord { placement, .. }| {
+            placement.members.iter().chain(&placement.retiring).any(|member| member.store == store)
+        });
         own.map(find_pressure).collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
@@ -427,6 +430,7 @@ impl ServerMonitor {
             ShardSummary {
                 placement: record.placement.clone(),
                 leader: report.and_then(|report| report.route.leader),
+                voters: report.map(|it| it.route.replicas.clone()).unwrap_or_default(),
                 current_voters: report.map(|it| it.current_voters.clone()).unwrap_or_default(),
                 target_replica_count: planner::get_target_replica_count(cluster, &servers, record)
                     as u32,
@@ -450,4 +454,53 @@ fn is_replaced(
     now >= HEARTBEAT_TIMEOUT
         && !health.is_up(server.store, now)
         && cluster.servers().values().any(is_successor)
+}
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_protocol::ids::{PlacementVersion, Term};
+    use tuplelog_state::control::PlacementChange;
+
+    use super::*;
+
+    #[test]
+    fn retiring_voter_is_not_bypassed_while_its_shard_needs_it() {
+        let (mut cluster, mut monitor) = (Cluster::default(), ServerMonitor::default());
+        cluster.apply(ClusterCommand::Bootstrap(ClusterSettings::new(3), StoreId(2))).unwrap();
+        for store in (1..=4).map(StoreId) {
+            let server = ServerDescriptor { store, name: store.to_string(), rack: "rack".into() };
+            cluster.apply(ClusterCommand::RegisterServer(server)).unwrap();
+            let report = ServerReport {
+                copied_bytes: 0,
+                disk_used_bytes: 0,
+                disk_capacity_bytes: 0,
+                disk_room: DiskRoom::UNLIMITED,
+                pressure: Pressure::Normal,
+                failed_replicas: Vec::new(),
+            };
+            monitor.servers.insert(store, report);
+        }
+        let shard = ShardId::tuple(0);
+        for (version, stores) in [(0, [1, 2, 3]), (1, [2, 3, 4])] {
+            let (base_version, stores) = (PlacementVersion(version), stores.map(StoreId).into());
+            cluster.apply(ClusterCommand::Converge(vec![(shard, base_version)])).unwrap();
+            let change = PlacementChange { shard, base_version, stores, preferred_leader: None };
+            cluster.apply(ClusterCommand::Place(vec![change])).unwrap();
+        }
+
+        for (current_ids, expected) in [(1..=3, Some(Pressure::Normal)), (1..=2, None)] {
+            let replicas = Vec::from([1, 2, 3].map(StoreId));
+            let report = ShardReport {
+                received_at: Uptime::ZERO,
+                complete_stores: replicas.clone(),
+                route: ShardRoute { shard, term: Term(1), leader: Some(StoreId(2)), replicas },
+                current_voters: current_ids.map(StoreId).collect(),
+            };
+            monitor.shards.insert(shard, report);
+            assert_eq!(
+                monitor.find_majority_pressure(&cluster, StoreId(1), Uptime::ZERO),
+                expected
+            );
+        }
+    }
 }

@@ -15,16 +15,13 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
+use tuplelog_protocol::cluster::{CONTROL_REPLICA_COUNT, Pressure, ServerDescriptor};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_state::control::{Cluster, PlacementChange, PlacementRecord};
 
 pub(super) use self::config::MovementConfig;
 pub(super) use self::loads::LoadMonitor;
 use self::loads::ShardLoads;
-
-/// The number of replicas of the control shard in a replicated cluster with that many servers.
-const CONTROL_REPLICA_COUNT: usize = 5;
 
 /// What becomes of the replicas of a server. Those of the last go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

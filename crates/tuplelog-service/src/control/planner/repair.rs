@@ -4,6 +4,8 @@
 //! whose server returns has a member too many, and drops the one that is unfinished. No leader of
 //! the control shard has to remember why a copy began.
 
+use std::collections::BTreeSet;
+
 use tuplelog_protocol::cluster::Pressure;
 
 use super::{Health, Plan, ServerIndex, ShardPlan};
@@ -49,6 +51,13 @@ impl Plan<'_> {
         members.filter(|&member| self.get_member_health(shard, member) <= worst_health).collect()
     }
 
+    /// Counts the racks of `members`, up to the number with which `shard` survives the loss of one.
+    fn count_racks(&self, shard: &ShardPlan, members: &[ServerIndex]) -> usize {
+        let racks =
+            BTreeSet::from_iter(members.iter().map(|&member| self.servers[member].rack_index));
+        racks.len().min(shard.target_count).min(3)
+    }
+
     /// Keeps at least a majority of the target count, so that a fault which stops one replica after
     /// another cannot wear the shard down. The leader removes a voter, and lets its files be
     /// deleted, only while a majority of the others is current.
@@ -67,10 +76,14 @@ impl Plan<'_> {
     /// full as a server that the shard already waits for.
     fn choose_repair_target(&self, shard: &ShardPlan) -> Option<ServerIndex> {
         let staying = self.list_members(shard, Health::Silent);
-        if staying.len() >= shard.target_count {
+        let working = self.list_members(shard, Health::Draining);
+        // A control shard that shrinks has enough members, but those may be in too few racks.
+        let has_enough_members = staying.len() >= shard.target_count;
+        if has_enough_members
+            && self.count_racks(shard, &staying) == self.count_racks(shard, &working)
+        {
             return None;
         }
-        let working = self.list_members(shard, Health::Draining);
         let is_copy_missing = working.len() < shard.target_count;
         let max_fill = match is_copy_missing {
             true => (working.iter().map(|&member| self.get_fill(member)))
@@ -84,6 +97,7 @@ impl Plan<'_> {
             (view.health == Health::Up || view.health == Health::Draining && is_copy_missing)
                 && (has_room || shard.current.contains(&server))
                 && shard.can_add_member(server)
+                && (!has_enough_members || self.count_rack_peers(&staying, server) == 0)
         };
         (0..self.servers.len()).filter(is_candidate).min_by_key(|&server| {
             let (view, fill) = (self.servers[server].view, self.predict_fill(shard, server));
@@ -104,12 +118,16 @@ impl Plan<'_> {
         if shard.members.len() <= shard.target_count {
             return None;
         }
-        let is_replacement_surplus =
-            self.list_members(shard, Health::Up).len() > shard.target_count;
+        let up = self.list_members(shard, Health::Up);
+        let is_surplus = |member| {
+            let others = Vec::from_iter(up.iter().copied().filter(|&other| other != member));
+            up.len() > shard.target_count
+                && self.count_racks(shard, &others) == self.count_racks(shard, &up)
+        };
         let worst = shard.members.iter().copied().max_by_key(|&member| {
             let is_joining = shard.joining.contains(&member);
             (
-                is_joining && is_replacement_surplus,
+                is_joining && is_surplus(member),
                 self.get_member_health(shard, member),
                 is_joining,
                 self.count_rack_peers(&shard.members, member),

@@ -185,6 +185,22 @@ fn silent_server_keeps_replicas_and_dead_one_is_repaired_on_many_servers_at_once
 }
 
 #[test]
+fn control_shard_stays_in_three_racks_when_drains_shrink_it() {
+    for (first, second) in
+        (0..6).flat_map(|first| [1, 4].map(|offset| (first, (first + offset) % 6)))
+    {
+        let mut model = Model::new([0, 1, 2, 0, 1, 2]);
+        model.servers[first].health = Health::Draining;
+        model.servers[second].health = Health::Draining;
+        for _ in 0..4 {
+            model.run_round();
+            assert_eq!(model.count_racks(model.voters[&ShardId::CONTROL].iter().copied()), 3);
+        }
+        assert_eq!(model.voters[&ShardId::CONTROL].len(), 3);
+    }
+}
+
+#[test]
 fn draining_server_gets_replicas_only_while_no_other_server_can_restore_redundancy() {
     let mut model = Model::new(0..4);
     model.servers[3].health = Health::Draining;

@@ -1,0 +1,14 @@
+# The control shard shrinks into two racks
+
+**Found by** a model that tested [joint changes](rack-loss-during-move.md), and did not write them.
+
+**How it showed.** Six servers were in three racks, and one in each of two racks was drained. For the whole drain, the third rack had two of three control voters. Its loss ended the cluster.
+
+**Cause.** With four usable servers, the control shard shrinks from five members to three. Three members stayed, so the planner replaced none, whatever their racks. The
+balancer would have corrected that, but waits for the end of all drains.
+
+**Fix.** A draining member is also replaced if the shard would otherwise have fewer than three racks, and a server in another rack has room. That replacement does not count as surplus.
+
+**Cost.** The shrink waits for one more copy of the control shard. Dead members are still dropped at once, because three of five voters survive no further loss.
+
+**Test.** `control_shard_stays_in_three_racks_when_drains_shrink_it`.
