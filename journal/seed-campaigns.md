@@ -162,6 +162,10 @@ Of 20 stability seeds from 2000900000, just before ba696a7a, 2000900003 failed w
   The quotas are 2 to 4 MiB. One server stayed `Exhausted`, and was not bypassed because another was at `High`. That is the known issue of a step that exceeds the remaining room.
   A bypass at that level would cost a copy, and was not tried.
 
+With refused puts in order, 2500001206 still failed in 3 of 8 variations, with 85 to 88% of its speed. 1500014646 failed in 1 of 60 at one commit, and in none of 120
+at a later one. 2000900003 passed all of four variations. `tools/known_issues/open_simulator_seeds.py` runs the first two, and is expected to fail. So is
+`step_exceeds_free_space.py`, in which such a step stalls on real servers.
+
 ## One hour of the harness
 
 | Commit | Seeds | Faults in each | Result |

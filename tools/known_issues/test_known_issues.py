@@ -16,6 +16,8 @@ import pytest
 SCRIPTS = [
     "second_crash_on_slow_link",
     "slow_link_delays_recovery",
+    "step_exceeds_free_space",
+    "open_simulator_seeds",
     "finished_handles_add_their_replays",
     "throttled_worker_never_moves",
     "listener_pins_finished_handles",
