@@ -22,11 +22,19 @@ throughout, so it was a slow drain and no stall.
 **A wrong guess** was that the payloads were most of the load. With the queue and the probe alone, the drain on one core was no faster: the wakeups for 3,000 small requests
 each second cost as much.
 
-**Cost.** The wire format. A put that has waited takes one more round trip. After the pressure, a shard admits its queue at about 1 MiB for each repetition, and a producer that crashed
+**A first version was unfair between shards.** Each shard admitted 1 MiB at a time, and older chunks backed off longer. So 100 producers accumulated on two of twelve
+shards, and one put was overtaken by 634 and 751 of 1,130 in two runs. A shard now admits a third of a long queue at once, and the backoff of a chunk does not depend on its age.
+
+| The slowest put of the test, with one core for each run, and all six runs at once | 1 MiB | 16 kB |
+|---|---|---|
+| Before | 92, 97, 99 s | 34, 44, 45 s |
+| After | 58, 62, 64 s | 25, 26, 41 s |
+
+**Cost.** The wire format. A put that has waited takes one more round trip. After the pressure, a shard admits its queue at a third, or at least 1 MiB, for each repetition, and a producer that crashed
 in it delays new puts for 2 to 10 s. On an overloaded server, a put that has waited long learns of a blocked consumer up to 4 s late.
 
-**What remains.** The test needs about 90 s of processor time. With a third of a core it still fails, for 183 and 11 producers. Puts that pass by demand on a shard that stays `Full` have
+**What remains.** The test needs about 90 s of processor time. With a third of a core the first version still failed, for 183 and 11 producers. Puts that pass by demand on a shard that stays `Full` have
 no order: an older one may not be the one that a consumer needs.
 
-**Tests.** `new_put_does_not_overtake_a_refused_one_under_any_leader`, `refused_chunks_are_admitted_in_the_order_of_their_waits` and
-`refused_chunk_is_sent_again_only_after_a_successful_probe` failed before. `crashed_producers_delay_the_next_put_briefly_and_no_covered_put` limits the cost.
+**Tests.** `new_put_does_not_overtake_a_refused_one_under_any_leader`, `refused_chunks_are_admitted_in_the_order_of_their_waits`,
+`long_queue_admits_its_oldest_third_at_once` and `refused_chunk_is_sent_again_only_after_a_successful_probe` failed before. `crashed_producers_delay_the_next_put_briefly_and_no_covered_put` limits the cost.

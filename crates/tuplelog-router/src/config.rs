@@ -18,7 +18,8 @@ pub struct RouterConfig {
     pub backlog_backoff_ratio: u32,
     /// The upper limit of the delay of such a put. It is at least `max_backoff`.
     pub max_backlog_backoff: Duration,
-    /// Beyond `max_backoff`, that delay is at most the age of the request divided by this.
+    /// Beyond `max_backoff`, that delay is at most the age of the request divided by this. That does
+    /// not apply to a chunk, because the answer to its demand query ends its delay.
     pub backlog_backoff_age_divisor: u32,
     /// For a refused large read, the limit rises to this time for each reader that precedes it.
     pub backoff_per_reader: Duration,

@@ -240,20 +240,23 @@ impl PendingRequest {
     }
 
     fn get_max_backoff(&self, config: &RouterConfig, now: Instant) -> Duration {
-        let is_backlog_put = match &self.message.body {
-            ClientMessageBody::Shard(_, Request::QueryDemand(_)) => true,
-            ClientMessageBody::Shard(_, Request::ClaimedPut(claim, _)) => {
-                claim.get_pressure_limit() == Pressure::Full
+        let age_limit = (now - self.created_at) / config.backlog_backoff_age_divisor;
+        let put_limit = match &self.message.body {
+            _ if self.is_refused_backlog_chunk() => Duration::MAX,
+            ClientMessageBody::Shard(_, Request::QueryDemand(_)) => age_limit,
+            ClientMessageBody::Shard(_, Request::ClaimedPut(claim, _))
+                if claim.get_pressure_limit() == Pressure::Full =>
+            {
+                age_limit
             }
-            _ => false,
+            _ => Duration::ZERO,
         };
         let backoff = match self.target.and(self.busy_cause) {
             Some(BusyCause::ReadQueued { position, .. }) => {
                 (config.backoff_per_reader * position).min(config.max_reader_backoff)
             }
-            Some(BusyCause::Full) if is_backlog_put => ((now - self.sent_at)
-                * config.backlog_backoff_ratio)
-                .min((now - self.created_at) / config.backlog_backoff_age_divisor)
+            Some(BusyCause::Full) => ((now - self.sent_at) * config.backlog_backoff_ratio)
+                .min(put_limit)
                 .min(config.max_backlog_backoff),
             _ => Duration::ZERO,
         };

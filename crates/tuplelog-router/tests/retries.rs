@@ -201,9 +201,6 @@ fn slow_refusals_lengthen_the_backoff_of_a_chunk_until_its_tuple_is_awaited() {
         fixture.now - started_at
     };
     assert!(measure_refusal_time(&mut fixture, 20, 0) < Duration::from_secs(5));
-    // The age of the request limits these.
-    assert!(measure_refusal_time(&mut fixture, 5, 30) < Duration::from_secs(4));
-    measure_refusal_time(&mut fixture, 25, 30);
     assert!(measure_refusal_time(&mut fixture, 11, 30) > Duration::from_secs(20));
     let claim = Claim { demand: Demand::Awaited, ..Claim::default() };
     let update = |request: &mut Request| *request = Request::ClaimedPut(claim, part);

@@ -16,6 +16,10 @@ use super::repetition::RepetitionTimer;
 
 /// A put waits while the older ones have this length in all.
 const WINDOW_BYTES: u64 = 1 << 20;
+/// The window also has this fraction of the queue, up to `MAX_WINDOW_SHARE` puts. The shards compete for one
+/// disk, so with equal windows nothing would shorten a queue that has grown longer than the others.
+const WINDOW_SHARE_DIVISOR: usize = 3;
+const MAX_WINDOW_SHARE: usize = 32;
 /// The least that a put counts toward `WINDOW_BYTES`.
 const MIN_PUT_BYTES: u64 = 4 << 10;
 /// No put overtakes one that has waited this much longer than twice its own time.
@@ -102,10 +106,12 @@ impl PutQueue {
     fn is_behind_others(&self, now: Instant, attempt: &PutAttempt) -> bool {
         let first_refused_at = self.get_first_refusal_time(now, attempt);
         let max_wait = 2 * (now - first_refused_at) + OVERTAKING_DURATION;
-        let mut older_bytes = 0;
+        let window_share = (self.order.len() / WINDOW_SHARE_DIVISOR).min(MAX_WINDOW_SHARE);
+        let (mut older_bytes, mut older_count) = (0, 0);
         self.order.range(..(first_refused_at, attempt.header.process)).any(|(time, process)| {
             older_bytes += self.puts[process].length;
-            older_bytes >= WINDOW_BYTES || now - *time > max_wait
+            older_count += 1;
+            (older_bytes >= WINDOW_BYTES && older_count >= window_share) || now - *time > max_wait
         })
     }
 

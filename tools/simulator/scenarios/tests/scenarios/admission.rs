@@ -91,7 +91,29 @@ fn refused_chunks_are_admitted_in_the_order_of_their_waits() {
     let repetitions = cluster.stop_holding();
     cluster.deliver_messages(&repetitions);
 
-    assert!(producers.iter().all(|&producer| completes_within(&mut cluster, producer, 1)));
+    // A refusal that took 1 s causes a backoff of up to 4 s.
+    assert!(producers.iter().all(|&producer| completes_within(&mut cluster, producer, 5)));
+}
+
+/// With one window for any length, producers would accumulate on a few shards.
+#[test]
+fn long_queue_admits_its_oldest_third_at_once() {
+    let mut cluster = create_full_cluster(Pressure::Full);
+    let batch = vec![tuple!["batch", 0, vec![0; 16_000]]; 70];
+    let mut start_producer = |rank| {
+        let name = format!("producer-{rank}");
+        let producer = start_new_process(&mut cluster, &name, Call::Put(batch.clone()));
+        (!completes_within(&mut cluster, producer, 1)).then_some(producer)
+    };
+    assert!(start_producer(0).is_none());
+    let producers = Vec::from_iter((1..=12).map(|rank| start_producer(rank).unwrap()));
+    let oldest_producers = producers[..3].to_vec();
+    cluster.hold_messages(move |message| oldest_producers.contains(&message.client));
+
+    cluster.set_pressure(Pressure::High);
+
+    assert!(completes_within(&mut cluster, producers[3], 1));
+    assert!(!completes_within(&mut cluster, producers[4], 0));
 }
 
 #[test]
