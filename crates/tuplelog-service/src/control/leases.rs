@@ -208,11 +208,13 @@ impl Leases<'_> {
     }
 
     /// Every process lease starts again while no agent is heard, so the first to return does not take
-    /// the processes of the others.
+    /// the processes of the others. It also does while the servers relay no renewals.
     fn measure_process_silence(&self, id: ProcessId) -> Duration {
         let evidence = &self.health.evidence;
         let silence = evidence.processes.measure_silence(id, self.now);
-        silence.min(evidence.agents.measure_contact(self.now))
+        silence
+            .min(evidence.agents.measure_contact(self.now))
+            .min(evidence.measure_relay_uptime(self.now))
     }
 
     /// Returns the assignment of a process of a lost agent, if its lease has expired.

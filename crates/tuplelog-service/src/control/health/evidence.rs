@@ -7,7 +7,7 @@ use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
 use tuplelog_protocol::health::{
     HealthReport, LinkQuality, LinkReport, Load, MIN_SLOW_DELAY, REPORT_INTERVAL, Reporter,
 };
-use tuplelog_protocol::ids::{AgentId, ProcessId, StoreId};
+use tuplelog_protocol::ids::{AgentId, ProcessId, ShardKind, StoreId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_state::control::{ControlState, PlacementRecord};
 
@@ -38,7 +38,7 @@ pub(in crate::control) struct Evidence {
     pub agents: SilenceTable<AgentId>,
     /// The reports of the checkpoint stores of agents.
     pub holders: SilenceTable<AgentId>,
-    /// The lease renewals of the current incarnations.
+    /// The lease renewals of the current incarnations, and the link reports of the current workers.
     pub processes: SilenceTable<ProcessId>,
     /// The heartbeats and the checkpoints of workers, by assigned process.
     pub workers: SilenceTable<ProcessId>,
@@ -49,6 +49,8 @@ pub(in crate::control) struct Evidence {
     pub(super) machines_observed_at: Option<Uptime>,
     /// When a server was last heard for the first time in this term.
     pub(super) last_server_arrival: Uptime,
+    /// The last census at which most servers of a tuple shard were silent.
+    relay_outage_at: Uptime,
     pub(super) server_reports: BTreeMap<StoreId, ServerReport>,
     /// When a server last reported that it refuses connections, which can isolate a worker anywhere.
     pub(super) refused_at: Option<Uptime>,
@@ -56,6 +58,9 @@ pub(in crate::control) struct Evidence {
     pub(super) busy_machines: BTreeMap<Machine, Uptime>,
     /// The last report of each agent and client, and its arrival.
     reports: BTreeMap<Reporter, (Uptime, LinkReport)>,
+    /// The workers whose reports have arrived since the last census. One that waits for overloaded servers
+    /// reports four times as often as it renews, and also during its `open`.
+    reporting_workers: Vec<AssignmentId>,
     /// The longest stall that each worker has reported recently, and its arrival.
     stalls: BTreeMap<AssignmentId, (Duration, Uptime)>,
     /// When the last report of each agent arrived, unless that showed a saturated machine.
@@ -106,6 +111,9 @@ impl Evidence {
                     self.unsaturated_reports.insert(agent, now);
                 }
             }
+            if let Reporter::Worker(worker) = *reporter {
+                self.reporting_workers.push(worker);
+            }
             for &(worker, stall) in &report.stalled_workers {
                 let row = self.stalls.entry(worker).or_default();
                 *row = (stall, now).max(*row);
@@ -133,6 +141,12 @@ impl Evidence {
                 }
             }
         }
+    }
+
+    /// Returns for how long the servers have relayed messages. A longer silence or stall of a worker may be
+    /// theirs: starved servers lose renewals. If they are dead instead, no successor could recover.
+    pub fn measure_relay_uptime(&self, now: Uptime) -> Duration {
+        now - self.relay_outage_at
     }
 
     /// Records a request from the machine of `agent`, which may precede the first report of its heartbeats.
@@ -178,6 +192,9 @@ impl Evidence {
         lease: Duration,
         now: Uptime,
     ) {
+        for AssignmentId { process, epoch } in std::mem::take(&mut self.reporting_workers) {
+            self.record_renewal(state, LeaseHolder::Shim(process, epoch), now);
+        }
         let stores = state.cluster().placements().values().flat_map(PlacementRecord::stores);
         self.servers.take_census(
             BTreeSet::from_iter(stores).into_iter(),
@@ -185,6 +202,14 @@ impl Evidence {
             config.confirmation_time,
             now,
         );
+        let is_silent =
+            |store: &StoreId| !self.servers.is_heard_within(*store, config.confirmation_time, now);
+        if state.cluster().placements().values().any(|record| {
+            record.placement.shard.kind == ShardKind::Tuple
+                && 2 * record.stores().filter(is_silent).count() > record.stores().count()
+        }) {
+            self.relay_outage_at = now;
+        }
         let agents = state.agents().iter().filter(|(_, agent)| !agent.is_lost).map(|(id, _)| *id);
         // The loss of one rack explains a silence, however many agents it has.
         let get_rack = |agent: &AgentId| &state.agents()[agent].descriptor.rack;

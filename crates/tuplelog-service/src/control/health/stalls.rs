@@ -23,6 +23,9 @@ impl HealthTable {
         let Some((lease, leader_store)) = get_lease(state).zip(self.leader_store) else {
             return Vec::new();
         };
+        if self.evidence.measure_relay_uptime(now) < lease / 2 {
+            return Vec::new();
+        }
         // The worker may have completed calls until its next renewal was due, a fifth of the lease later.
         let silence_limit = lease + lease / 4;
         let agents = self.iter_blamed_agents().filter(|(agent, _)| self.is_agent_cut_off(*agent));

@@ -1,6 +1,6 @@
 use tuplelog_protocol::control::{JobChange, RecoveryProgress};
-use tuplelog_protocol::job::JobState;
-use tuplelog_protocol::job::OpenRecord;
+use tuplelog_protocol::health::{LinkReport, Reporter};
+use tuplelog_protocol::job::{AssignmentId, JobState, OpenRecord};
 
 use super::*;
 
@@ -371,4 +371,43 @@ fn hold_after_an_outage_lends_its_slot_to_a_process_of_a_lost_agent() {
     assert_eq!(harness.list_assignments(0).len(), 6);
     assert_ne!(harness.list_assignments(1)[0].process, lender);
     assert!(harness.leader.state.get_held_revision(JobId(1)).is_some());
+}
+
+#[test]
+fn lease_does_not_run_while_most_servers_of_a_shard_are_silent() {
+    for (is_machine_alive, expected_count) in [(true, 0), (false, 8)] {
+        let mut harness = start_job(10);
+        let (holders, servers) = (harness.live_holders.clone(), harness.live_servers.clone());
+        // The starved servers get all renewals of one machine.
+        harness.live_servers.retain(|store, _| *store == StoreId(0));
+        kill_machine(&mut harness, 0);
+        for _ in 0..3 {
+            harness.run_for_seconds(15.0);
+            harness.change_leader();
+        }
+        assert_eq!(count_moved_processes(&harness), 0);
+
+        harness.live_servers = servers;
+        harness.run_for_seconds(5.0);
+        harness.live_holders.extend(holders.into_iter().filter(|_| is_machine_alive));
+        harness.run_for_seconds(5.6);
+        assert_eq!(count_moved_processes(&harness), expected_count);
+    }
+}
+
+#[test]
+fn link_reports_of_the_current_worker_renew_its_lease() {
+    let mut harness = start_job(10);
+    kill_machine(&mut harness, 0);
+    let [current, other] = [0, 1].map(|index| harness.list_assignments(0)[index].get_id());
+    let replaced = AssignmentId { epoch: AssignmentEpoch(0), ..other };
+    for _ in 0..30 {
+        let mut heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());
+        let reports = [current, replaced].map(|id| (Reporter::Worker(id), LinkReport::default()));
+        heartbeat.health.forwarded_reports = reports.into();
+        harness.call_control(ControlRequest::ServerHeartbeat(heartbeat));
+        harness.run_for_seconds(1.0);
+    }
+    let remaining = Vec::from_iter(harness.list_assignments(0).iter().map(Assignment::get_id));
+    assert_eq!(remaining, [current]);
 }
