@@ -8,8 +8,13 @@ use std::time::{Duration, Instant};
 
 use rustix::process::RawPid;
 
+use super::read_last_open;
+use crate::directory::WorkerMetadata;
+
 /// Two heartbeat intervals of an agent.
 const HANG_TIMEOUT: Duration = Duration::from_millis(400);
+/// Ordinary waits for a processor are shorter than this.
+const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The unit of the processor times in `/proc`.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 
@@ -48,12 +53,14 @@ pub(super) struct AgentMonitor {
 }
 
 impl AgentMonitor {
-    /// Returns whether the agent `pid` is stopped, or has blocked or spun since an earlier call.
-    pub fn detect_hang(&mut self, pid: RawPid) -> bool {
-        ThreadSample::read(pid).is_some_and(|sample| self.record_sample(sample))
+    /// Returns whether the agent `pid` is stopped, or has blocked or spun since an earlier call. Until
+    /// `worker` has opened a handle, which renews its lease, a starved agent counts too.
+    pub fn detect_hang(&mut self, pid: RawPid, worker: &WorkerMetadata) -> bool {
+        let is_unopened = || read_last_open(worker).is_none();
+        ThreadSample::read(pid).is_some_and(|sample| self.record_sample(sample, is_unopened))
     }
 
-    fn record_sample(&mut self, sample: ThreadSample) -> bool {
+    fn record_sample(&mut self, sample: ThreadSample, is_unopened: impl Fn() -> bool) -> bool {
         // A kernel that counts no context switches reports 0.
         self.baseline.take_if(|it| {
             (it.pid, it.voluntary_switch_count) != (sample.pid, sample.voluntary_switch_count)
@@ -63,7 +70,10 @@ impl AgentMonitor {
         match sample.state {
             'T' | 't' => true,
             // Renewals by every shim would add to the load of a machine that only starves its agent.
-            'R' => sample.cpu_time.saturating_sub(baseline.cpu_time) >= HANG_TIMEOUT,
+            'R' => {
+                sample.cpu_time.saturating_sub(baseline.cpu_time) >= HANG_TIMEOUT
+                    || sample.time - baseline.time >= STARVATION_TIMEOUT && is_unopened()
+            }
             _ => sample.time - baseline.time >= HANG_TIMEOUT,
         }
     }
@@ -72,6 +82,20 @@ impl AgentMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn starved_thread_hangs_for_a_worker_that_has_not_opened() {
+        let own = ThreadSample::read(rustix::process::getpid().as_raw_pid()).unwrap();
+        let first = ThreadSample { state: 'R', voluntary_switch_count: 1, ..own };
+        let mut monitor = AgentMonitor::default();
+        for (seconds, voluntary_switch_count, expected) in
+            [(0, 1, false), (1, 1, false), (3, 1, true), (6, 2, false)]
+        {
+            let time = first.time + Duration::from_secs(seconds);
+            let sample = ThreadSample { voluntary_switch_count, time, ..first };
+            assert_eq!(monitor.record_sample(sample, || true), expected, "after {seconds} s");
+        }
+    }
 
     #[test]
     fn blocked_spinning_and_stopped_threads_hang_but_idle_and_starved_ones_do_not() {
@@ -87,11 +111,11 @@ mod tests {
             ('T', 2, 0, true),
         ] {
             let mut monitor = AgentMonitor::default();
-            assert!(!monitor.record_sample(first));
+            assert!(!monitor.record_sample(first, || false));
             let cpu_time = first.cpu_time + Duration::from_secs(cpu_seconds);
             let time = first.time + Duration::from_secs(3);
             let second = ThreadSample { state, voluntary_switch_count, cpu_time, time, ..first };
-            assert_eq!(monitor.record_sample(second), expected, "{state} {cpu_seconds}");
+            assert_eq!(monitor.record_sample(second, || false), expected, "{state} {cpu_seconds}");
         }
     }
 }

@@ -160,7 +160,7 @@ fn wait_for_worker(
         (AgentMonitor::default(), renewals::get_check_interval(metadata));
     // Later checks compare with this sample.
     if let Some(pid) = events.agent_pid {
-        monitor.detect_hang(pid.as_raw_pid());
+        monitor.detect_hang(pid.as_raw_pid(), metadata);
     }
     loop {
         if needs_renewals && !is_renewing {
@@ -170,7 +170,7 @@ fn wait_for_worker(
         let timeout = if is_renewing { Duration::MAX } else { check_interval };
         let Some(event) = events.wait_for_event(timeout) else {
             needs_renewals |=
-                events.agent_pid.is_some_and(|pid| monitor.detect_hang(pid.as_raw_pid()));
+                events.agent_pid.is_some_and(|pid| monitor.detect_hang(pid.as_raw_pid(), metadata));
             continue;
         };
         match event {

@@ -61,7 +61,7 @@ async fn renew_without_agent(
         let tick_time = ticks.tick().await;
         agent = agent.or_else(|| LocalSocket::connect(Path::new(socket_path)).ok());
         if let Some(socket) = &agent
-            && !socket.read_peer_process_id().is_ok_and(|pid| monitor.detect_hang(pid))
+            && !socket.read_peer_process_id().is_ok_and(|pid| monitor.detect_hang(pid, metadata))
         {
             // An agent has adopted the worker. It sends nothing, and closes the socket when it dies.
             client = None;
