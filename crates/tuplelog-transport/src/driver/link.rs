@@ -33,7 +33,7 @@ enum State {
     Closed {
         retry_at: Option<Instant>,
     },
-    Connecting(BoxFuture<'static, Result<Connection, ConnectError>>),
+    Connecting(BoxFuture<'static, Result<Connection, ConnectError>>, SilenceTimer),
     Open(Box<OpenLink>),
 }
 
@@ -101,6 +101,9 @@ impl Link {
 
     /// Returns when the link must be polled, even if nothing wakes it.
     pub fn poll_timeout(&self) -> Option<Instant> {
+        if let State::Connecting(_, silence) = &self.state {
+            return silence.poll_timeout();
+        }
         let State::Open(link) = &self.state else { return None };
         [link.path.poll_timeout(), link.silence.poll_timeout(), link.outage.poll_timeout()]
             .into_iter()
@@ -112,6 +115,16 @@ impl Link {
     pub fn poll_silent_address(&mut self, now: Instant) -> Option<SocketAddr> {
         let State::Open(link) = &mut self.state else { return None };
         link.silence.poll_check(now).then_some(link.address)
+    }
+
+    pub fn is_connecting(&self) -> bool {
+        matches!(self.state, State::Connecting(..))
+    }
+
+    /// Returns whether the attempt to connect has lasted for another check interval.
+    pub fn poll_slow_attempt(&mut self, now: Instant) -> bool {
+        let State::Connecting(_, silence) = &mut self.state else { return false };
+        silence.poll_check(now)
     }
 
     /// Returns whether the link is connected to another address than `dialer` knows for its store.
@@ -136,8 +149,8 @@ impl Link {
             }
             let (dialer, store) = (dialer.clone(), self.store);
             let purpose = Purpose::Requests(self.channel);
-            self.state =
-                State::Connecting(async move { dialer.connect(store, purpose).await }.boxed());
+            let attempt = async move { dialer.connect(store, purpose).await };
+            self.state = State::Connecting(attempt.boxed(), SilenceTimer::start(now));
         }
         self.poll_connection(now, sockets, handle_message).map_err(|cause| {
             self.messages.clear();
@@ -157,7 +170,7 @@ impl Link {
         mut handle_message: impl FnMut(ServerMessage),
     ) -> Result<(), ConnectError> {
         let context = &mut Context::from_waker(&self.waker);
-        if let State::Connecting(attempt) = &mut self.state
+        if let State::Connecting(attempt, _) = &mut self.state
             && let Poll::Ready(connection) = attempt.poll_unpin(context)?
         {
             let path = ClientPath::new(now, self.path_id, PathConfig::default());

@@ -201,14 +201,18 @@ impl<E: Endpoint> Driver<E> {
         if link.get_missing_bytes().is_some_and(|bytes| Some(bytes) != missing_bytes) {
             self.endpoint.handle_partial_message(now);
         }
-        if let Some(address) = link.poll_silent_address(now) {
+        let (silent_address, is_attempt_slow) =
+            (link.poll_silent_address(now), link.poll_slow_attempt(now));
+        if link.poll_timeout().is_some() && !self.timed_link_indexes.contains(&index) {
+            self.timed_link_indexes.push(index);
+        }
+        if let Some(address) = silent_address {
             self.dialer.book().mark_failed(store, address);
+        }
+        if silent_address.is_some() || is_attempt_slow && self.is_connecting_to_all_servers() {
             self.discovery
                 .get_or_insert_with(|| wait_for_servers(self.dialer.clone(), None).boxed());
             self.ready_list.create_waker(Source::Discovery).wake();
-        }
-        if link.poll_timeout().is_some() && !self.timed_link_indexes.contains(&index) {
-            self.timed_link_indexes.push(index);
         }
         let Err(disconnect) = result else { return };
         self.endpoint.handle_disconnect(now, store, channel);
@@ -232,6 +236,12 @@ impl<E: Endpoint> Driver<E> {
                 self.permanent_error = Some(cause);
             }
         }
+    }
+
+    /// Until one of those attempts times out, no reply and no failure would lead to another server.
+    fn is_connecting_to_all_servers(&self) -> bool {
+        (self.servers.iter())
+            .all(|store| self.links.iter().any(|link| link.store == *store && link.is_connecting()))
     }
 
     fn poll_discovery(&mut self, now: Instant) {

@@ -18,10 +18,14 @@ pub(super) struct SilenceTimer {
 }
 
 impl SilenceTimer {
+    pub fn start(now: Instant) -> Self {
+        Self { silence: Some((now, now + MIN_CHECK_INTERVAL)) }
+    }
+
     /// Only a request that a server answers by itself counts. One to a shard may wait for a tuple.
     pub fn record_request(&mut self, now: Instant, message: &ClientMessage) {
-        if let ClientMessageBody::Server(_) = message.body {
-            self.silence.get_or_insert((now, now + MIN_CHECK_INTERVAL));
+        if let (ClientMessageBody::Server(_), None) = (&message.body, self.silence) {
+            *self = Self::start(now);
         }
     }
 

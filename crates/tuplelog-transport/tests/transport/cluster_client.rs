@@ -2,11 +2,12 @@ use std::fs;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
+use tokio::net::TcpListener;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, SpaceId};
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
 use tuplelog_protocol::message::{Refusal, Request};
-use tuplelog_transport::{ClusterClient, ConnectError, RequestError};
+use tuplelog_transport::{ClusterClient, ConnectError, Publication, RequestError};
 
 use crate::support::{Cluster, OTHER_STORE, STORE, await_bounded};
 
@@ -39,6 +40,27 @@ async fn client_follows_a_new_address_and_then_a_new_store() {
         let server = cluster.start_server(store, term);
         assert_answered(&client, 0, term).await;
         server.stop().await;
+    }
+}
+
+#[tokio::test]
+async fn client_finds_a_new_server_during_its_handshake_with_a_paused_one() {
+    let cluster = Cluster::create();
+    let paused_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (dialer, address) =
+        (cluster.create_dialer("server"), paused_listener.local_addr().unwrap());
+    let _publication = Publication::publish(&dialer, STORE, address).unwrap();
+    let client = ClusterClient::new(cluster.create_dialer("client"));
+    let wait_for_handshake_timeout = async {
+        let (stream, _) = paused_listener.accept().await.unwrap();
+        let _server = cluster.start_server(OTHER_STORE, 1);
+        while !matches!(stream.try_read(&mut [0; 4096]), Ok(0)) {
+            stream.readable().await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = assert_answered(&client, 0, 1) => {}
+        () = wait_for_handshake_timeout => panic!("the client waited for the paused server"),
     }
 }
 
