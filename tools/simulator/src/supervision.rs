@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::ids::{AssignmentEpoch, ProcessId};
+use tuplelog_protocol::ids::{AssignmentEpoch, ProcessId, ShardId};
 use tuplelog_protocol::job::{Assignment, AssignmentId};
 use tuplelog_state::control::ControlState;
 
@@ -238,7 +238,7 @@ impl SupervisionHistory {
         (self.sampled_at, self.confirmed_at) = (now, confirmed_at.unwrap_or(self.confirmed_at));
         let (lease, uses_standbys) =
             (environment.scenario.settings.lease, environment.scenario.uses_standbys);
-        let relays = list_relays(environment);
+        let relays = list_relays(environment, &self.control_state);
         let is_silent = |node, machine_index| {
             is_halted(node)
                 || environment.get_muted_machine() == Some(machine_index)
@@ -409,19 +409,25 @@ fn is_connected(environment: &Environment, left: Node, right: Node) -> bool {
     !environment.is_link_cut(left, right) && !environment.is_link_cut(right, left)
 }
 
-/// Lists the servers that certainly reach the control leader. That is a server with links to a majority.
-fn list_relays(environment: &Environment) -> Vec<Node> {
-    let servers =
-        (0..environment.scenario.settings.initial_server_count as usize).map(Node::Server);
+/// Lists the servers that certainly reach the control leader. That is a replica of the control shard with
+/// links to a majority of its voters.
+fn list_relays(environment: &Environment, state: &ControlState) -> Vec<Node> {
+    let initial_count = environment.scenario.settings.initial_server_count as usize;
+    let mut servers = Vec::from_iter((0..initial_count).map(Node::Server));
     if environment.cut_links.is_empty() {
-        return servers.collect();
+        return servers;
     }
-    let list_peers =
-        |server| servers.clone().filter(move |peer| is_connected(environment, server, *peer));
-    let candidates =
-        servers.clone().filter(|server| 2 * list_peers(*server).count() > servers.len());
-    let candidates = Vec::from_iter(candidates);
-    let is_relay =
-        |server: &Node| candidates.iter().all(|leader| is_connected(environment, *server, *leader));
-    servers.clone().filter(is_relay).collect()
+    let Some(record) = state.cluster().placements().get(&ShardId::CONTROL) else { return servers };
+    let replicas = record.stores().map(|store| Node::Server(environment.stores[&store]));
+    // While the members change, one of them may not vote.
+    let voter_count = replicas.clone().count() - usize::from(!record.is_converged);
+    let candidates = Vec::from_iter(replicas.clone().filter(|&replica| {
+        let peers = replicas.clone().filter(|&peer| is_connected(environment, replica, peer));
+        2 * peers.count() > voter_count
+    }));
+    servers.extend(replicas);
+    servers.retain(|&server| {
+        candidates.iter().all(|&leader| is_connected(environment, server, leader))
+    });
+    servers
 }
