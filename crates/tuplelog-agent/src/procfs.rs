@@ -8,6 +8,9 @@ use std::{fs, io};
 use rustix::io::Errno;
 use rustix::process::{Pid, RawPid};
 
+/// `PF_FORKNOEXEC`, among the flags of a process.
+const FORK_WITHOUT_EXEC_FLAG: u32 = 0x40;
+
 /// Identifies a process within one boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -25,6 +28,9 @@ pub struct ProcessStat {
     pub has_exited: bool,
     /// Whether a signal or a debugger has stopped it.
     pub is_stopped: bool,
+    /// Whether its main thread runs, or waits for a processor.
+    pub is_runnable: bool,
+    pub has_called_exec: bool,
 }
 
 impl ProcessStat {
@@ -40,6 +46,9 @@ impl ProcessStat {
             session: get_field(6)?.parse().ok()?,
             has_exited: matches!((get_field(3)?, get_field(20)?), ("Z" | "X", "0" | "1")),
             is_stopped: matches!(get_field(3)?, "T" | "t"),
+            is_runnable: get_field(3)? == "R",
+            has_called_exec: (get_field(9)?.parse::<u32>())
+                .is_ok_and(|flags| flags & FORK_WITHOUT_EXEC_FLAG == 0),
         })
     }
 

@@ -56,8 +56,10 @@ const TAIL_KEY: &str = "output_tail=";
 /// Set to 0 for a shim and not for its worker. It lowers the memory of a shim from 9 MB to 2 MB.
 const EAGER_COMMIT_VARIABLE: &str = "MIMALLOC_ARENA_EAGER_COMMIT";
 
-/// A start that takes longer than this is stuck on a file system.
+/// A start that is blocked after this long is stuck on a file system.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a start is checked from then on.
+const START_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a filter such as `| grep` may take to write its buffer, once its input has been killed.
 const FILTER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long the descendants of a worker that exits with 0 without opening its process may take to end by
@@ -129,17 +131,28 @@ fn run_with_watchdog<T>(record: &File, start: impl FnOnce() -> T) -> io::Result<
     // A forked child shares the pipe until its `exec`, so closing it would signal nothing.
     let (completion, mut completion_writer) = io::pipe()?;
     let watch_start = || {
-        let cause = match wait_until_readable(
-            [completion.as_fd(), io::stdin().as_fd()],
-            START_TIMEOUT,
-        ) {
-            [true, _] => return,
-            [false, true] => ExitCause::Signal(libc::SIGKILL),
-            [false, false] => ExitCause::MachineFault(format!(
-                "the output file, working directory or program did not open within {START_TIMEOUT:?}"
-            )),
+        let (mut timeout, mut blocked_children) = (START_TIMEOUT, None);
+        let (cause, processes) = loop {
+            let readiness = wait_until_readable([completion.as_fd(), io::stdin().as_fd()], timeout);
+            match (readiness, blocked_children) {
+                ([true, _], _) => return,
+                ([false, true], _) => {
+                    break (ExitCause::Signal(libc::SIGKILL), Vec::from_iter(list_descendants()));
+                }
+                ([false, false], Some(children)) => {
+                    let message = format!(
+                        "the output file, working directory or program did not open within {START_TIMEOUT:?}"
+                    );
+                    break (ExitCause::MachineFault(message), children);
+                }
+                ([false, false], None) => {}
+            }
+            blocked_children = worker::find_blocked_start(getpid().as_raw_pid());
+            // The main thread also blocks once the start is complete.
+            timeout =
+                if blocked_children.is_some() { Duration::ZERO } else { START_CHECK_INTERVAL };
         };
-        list_descendants().for_each(|process| process.send_signal(Signal::KILL));
+        processes.iter().for_each(|process| process.send_signal(Signal::KILL));
         // This also kills a worker that has started since, by its parent death signal.
         process::exit(record_exit(record, &cause, &OutputTail::default()).is_err().into());
     };

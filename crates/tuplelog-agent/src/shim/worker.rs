@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nix::sys::signal::SigSet;
 use rustix::io::Errno;
-use rustix::process;
+use rustix::process::{self, RawPid};
 use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::job::{ExitCause, Launch, environment};
 
@@ -19,6 +19,7 @@ use super::relay::{OutputTail, Relay};
 use crate::directory::WorkerMetadata;
 use crate::output::find_moved_default_directory;
 use crate::process::{ProcessHandle, Signal};
+use crate::procfs::{ProcessStat, list_processes};
 
 /// Opens the output file, and starts the worker. It must be called by the main thread, because the
 /// parent death signal of the worker follows the thread that has started it.
@@ -42,6 +43,20 @@ pub(super) fn start_worker(
         .map_err(|error| report_error(&metadata.launch, &error, &events))?;
     events.worker_pid = Some(worker.0.pid);
     Ok((worker, events))
+}
+
+/// Returns the children of the shim `pid` if its start is blocked. It is not if it only lacks a processor, or
+/// if the program already runs.
+pub(super) fn find_blocked_start(pid: RawPid) -> Option<Vec<ProcessHandle>> {
+    let is_progressing = |own| matches!(ProcessStat::read(own), Ok(Some(it)) if it.is_runnable || own != pid && it.has_called_exec);
+    if is_progressing(pid) {
+        return None;
+    }
+    // The scan takes seconds on a saturated machine, so the states are read again after it.
+    let children = list_processes().into_iter().filter(|process| process.parent == pid);
+    let children = Vec::from_iter(children.map(|process| ProcessHandle(process.identity)));
+    let mut pids = children.iter().map(|child| child.pid() as RawPid).chain([pid]);
+    (!pids.any(is_progressing)).then_some(children)
 }
 
 /// The original of a restored cluster directory may be gone, or belong to a cluster that still runs.
@@ -110,5 +125,33 @@ fn report_error(launch: &Launch, error: &io::Error, events: &EventSource) -> Exi
         ExitCause::MachineFault(message)
     } else {
         ExitCause::LaunchFailed(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    #[test]
+    fn start_is_not_blocked_while_the_shim_is_runnable_or_its_program_runs() {
+        for (script, is_runnable, expected) in [
+            ("echo; read line", false, true),
+            ("echo; while :; do :; done", true, false),
+            ("sh -c 'echo; read line'; exit", false, false),
+        ] {
+            let mut command = Command::new("sh");
+            command.args(["-c", script]).stdin(Stdio::piped()).stdout(Stdio::piped());
+            let mut shim = command.spawn().unwrap();
+            let pid = shim.id() as RawPid;
+            shim.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            while ProcessStat::read(pid).unwrap().unwrap().is_runnable != is_runnable {
+                std::thread::yield_now();
+            }
+            let is_blocked = find_blocked_start(pid).is_some();
+            shim.kill().and_then(|()| shim.wait()).unwrap();
+            assert_eq!(is_blocked, expected, "{script}");
+        }
     }
 }
