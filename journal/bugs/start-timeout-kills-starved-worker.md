@@ -1,0 +1,20 @@
+# The start timeout killed workers on a saturated machine
+
+**Found by** a model that ran the benchmark of a lost rack on 0.4.0, and did not write it.
+
+**How it showed.** One of three runs of `tuplelog bench rack-failure --processes 6400 --servers 20 --rate 95000 --warmup-seconds 24 --seconds 110 --fault-second 15`
+restarted 14 survivors, on a virtual machine with a busy host. That run recorded no causes. A build that logs each cause restarted two in the same way, both with "the output
+file, working directory or program did not open within 30s", although their processes were open.
+
+**Cause.** The lost rack had no part in it. While 6,400 workers start on 18 cores, a shim can need 30 s to start its worker. Its watchdog took that for a hung file system.
+It then scanned `/proc` for descendants, presumably for seconds, and killed the worker without checking whether the start had completed meanwhile.
+
+**Fix.** After the timeout, the start fails only if the shim and its child are both blocked, the child has not called `exec`, and the start is still incomplete after the
+scan. Otherwise it is checked again every 5 s.
+
+**Cost.** A file system that spins in the kernel, instead of blocking, no longer fails the start.
+
+**Wrong guesses.** That leases expired after the fault, or that starved workers were evacuated. Nine runs logged moves before one showed the exit. They found two other
+bugs: [starved servers](starved-servers-end-leases.md) and [starved agents](starved-agent-loses-unopened-workers.md).
+
+**Test.** `start_is_not_blocked_while_the_shim_is_runnable_or_its_program_runs`.
