@@ -2,6 +2,7 @@
 
 Three servers are restored in place, and are stopped. Three added servers, which are a majority of
 the control shard, then start with their old directories. `control` gives them empty ones.
+The restored servers then run beside them, and must keep their puts.
 """
 
 import shutil
@@ -10,6 +11,9 @@ from pathlib import Path
 
 from cluster_support import Cluster, run_scenario, wait_until
 
+import tuplelog
+
+TUPLE_COUNT = 100
 ADDED_NAMES = ["s3", "s4", "s5"]
 
 
@@ -35,6 +39,8 @@ def run_restore(binary: str, directory: Path, mode: str | None = None) -> tuple[
         shutil.rmtree(cluster.get_marker_directory(name))
     cluster.start_servers(*original_names)
     assert cluster.wait_until_healthy()
+    with tuplelog.open(cluster.client_file, "data", "producer") as producer:
+        producer.put_many([("item", index) for index in range(TUPLE_COUNT)])
 
     cluster.stop_servers(*original_names, signal_number=signal.SIGTERM)
     for name in ADDED_NAMES:
@@ -45,7 +51,18 @@ def run_restore(binary: str, directory: Path, mode: str | None = None) -> tuple[
     assert wait_until(lambda: " serving name=" in cluster.read_log("s3"), 30)
     wait_until(lambda: cluster.get_status().get("servers"), 10)
     shards = [shard["name"] for shard in cluster.get_status()["shards"] if shard["available"]]
-    return not shards, f"the added servers serve {shards}"
+
+    cluster.start_servers(*original_names)
+    wait_until(lambda: all(cluster.processes[name].poll() for name in original_names), 15)
+    cluster.stop_servers(*cluster.names)
+    cluster.start_servers(*original_names)
+    try:
+        reader = tuplelog.open(cluster.client_file, "data", "reader", deadline=20)
+        count = len(reader.read_all(("item", int)))
+    except tuplelog.UnavailableError as error:
+        return False, str(error)
+    finding = f"the added servers serve {shards}; {count} of {TUPLE_COUNT} later puts exist"
+    return not shards and count == TUPLE_COUNT, finding
 
 
 run_scenario(run_restore)

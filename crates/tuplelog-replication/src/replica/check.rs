@@ -213,7 +213,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             let is_own_boot = evidence.boot_id == store.get_mark().boot_id;
             if !has_other_history && (is_known || is_own_boot || self.lacks_live_peers()) {
                 // The group may have acknowledged writes since it has continued without a lost store.
-                let is_forked = self.admission != VerificationState::Checking
+                let is_forked = self.may_have_served(context)
                     && !is_own_boot
                     && context.lost_stores.contains(&from.store);
                 return Err(match is_forked {
@@ -249,14 +249,22 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// Keeps a replica out of Raft that an unknown store has proved old. If its peers admit it without
     /// reporting that store, they were restored too, and may have acknowledged writes since.
-    pub(super) fn check_unknown_witness(&self) -> Result<(), ReplicaFault> {
+    pub(super) fn check_unknown_witness(
+        &self,
+        context: &Context<M, T>,
+    ) -> Result<(), ReplicaFault> {
         match self.unknown_witness {
             Some(peer) if self.is_known_peer(peer) => Err(ReplicaFault::Stale { peer: peer.store }),
-            Some(peer) if self.admission != VerificationState::Checking => {
+            Some(peer) if self.may_have_served(context) => {
                 Err(ReplicaFault::Forked { peer: peer.store })
             }
             _ => Ok(()),
         }
+    }
+
+    /// A replica whose peers are all declared lost is verified, but can commit nothing.
+    fn may_have_served(&self, context: &Context<M, T>) -> bool {
+        self.admission != VerificationState::Checking && self.find_known_majority(context).is_some()
     }
 
     /// Returns whether a membership or the placement lists `peer`, or it has answered a check. If the

@@ -38,7 +38,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         })
     }
 
-    fn find_known_majority(&self, context: &Context<M, T>) -> Option<Vec<StoreId>> {
+    pub(super) fn find_known_majority(&self, context: &Context<M, T>) -> Option<Vec<StoreId>> {
         let is_known = |voter: &Member| {
             voter.replica == self.address.replica
                 || (self.iter_binding_responses(context))

@@ -105,7 +105,7 @@ pub(crate) struct Replica<M, T> {
 impl<M: StateMachine, T> Replica<M, T> {
     /// Acts on every input since the last call.
     pub fn advance(&mut self, context: &mut Context<M, T>) -> Result<Activity, ReplicaFault> {
-        self.check_unknown_witness()?;
+        self.check_unknown_witness(context)?;
         self.finish_durable_writes(&mut context.resources);
         self.update_leadership(context);
         self.advance_import(context);

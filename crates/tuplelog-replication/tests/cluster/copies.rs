@@ -225,6 +225,27 @@ fn restart_lost_member(is_replaced: bool, stays_lost: bool) {
 }
 
 #[test]
+fn old_disk_whose_former_peers_are_all_lost_is_rebuilt() {
+    let mut simulation = start_idle_shard(5, &[0, 1, 2]);
+    let backup = simulation.nodes[0].disk.deep_copy();
+    simulation.move_shard(0, &[3, 4, 0]);
+    simulation.verify_convergence();
+    (0..3).for_each(|node| simulation.kill_node(node));
+    simulation.delivers_maps = false;
+    simulation.nodes[0].disk = backup;
+    simulation.nodes[0].disk.remove_rollback_marker();
+    simulation.start_node(0);
+    let lost_stores = simulation.list_stores(&[1, 2]);
+
+    simulation.get_host(0).handle_cluster_map([], &lost_stores);
+
+    simulation.run_for(3_000);
+    assert!(simulation.nodes[0].failure.is_none(), "{:?}", simulation.nodes[0].failure);
+    simulation.delivers_maps = true;
+    simulation.verify_convergence();
+}
+
+#[test]
 fn added_replica_stops_a_restored_majority_at_its_first_start() {
     for (is_live_copy, has_blocked_start) in [(false, false), (true, false), (false, true)] {
         let mut simulation = start_idle_shard(4, &[0, 1, 2]);

@@ -189,8 +189,18 @@ fn added_majority_of_the_control_shard_deletes_no_restored_replica() {
             cluster.0.remove_rollback_markers(name).unwrap();
         }
     }
+    // Both majorities run together, so either side may exit.
+    clear_logs(&cluster, &SERVERS);
+    spawn_servers(&mut cluster, &SERVERS);
+    wait_until("a restored server meets the other history", || {
+        SERVERS
+            .into_iter()
+            .find(|name| read_log(&cluster, name).contains("a restore has separated"))
+    });
 
     drop(servers);
+    cluster.0.kill_all().unwrap();
+    assert_replicas_kept(&cluster, &SERVERS);
     cluster.0.start_stopped_nodes().unwrap();
     take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
 }
