@@ -152,8 +152,8 @@ Of 20 stability seeds from 2000900000, just before ba696a7a, 2000900003 failed w
 
 ## Still open
 
-- 1008300600, the only failure of 7,500 seeds at 95ea4197 (4,500 from 8300000, and 1,500 each from 1008300000 and 3008300000): a worker was replaced although its lease was
-  valid. It is not traced, so it may be a restarted survivor or an error of the checker.
+- 1008300716, one of 400 seeds during the work on 0.5.0: a worker was moved at its frontier, 30 ms after its start, because its predecessor had exited with 1. That move is
+  intended, but the checker did not count the program as failing at that time. Why is not traced.
 - 2500001206: beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,
   but frees files more slowly than it writes them. In one trace its chunk log grew from 4.4 to 6.2 MB with 3.1 MB live, and 1.5 MB only waited for their removal. The job
   then stands still for 3 to 7 s, until the server is bypassed. Just before d9d29ff, two of four variations had 68 and 82%; those were not traced. No run lost data or restarted

@@ -10,7 +10,8 @@ file, working directory or program did not open within 30s", although their proc
 It then scanned `/proc` for descendants, presumably for seconds, and killed the worker without checking whether the start had completed meanwhile.
 
 **Fix.** After the timeout, the start fails only if the shim and its child are both blocked, the child has not called `exec`, and the start is still incomplete after the
-scan. Otherwise it is checked again every 5 s.
+scan. Otherwise it is checked again every 5 s. One run with the fix, on a much busier host and with real-time load during the start, restarted no survivor and recovered in 57.7 s.
+The bug did not show in every run before, so that is weak evidence.
 
 **Cost.** A file system that spins in the kernel, instead of blocking, no longer fails the start.
 

@@ -12,7 +12,7 @@ did for the others.
 
 **Cost.** One thread and one connection for each such shim.
 
-**What remains.** The benchmark still moved 46 unopened processes in one of two runs. Their shims were presumably starved too, or not yet started. Such a machine is silent for the lease, and
-cannot be told from a dead one.
+**What remains.** The benchmark still moved 46, 0 and 22 unopened processes in three runs. Their shims were presumably starved too, or not yet started. Such a machine is silent for the lease, and
+cannot be told from a dead one. In the third run, one successor completed its `open` between the tick that found it expired and its placement, and so restarted twice.
 
 **Test.** `starved_thread_hangs_for_a_worker_that_has_not_opened`.

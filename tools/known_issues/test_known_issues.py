@@ -37,7 +37,6 @@ SCRIPTS = [
     "system_exit_joins_blocked_thread",
     "forked_pool_keeps_restart_file_open",
     "rebooted_majority_blocks",
-    "paused_server_hides_new_addresses",
     "equal_ranks_form_arbitrary_groups",
     "mismatch_in_several_groups_not_resumable",
     "copies_of_different_ages",
