@@ -21,13 +21,7 @@ a program may replace `sys.excepthook`. The test is `test_uncaught_exception_res
 A model that tested this fix found that a thread of a `ThreadPoolExecutor` still hung the job: `concurrent.futures` imports its module lazily, so its hook was
 registered later, ran earlier, and joined the thread. The package now imports that module first.
 
-**`sys.exit` without `with`** hung too, since the interpreter gives an uncaught `SystemExit` to no hook. In a worker of an agent, the package now wraps `sys.exit`. For a status
-other than 0, it attaches an object to the exception, whose destructor runs outside any frame only if nothing has caught it. The tests are
-`test_sys_exit_restarts_a_worker_whose_thread_waits` and `test_only_an_uncaught_sys_exit_with_an_error_is_a_crash`. A handler that turns such an exit into one
-with status 0 counts as a crash too, if the own process is unfinished.
-Reading the last instruction of the main frame was rejected: that would show every `SystemExit` but not its status, and `sys.exit(main())` may leave the work to threads.
-
-**Limits.** Without `with`, `raise SystemExit`, `exit()`, or a `sys.exit` that was imported by name before the package, looks like a main thread that leaves the work to its threads. The library cannot end a thread that waits for something else.
+**Limits.** Without `with`, a `sys.exit` looks like a main thread that leaves the work to its threads. The library cannot end a thread that waits for something else.
 
 **A regression,** found by a model that tested this fix: a child that was forked between the crash of the own handle and its reopening inherited the
 timeout, and lost its handles after 20 s. The timeout now applies only in the process that started it.

@@ -1,4 +1,4 @@
-"""The main thread raises `SystemExit`, while a thread waits in `take` on a further handle.
+"""The main thread calls `sys.exit(1)`, while another thread waits in `take` on a further handle.
 
 Expected: the worker is restarted. With `control`, its own handle is in a `with` statement.
 """
@@ -15,7 +15,7 @@ WORKER = """
         thread = threading.Thread(target=listen)
         thread.start()
         if process.incarnation == 1:
-            raise SystemExit(1)
+            sys.exit(1)
         process.put(("stop",))
         thread.join()
         process.finish()
@@ -27,7 +27,7 @@ def run_scenario(binary: str, is_control: bool) -> tuple[bool, str]:
         program = cluster.write_program("worker.py", WORKER)
         cluster.submit_job("ocean", 1, program, "with" if is_control else "plain")
         state = cluster.wait_for_end("ocean", 60)
-        return state != "finished", f"the job is {state} within 60 s of the `SystemExit`"
+        return state != "finished", f"the job is {state} within 60 s of `sys.exit`"
 
 
 run_main(run_scenario)
