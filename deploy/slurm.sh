@@ -58,10 +58,12 @@ nodes=() server_nodes=() server_pids=() server_start_times=() restart_intervals=
 is_removed_by_server=() last_status_time=0 suspension_pid='' is_client_attached=false
 monitor_pid='' watcher_step_pid='' client_pid='' are_agents_enabled=false next_step_time=0
 end_time='' suspension_seconds=0 next_query_time=0 is_suspension_requested=false
-job_id='' job_state='' process_count=0 finished_count=0 finishing_count=0 pending_count=0
+job_id='' job_state='' process_count=0 finished_count=0 finishing_count=0
+# These two include the child jobs.
+pending_count=0 total_finished_count=0
 slot_wait_start_time=0 slot_wait_finished_count=-1 idle_count=0 is_progress_sampled=false
 suspension_cause='' has_suspension_begun=false is_client_signaled=false next_suspension_time=0
-suspension_retry_interval=$SUSPENSION_RETRY_INTERVAL_SECONDS
+suspension_retry_interval=$SUSPENSION_RETRY_INTERVAL_SECONDS is_job_finishing=false
 
 log_message() {
     echo "slurm.sh: $(date +%FT%T) $*" >&2 || true
@@ -615,8 +617,7 @@ get_job_state() {
 # Updates `job_id`, `job_state` and the counts from line $1 of `parse_jobs`, unless that is empty.
 read_job() {
     [[ ! $1 ]] ||
-        read -r job_id job_state process_count finished_count finishing_count pending_count _ \
-            < <(echo "$1")
+        read -r job_id job_state process_count finished_count finishing_count _ < <(echo "$1")
 }
 
 # The job of `run` is the first submitted one to be active, because all jobs were suspended before it
@@ -627,6 +628,9 @@ query_job() {
     read_job "$(echo "$jobs" |
         awk -v id="$job_id" '(id ? $1 == id : $2 ~ /^(running|suspending)$/ && $NF == "submitted") && !n++')"
     [[ $job_id || $jobs != *" running "* ]] || job_state=finished
+    read -r pending_count total_finished_count < <(echo "$jobs" | awk -v id="$job_id" '
+        $1 == id || $NF == "implicit" { pending += ($2 == "running") * $6; finished += $4 }
+        END { print pending + 0, finished + 0 }') || true
 }
 
 # Tells the next allocation that an operator or a failure has stopped the job. Its state alone does
@@ -678,8 +682,8 @@ is_time_limit_near() {
 # whose processes finish frees slots itself.
 needs_lost_nodes() {
     if ((${#nodes[@]} >= SLURM_JOB_NUM_NODES || pending_count == 0 ||
-        finished_count != slot_wait_finished_count)); then
-        slot_wait_start_time=$SECONDS slot_wait_finished_count=$finished_count
+        total_finished_count != slot_wait_finished_count)); then
+        slot_wait_start_time=$SECONDS slot_wait_finished_count=$total_finished_count
     fi
     ((SECONDS - slot_wait_start_time >= heartbeat_timeout_seconds))
 }
@@ -933,6 +937,8 @@ count_idle_allocations() {
 
 # Requests a suspension of the running job if one is due, and then sets `suspension_cause`.
 start_due_suspension() {
+    # Only the child jobs are left to suspend, once the last worker of the job has exited.
+    if $is_job_finishing && [[ $job_state == running ]] && ((finished_count == process_count)); then return; fi
     if needs_lost_nodes; then
         suspension_cause="$pending_count processes have no slot after the loss of nodes"
     fi
@@ -1005,10 +1011,9 @@ run_job() {
     elif [[ $job_state != finished ]] && ((finished_count == process_count)); then
         log_message "every process has finished; waiting for the workers to exit"
         kill_client
-        start_client "$@"
-        while supervise_client "$@"; do supervise_cluster; done
-        wait_for_finishing_workers 0
-        exit "$client_status"
+        is_job_finishing=true suspension_cause='' has_suspension_begun=false is_client_signaled=false
+        run_job "$@"
+        return
     fi
     wait_for_finishing_workers "$REQUEUE_MARGIN_SECONDS"
     # The last workers of the child jobs may have exited meanwhile.

@@ -377,15 +377,27 @@ def spare_slots_take_all_processes_of_lost_node() -> None:
 
 @register_scenario
 def node_loss_without_free_slot_requeues() -> None:
+    check_node_loss_requeues(PROGRAM, 4, start_count=4)
+
+
+@register_scenario
+def node_loss_without_free_slot_for_child_requeues() -> None:
+    loop = 'for index in range(4): handle.spawn(f"child-{index}"'
+    program = UNAWAITED_CHILD_PROGRAM.replace('handle.spawn("child"', loop)
+    check_node_loss_requeues(program, 1, start_count=5)
+
+
+def check_node_loss_requeues(program: str, process_count: int, start_count: int) -> None:
     cluster = SlurmCluster(3)
     job_id = start_job(
-        PROGRAM,
-        4,
+        program,
+        process_count,
         "--nodes=2",
         TUPLELOG_INIT_OPTIONS=SHARD_OPTIONS,
         TUPLELOG_AGENT_OPTIONS="--spare-slots 0",
         TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS="20",
     )
+    wait_for_starts(start_count)
     cluster.lose_node("node2")
     wait_for_requeue(job_id)
     assert complete_job(job_id)["NodeList"] == "node[1,3]"
@@ -966,7 +978,7 @@ def start_job_that_ends_before_its_child() -> str:
 
 def check_killed_child_is_reported(job_id: str) -> None:
     job = wait_for_end(job_id)
-    assert job["ExitCode"] == "1:0", job
+    assert (job["ExitCode"], job["Restarts"]) == ("1:0", "1"), job
     assert re.search("tuplelog: child .* after it had called finish", read_output())
 
 
@@ -1009,6 +1021,20 @@ def unawaited_child_in_another_space_runs_to_its_end() -> None:
             time.sleep(0.5)
         request_requeue(job_id)
         wait_for_output("requeueing Slurm job", count)
+    complete_job(job_id)
+    assert Path("result").exists()
+
+
+@register_scenario
+def child_of_parent_that_exits_after_suspension_is_requeued() -> None:
+    SlurmCluster(1)
+    program = UNAWAITED_CHILD_PROGRAM + "Path('finished').touch(); wait_for_file('write')"
+    job_id = start_job(program, 1)
+    wait_until(Path("finished").exists)
+    request_requeue(job_id)
+    wait_for_output("every process has finished")
+    Path("write").touch()
+    wait_for_requeue(job_id)
     complete_job(job_id)
     assert Path("result").exists()
 

@@ -19,6 +19,10 @@ that child to the next allocation.
 **Failed attempt.** The first version changed only the script: it exited with 1 at the time limit, and did not requeue a
 finished job at a shutdown. That needed a rule for each trigger, and had none for a preemption or an unawaited child.
 
+**Missed at first.** A model that tested this fix found three more cases. The script did not requeue for the children of a parent whose last worker
+exited after the suspension, nor for children without a slot after the loss of a node.
+And `run` kept waiting for the children of a child that had failed after its `finish`.
+
 **Cost.** `run` does not return while a child that never ends runs in another space, as it already did in the same space.
 A requeue resumes a child job that an operator has suspended while its parent ran. A child job from before 0.4.0 does not
 know its parent, and is not awaited.

@@ -16,6 +16,9 @@ unfinished would break programs that complete a handle after it.
 **Cost.** One or two `unlink` calls for each open and `finish`, and one listing of that directory every 20 s. A child that deliberately closes a new
 handle now costs one restart, as a thread does.
 
+**A regression,** found by a model that tested this fix: the crash of the own handle in one stage of a wrapper failed the calls of the next stage.
+It now counts only while its OS process exists.
+
 **Limits.** A child that a signal kills records nothing, and neither does one that cannot write to the directory. If the parent ignores
 its exit status and finishes, `run` names the handle and exits with 1. `test_killed_child_process_prevents_the_finish_of_its_worker` is
 expected to fail.

@@ -17,6 +17,8 @@ the operands for that, so the replay of an old log might get other bits. Those a
 **A regression,** found by a model that tested the Python client: a taken array owned its memory only after a restore, so `factor * state.pop(name)`
 had other bits in the replay. An array of 256 KiB or more that does not own its memory now has a view with a flag, and is restored as a view. That costs one
 more copy at its restore. The test is `test_large_array_owns_its_memory_only_if_its_original_did`.
+The first version stored the alignment of such an array too. A model that tested it found that equal states then had different digests, so a crash repeated beyond
+`--max-failures` (`test_view_of_a_borrowed_array_does_not_depend_on_its_address`).
 
 **Unchanged.** A variable comes back as its field type: a `bytearray` as `bytes`. Released programs may rely on that, and a write to it raises.
 [An enumerator is refused](python-restored-types.md).

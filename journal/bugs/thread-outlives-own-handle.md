@@ -21,6 +21,10 @@ a program may replace `sys.excepthook`. The test is `test_uncaught_exception_res
 A model that tested this fix found that a thread of a `ThreadPoolExecutor` still hung the job: `concurrent.futures` imports its module lazily, so its hook was
 registered later, ran earlier, and joined the thread. The package now imports that module first.
 
+**Failed attempt for `sys.exit`.** No hook gets an uncaught `SystemExit`, so the package wrapped `sys.exit`, and attached an object to the exception whose destructor
+reported the crash. That restarted the plain case, but not `raise SystemExit`. A model that tested it found that a coroutine keeps the exception alive, and that the
+wrapper bound as a method in a class, which broke a working program. It was reverted.
+
 **Limits.** Without `with`, a `sys.exit` looks like a main thread that leaves the work to its threads. The library cannot end a thread that waits for something else.
 
 **A regression,** found by a model that tested this fix: a child that was forked between the crash of the own handle and its reopening inherited the

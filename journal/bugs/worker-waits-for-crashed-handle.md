@@ -16,6 +16,11 @@ be restarted without end.
 **Cost.** Such a recovery starts 30 s late. A program that keeps a crashed handle closed and then waits for 10 s for something else is
 restarted too.
 
-**Limit.** A worker that polls for the tuple, or waits outside the library, is not restarted.
+**A regression,** found by a model that tested this fix: such a program was restarted in every incarnation, because the replay repeats its exception,
+and the job failed. Now only `Unavailable` counts in any incarnation of the handle, and other crashes only in its first
+(`test_exception_that_a_replay_repeats_and_handles_ends_no_call`).
+
+**Limits.** So an exception in a later incarnation still hangs a worker that waits for that handle. One that polls for the tuple, or waits outside the
+library, is never restarted. `test_exception_in_a_later_incarnation_ends_the_wait_for_its_handle` is expected to fail.
 
 **Test.** `test_wait_for_a_crashed_handle_does_not_prevent_the_restart` in `bindings/python/tests/test_crashed_handles.py`.

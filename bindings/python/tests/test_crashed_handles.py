@@ -90,3 +90,56 @@ def test_handled_failures_of_child_processes_do_not_restart_their_worker(
             tuplelog.open(name="closed").finish()
     """
     run_job(job_cluster, space, "--", sys.executable, "-c", program)
+
+
+def test_exception_that_a_replay_repeats_and_handles_ends_no_call(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import contextlib, tuplelog
+        with tuplelog.open() as process:
+            assert process.incarnation == 1
+            tuplelog.open(name="solver").close()
+            with contextlib.suppress(OSError), tuplelog.open(name="solver"):
+                raise OSError
+            with contextlib.suppress(TimeoutError):
+                process.take(("missing",), timeout=33)
+            tuplelog.open(name="solver").finish()
+    """
+    run_job(job_cluster, space, "--", sys.executable, "-c", program)
+
+
+def test_crash_of_the_own_handle_in_an_exited_os_process_ends_no_call(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import contextlib, os, sys, tuplelog
+        if os.fork() == 0:
+            with tuplelog.open():
+                sys.exit(1)
+        os.wait()
+        with tuplelog.open(name="stage") as handle, contextlib.suppress(TimeoutError):
+            assert handle.incarnation == 1
+            handle.take(("missing",), timeout=23)
+        tuplelog.open().finish()
+    """
+    run_job(job_cluster, space, "--", sys.executable, "-c", program)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see Known issues in README.md")
+def test_exception_in_a_later_incarnation_ends_the_wait_for_its_handle(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import contextlib, tuplelog
+        with tuplelog.open() as process:
+            if process.incarnation == 1:
+                tuplelog.open(name="solver").close()
+                with contextlib.suppress(OSError), tuplelog.open(name="solver"):
+                    raise OSError
+                with contextlib.suppress(TimeoutError):
+                    process.take(("result",), timeout=33)
+                print("not restarted")
+            tuplelog.open(name="solver").finish()
+    """
+    assert "not restarted" not in run_job(job_cluster, space, "--", sys.executable, "-c", program)

@@ -7,7 +7,7 @@ import numpy
 import pytest
 from conftest import Opener, run_worker
 
-from tuplelog import Process
+from tuplelog import Process, _views
 
 
 def restore_array(open_process: Opener, array: Any) -> Any:
@@ -96,3 +96,8 @@ def test_large_array_owns_its_memory_only_if_its_original_did(open_process: Open
         assert restored[name].flags.owndata == array.flags.owndata, name
         assert restored[name].strides == array.strides
         assert numpy.array_equal(restored[name], array)
+
+
+def test_view_of_a_borrowed_array_does_not_depend_on_its_address() -> None:
+    memory = numpy.zeros(65538)
+    assert _views.list_views([memory[:-2]]) == _views.list_views([memory[2:]])

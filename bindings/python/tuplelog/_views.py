@@ -62,7 +62,10 @@ def list_views(values: list[Any]) -> list[View | None]:
     for start, end, indexes in memories:
         arrays = [values[index] for index in indexes]
         is_borrowed = not arrays[0].flags.owndata and arrays[0].nbytes >= _MIN_ELIDED_BYTES
-        if len(arrays) == 1 and _has_default_layout(arrays[0]) and not is_borrowed:
+        if len(arrays) == 1 and _has_default_layout(arrays[0]):
+            # An offset from the address would give equal states different digests.
+            if is_borrowed:
+                views[indexes[0]] = View(indexes[0] | _BORROWED_FLAG, 0, arrays[0].strides, False)
             continue
         is_mapped_file = _is_mapped_file(arrays[0])
         _check_restored_length(arrays, end - start, is_mapped_file or _is_memmap(arrays[0]))

@@ -7,8 +7,10 @@ use std::time::Duration;
 use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::ids::JobId;
-use tuplelog_protocol::inspect::JobSummary;
-use tuplelog_protocol::job::JobState::{Failed, Running, Suspended, Suspending};
+use tuplelog_protocol::inspect::{JobSummary, ProcessFilter};
+use tuplelog_protocol::job::JobState::{
+    Cancelled, Failed, Finished, Running, Suspended, Suspending,
+};
 
 use crate::job_monitor::warn_if_slow;
 use crate::report::{print_notice, report_pending_shards};
@@ -44,14 +46,14 @@ pub async fn resume_child_jobs(admin: &Admin, parent: JobId) -> Result<(), Admin
     Ok(())
 }
 
-/// Waits until all child jobs of `parent` have ended, or one has stopped with an unfinished process.
+/// Waits until all child jobs of `parent` have succeeded, or one has stopped otherwise.
 /// With `suspension`, it applies that to each, and waits until all have stopped.
 pub async fn wait_for_child_jobs(
     admin: &Admin,
     parent: JobId,
     suspension: Option<JobChange>,
 ) -> anyhow::Result<()> {
-    let mut seen_ids = BTreeSet::new();
+    let (mut seen_ids, mut finished_ids) = (BTreeSet::new(), BTreeSet::new());
     loop {
         let (mut is_any_awaited, mut stopped_jobs) = (false, Vec::new());
         for job in warn_if_slow(list_child_jobs(admin, parent)).await? {
@@ -69,7 +71,16 @@ pub async fn wait_for_child_jobs(
                         admin.change_job(&job, change).await?;
                     }
                 }
-                _ => {}
+                Cancelled => stopped_jobs.push(job),
+                Finished if finished_ids.insert(job.id) => {
+                    let processes = admin.list_processes(ProcessFilter::Job(job.id)).await;
+                    // The space of a finished job may be deleted at any time.
+                    if processes.is_ok_and(|rows| rows.iter().any(|row| row.last_failure.is_some()))
+                    {
+                        stopped_jobs.push(job);
+                    }
+                }
+                Finished => {}
             }
         }
         if !is_any_awaited || (suspension.is_none() && !stopped_jobs.is_empty()) {

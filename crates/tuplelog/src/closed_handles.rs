@@ -144,7 +144,12 @@ impl Handles {
             _ => return,
         };
         if !std::mem::replace(&mut handle.is_crash_recorded, true) {
-            self.crashes.insert(Crash { key: crash_key, time: starts_timeout.then_some(now) });
+            // A program may handle an exception that each replay repeats, so that costs only one restart.
+            let ends_calls = crash_key.is_none()
+                || session.incarnation().0 == 1
+                || matches!(failure, Some(Error::Unavailable { .. }));
+            let time = starts_timeout.then_some(now);
+            self.crashes.insert(Crash { ends_calls, ..Crash::new(crash_key, time) });
         }
     }
 
@@ -157,7 +162,7 @@ impl Handles {
         if let Some(handle) = self.find_own_handle()
             && !std::mem::replace(&mut handle.is_crash_recorded, true)
         {
-            self.crashes.insert(Crash { key: None, time: Some(now) });
+            self.crashes.insert(Crash::new(None, Some(now)));
         }
     }
 
@@ -168,6 +173,10 @@ impl Handles {
     /// Returns the keys of the crashes that are older than `ORPHAN_TIMEOUT`, the own one first.
     fn list_expired_crashes(&self, now: Duration) -> Vec<Option<Key>> {
         let mut crashes = self.crashes.list_crashes();
+        // An OS process that has exited waits for no handle, and a wrapper may run a further program.
+        crashes.retain(|crash| {
+            crash.ends_calls && (crash.key.is_some() || crash.is_process_running())
+        });
         let oldest_time = crashes.iter().filter_map(|crash| crash.time).fold(now, Duration::min);
         EARLIEST_TIMEOUT_SECONDS.store((oldest_time + ORPHAN_TIMEOUT).as_secs(), Ordering::Relaxed);
         crashes.retain(|crash| crash.time.is_some_and(|time| now >= time + ORPHAN_TIMEOUT));

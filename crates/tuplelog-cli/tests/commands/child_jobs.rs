@@ -23,6 +23,14 @@ fn run_child_worker() {
     tuplelog::open().unwrap().finish().unwrap();
 }
 
+#[test]
+#[ignore = "this is the child of another test"]
+fn run_spawning_child() {
+    let mut launcher = OpenOptions::new().space("third").name("launcher").open().unwrap();
+    launcher.spawn("grandchild", ["sleep", "600"]).unwrap();
+    launcher.finish().unwrap();
+}
+
 const WAIT: &str = "until test -e stop; do sleep 0.05; done";
 const FINISH: &str = r#""$0" --exact child_jobs::run_child_worker --ignored"#;
 
@@ -87,4 +95,17 @@ fn child_of_a_finished_job_is_suspended_by_sigterm_and_resumed_by_run() {
     std::fs::write(directory.join("stop"), "").unwrap();
 
     job.expect_exit(0);
+}
+
+#[test]
+fn failure_of_a_finished_child_ends_the_wait_for_its_own_child() {
+    let cluster = TestCluster::start(1);
+    let directory = cluster.0.directory();
+    let spawn = FINISH.replace("run_child_worker", "run_spawning_child");
+    let script = format!("{spawn}; {FINISH}; {WAIT}; exit 3");
+    let job = start_parent(cluster.build_command("run --space test"), directory, &script);
+
+    std::fs::write(directory.join("stop"), "").unwrap();
+
+    assert!(job.expect_exit(1).1.contains(r#"child job 3 in space "third" running"#));
 }

@@ -9,6 +9,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::flush::CRASHED_HANDLES_EXTENSION;
@@ -22,12 +24,27 @@ pub(super) struct Crash {
     pub key: Option<Key>,
     /// The time of the crash on the monotonic clock. `None` if the close may have been deliberate.
     pub time: Option<Duration>,
+    /// Whether the calls of other handles fail some time after `time`.
+    pub ends_calls: bool,
+    /// The OS process that had the handle.
+    pub pid: u32,
+}
+
+impl Crash {
+    pub fn new(key: Option<Key>, time: Option<Duration>) -> Self {
+        Self { key, time, ends_calls: true, pid: std::process::id() }
+    }
+
+    pub fn is_process_running(&self) -> bool {
+        Pid::from_raw(self.pid.cast_signed())
+            .is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
+    }
 }
 
 #[derive(Default)]
 pub(super) struct CrashRecords {
-    /// The process id excludes a forked child, which would not learn of the removal of a record.
-    unshared: BTreeMap<Option<Key>, (u32, Crash)>,
+    /// A forked child ignores those of its parent, because it would not learn of their removal.
+    unshared: BTreeMap<Option<Key>, Crash>,
 }
 
 fn get_directory() -> Option<PathBuf> {
@@ -52,7 +69,7 @@ impl CrashRecords {
 
     pub fn insert(&mut self, crash: Crash) {
         if write_record(&crash).is_none() {
-            self.unshared.insert(crash.key.clone(), (std::process::id(), crash));
+            self.unshared.insert(crash.key.clone(), crash);
         }
     }
 
@@ -66,8 +83,8 @@ impl CrashRecords {
         // A file that is being written does not decode.
         let shared = (entries.into_iter().flatten().flatten())
             .filter_map(|entry| codec::decode(&fs::read(entry.path()).ok()?.into()).ok());
-        let unshared = self.unshared.values().filter(|(pid, _)| *pid == std::process::id());
-        shared.chain(unshared.map(|(_, crash)| crash.clone())).collect()
+        let unshared = self.unshared.values().filter(|crash| crash.pid == std::process::id());
+        shared.chain(unshared.cloned()).collect()
     }
 }
 
@@ -77,7 +94,7 @@ mod tests {
 
     #[test]
     fn forked_child_ignores_the_unshared_records_of_its_parent() {
-        let record = (std::process::id() + 1, Crash { key: None, time: Some(Duration::ZERO) });
+        let record = Crash { pid: std::process::id() + 1, ..Crash::new(None, None) };
         assert!(CrashRecords { unshared: [(None, record)].into() }.list_crashes().is_empty());
     }
 }
