@@ -15,7 +15,7 @@ throughout, so it was a slow drain and no stall.
 
 **Fix.**
 
-- A claim states how long its put has waited. Below `Full`, a shard holds back a backlog put while older ones wait. Only a lack of room adds a put to that queue, so it ends after the pressure.
+- A claim states how long its put has waited. At `High`, a shard holds back a backlog put while older ones wait. Only a lack of room adds a put to that queue, so it ends after the pressure.
 - A refused put is repeated as a probe without payloads, under its own request id.
 - Slow refusals also lengthen the backoff of small puts and of demand queries, but only to an eighth of the wait. A pipeline with short waits repeats as often as before.
 
@@ -25,12 +25,15 @@ each second cost as much.
 **A first version was unfair between shards.** Each shard admitted 1 MiB at a time, and older chunks backed off longer. So 100 producers accumulated on two of twelve
 shards, and one put was overtaken by 634 and 751 of 1,130 in two runs. A shard now admits a third of a long queue at once, and the backoff of a chunk does not depend on its age.
 
+**It also kept the order at `Normal`.** A model that tested it, and did not write it, emptied the disks under 250 producers of one key. Their queue took 36 to 38 s to pass, against 4 s
+in 0.4.0, and a `tuple put` on that shard failed meanwhile. `refused_puts_delay_no_other_once_the_pressure_is_normal` failed for that version.
+
 | The slowest put of the test, with one core for each run, and all six runs at once | 1 MiB | 16 kB |
 |---|---|---|
 | Before | 92, 97, 99 s | 34, 44, 45 s |
 | After | 58, 62, 64 s | 25, 26, 41 s |
 
-**Cost.** The wire format. A put that has waited takes one more round trip. After the pressure, a shard admits its queue at a third, or at least 1 MiB, for each repetition, and a producer that crashed
+**Cost.** The wire format. A put that has waited takes one more round trip. At `High`, a shard admits its queue at a third, or at least 1 MiB, for each repetition, and a producer that crashed
 in it delays new puts for 2 to 10 s. On an overloaded server, a put that has waited long learns of a blocked consumer up to 4 s late.
 
 **What remains.** The test needs about 90 s of processor time. With a third of a core the first version still failed, for 183 and 11 producers. Puts that pass by demand on a shard that stays `Full` have

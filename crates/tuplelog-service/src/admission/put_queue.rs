@@ -53,8 +53,8 @@ pub(crate) struct PutQueue {
 }
 
 impl PutQueue {
-    /// Returns the pressure by which to admit `attempt`. For a put that lengthens a backlog, the shard
-    /// stays `Full` until the older ones have passed.
+    /// Returns the pressure by which to admit `attempt`. For a put that lengthens a backlog, `High`
+    /// counts as `Full` until the older ones have passed. At `Normal` an order would only slow the puts.
     pub fn adjust_pressure(
         &mut self,
         now: Instant,
@@ -65,7 +65,7 @@ impl PutQueue {
             return pressure;
         }
         self.remove_silent_puts(now);
-        let must_wait = pressure < Pressure::Full
+        let must_wait = pressure == Pressure::High
             && attempt.claim.get_pressure_limit() == Pressure::Full
             && self.is_behind_others(now, attempt);
         if must_wait { Pressure::Full } else { pressure }

@@ -117,12 +117,23 @@ fn long_queue_admits_its_oldest_third_at_once() {
 }
 
 #[test]
+fn refused_puts_delay_no_other_once_the_pressure_is_normal() {
+    let mut cluster = create_full_cluster(Pressure::Full);
+    start_refused_producers(&mut cluster, &make_item(-1), 5);
+
+    cluster.set_pressure(Pressure::Normal);
+
+    let newest = start_new_process(&mut cluster, "newest", make_put(make_item(-1)));
+    assert!(completes_within(&mut cluster, newest, 0));
+}
+
+#[test]
 fn crashed_producers_delay_the_next_put_briefly_and_no_covered_put() {
     let mut cluster = create_full_cluster(Pressure::Full);
     for producer in start_refused_producers(&mut cluster, &make_item(-1), 5) {
         cluster.crash_client(producer);
     }
-    cluster.set_pressure(Pressure::Normal);
+    cluster.set_pressure(Pressure::High);
     let producer = start_new_process(&mut cluster, "producer", make_put(make_item(-1)));
     let worker = cluster.open_process("worker");
     cluster.take_tuple(worker, &item_template());
