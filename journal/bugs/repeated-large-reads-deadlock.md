@@ -36,8 +36,16 @@ In one run of each version, on a busy machine, these were the completed reads, a
 of the next round, whose permits blocked the current one. A permit also admitted the next read of its holder until the shard had learned of the checkpoint between the two.
 
 **Fix.** Tickets replace the rounds, as in Lamport's bakery algorithm. A refusal offers one above all that the shard has seen. The client sends the same ticket to all shards, and keeps
-it until its next checkpoint, so a process that needs two reads for a checkpoint completes both. A permit admits no later ticket. That of an earlier incarnation ranks last, because
+it until its next checkpoint, so a process that needs two reads for a checkpoint keeps its position. A permit admits no later ticket. That of an earlier incarnation ranks last, because
 its successor has a new ticket. In one run of 40 readers under 12 MiB, at a load of 200, 160 reads took 14 s in the median and at most 18 s.
+
+**A regression of the first version.** A later reader never got a further permit. So a holder that was blocked in a take stopped the coordinator that would have woken it, where 0.4.0
+admitted the lower id. An existing test showed that change, and its setup was wrongly adapted without a replacement for the case. A model that tested the fix, and did not write it, found the
+deadlock on real processes. A lower id now passes after 5 s, and `later_reader_with_a_lower_id_passes_a_blocked_holder_at_depleted_memory` failed without that.
+
+**Still open,** as in 0.4.0. Depleted memory admits neither a higher id beside a blocked holder, nor a second read of a holder before its checkpoint. Both can deadlock; that model saw the second
+with 16 readers. To admit them would remove the bound on the memory. `reader_with_a_higher_id_passes_a_blocked_holder_at_depleted_memory` and
+`process_completes_two_large_reads_before_a_checkpoint_at_depleted_memory` are expected to fail.
 
 **A wrong guess** was that a fix must reserve the memory of a call on all its shards. A common order was enough.
 
@@ -45,4 +53,5 @@ its successor has a new ticket. In one run of 40 readers under 12 MiB, at a load
 
 **Tests.** `processes_that_repeat_a_large_read_are_admitted_in_turn` and `permit_of_an_earlier_incarnation_blocks_no_reader_at_depleted_memory` failed before.
 `repeated_reads_of_all_tuples_complete_in_every_process` replaces the script that showed the waits on real servers.
-`readers_with_lower_ids_get_few_further_permits_and_end_no_earlier_one` has the same assertions, but now delays readers with equal tickets, since a later one no longer overtakes.
+`readers_with_lower_ids_get_few_further_permits_and_end_no_earlier_one` now allows 6 s for each admission, instead of 1 s, and
+`delayed_readers_with_lower_ranks_get_few_further_permits_at_once` keeps that 1 s for equal tickets. A later ticket overtakes only after 5 s.

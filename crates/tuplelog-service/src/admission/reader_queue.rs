@@ -87,6 +87,11 @@ impl ReaderQueue {
         self.order.partition_point(|&other| other < rank)
     }
 
+    /// Returns the first reader whose id is below `limit`.
+    pub fn find_first_below(&self, limit: ProcessId) -> Option<ProcessId> {
+        self.order.iter().map(|rank| rank.process).find(|&process| process < limit)
+    }
+
     pub fn create_refusal(&self, rank: ReaderRank) -> Refusal {
         let position = self.count_earlier_readers(rank) as u32;
         Refusal::Busy(BusyCause::ReadQueued { next_ticket: self.get_next_ticket(), position })

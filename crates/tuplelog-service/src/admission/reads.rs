@@ -119,7 +119,7 @@ impl ReadAdmission {
             (is_depleted || leader.now() < permit.expires_at)
                 && row.checkpoint.sequence < permit.sequence
         });
-        if has_waited && position == 0 {
+        if has_waited {
             self.request_permit(leader.now(), header, rank);
         }
         // A higher ticket is from after a checkpoint, of which the shard has yet to learn.
@@ -138,16 +138,25 @@ impl ReadAdmission {
 
     /// The first reader gets a further permit if its rank is below those of the holders. So if the
     /// shards have chosen different readers, the one with the lowest rank completes.
+    ///
+    /// A slow holder may be blocked until a later reader has read. Such a reader gets a permit if its id
+    /// is below those of the holders, which keeps a long queue of readers from using up the permits.
     fn request_permit(&mut self, now: Instant, header: &CallHeader, rank: ReaderRank) {
         let CallHeader { process, incarnation, sequence, .. } = *header;
         let is_stalled = self.permits.last().is_some_and(|permit| now >= permit.expires_at);
         let max_count = if is_stalled { 2 * MAX_PERMIT_COUNT } else { MAX_PERMIT_COUNT };
-        if self.permits.len() < max_count
+        let is_first = self.refused_readers.count_earlier_readers(rank) == 0
             && self
                 .permits
                 .iter()
-                .all(|permit| rank < permit.rank && process != permit.rank.process)
-        {
+                .all(|permit| rank < permit.rank && process != permit.rank.process);
+        let is_slow =
+            self.permits.last().is_some_and(|permit| now + PERMIT_TIMEOUT / 2 >= permit.expires_at);
+        let lowest_holder = self.permits.iter().map(|permit| permit.rank.process).min();
+        let may_overtake = is_slow
+            && lowest_holder.and_then(|holder| self.refused_readers.find_first_below(holder))
+                == Some(process);
+        if self.permits.len() < max_count && (is_first || may_overtake) {
             let expires_at = now + PERMIT_TIMEOUT;
             self.permits.push(Permit { rank, incarnation, sequence, expires_at });
         }

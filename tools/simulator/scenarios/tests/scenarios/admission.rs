@@ -325,6 +325,49 @@ fn permit_of_an_earlier_incarnation_blocks_no_reader_at_depleted_memory() {
     assert!(completes_within(&mut cluster, second, 1));
 }
 
+/// Returns whether the reader of `rank` is admitted while that of rank 1 holds a permit without a checkpoint.
+fn admits_reader_beside_blocked_holder(rank: usize) -> bool {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    let readers = [0, 1, 2, 3].map(|rank| cluster.open_process(&format!("reader-{rank}")));
+    cluster.set_memory_pressure(Pressure::Depleted);
+    for (rank, is_admitted) in [(1, true), (2, false)] {
+        cluster.start_call(readers[rank], make_large_read());
+        assert_eq!(completes_within(&mut cluster, readers[rank], 1), is_admitted);
+    }
+    cluster.start_call(readers[rank], make_large_read());
+    completes_within(&mut cluster, readers[rank], 60)
+}
+
+#[test]
+fn later_reader_with_a_lower_id_passes_a_blocked_holder_at_depleted_memory() {
+    assert!(admits_reader_beside_blocked_holder(0));
+}
+
+#[test]
+#[should_panic(expected = "the reader waits for the checkpoint of the holder")]
+fn reader_with_a_higher_id_passes_a_blocked_holder_at_depleted_memory() {
+    assert!(
+        admits_reader_beside_blocked_holder(3),
+        "the reader waits for the checkpoint of the holder"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the second read waits for the checkpoint that follows it")]
+fn process_completes_two_large_reads_before_a_checkpoint_at_depleted_memory() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    cluster.set_memory_pressure(Pressure::Depleted);
+    let reader = start_new_process(&mut cluster, "reader", make_large_read());
+    assert!(completes_within(&mut cluster, reader, 1));
+
+    cluster.start_call(reader, make_large_read());
+
+    assert!(
+        completes_within(&mut cluster, reader, 60),
+        "the second read waits for the checkpoint that follows it"
+    );
+}
+
 /// Parts of calls that wait for other shards can deplete the memory, and only a complete call frees any.
 #[test]
 fn depleted_memory_admits_one_large_read_for_each_checkpoint() {
@@ -346,6 +389,34 @@ fn depleted_memory_admits_one_large_read_for_each_checkpoint() {
 
 #[test]
 fn readers_with_lower_ids_get_few_further_permits_and_end_no_earlier_one() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    let readers =
+        Vec::from_iter((0..5).map(|rank| cluster.open_process(&format!("reader-{rank}"))));
+    cluster.set_memory_pressure(Pressure::Depleted);
+    for (rank, is_admitted) in [(3, true), (2, true), (1, true), (0, false), (4, false)] {
+        cluster.start_call(readers[rank], make_large_read());
+        // A later ticket overtakes a holder after 5 s.
+        let seconds = if is_admitted { 6 } else { 1 };
+        assert_eq!(
+            completes_within(&mut cluster, readers[rank], seconds),
+            is_admitted,
+            "rank {rank}"
+        );
+    }
+
+    for rank in [1, 2] {
+        cluster.commit_checkpoint(readers[rank], "after the read");
+    }
+    cluster.deliver_feed();
+    assert!(completes_within(&mut cluster, readers[0], 1));
+    cluster.commit_checkpoint(readers[0], "after the read");
+    cluster.deliver_feed();
+
+    assert!(!completes_within(&mut cluster, readers[4], 2));
+}
+
+#[test]
+fn delayed_readers_with_lower_ranks_get_few_further_permits_at_once() {
     let mut cluster = create_full_cluster(Pressure::Normal);
     let readers =
         Vec::from_iter((0..5).map(|rank| cluster.open_process(&format!("reader-{rank}"))));
