@@ -67,6 +67,7 @@ fn suspension_does_not_wait_for_a_process_that_gets_no_slot() {
     cluster.send_request(ShardId::CONTROL, request.into()).unwrap();
     for _ in 0..30 {
         cluster.advance_time(Duration::from_secs(1));
+        cluster.send_heartbeat();
         poll_agent(&mut cluster, AgentId(2), 0);
     }
     assert_eq!(get_job(&mut cluster).pending_count, 1);
