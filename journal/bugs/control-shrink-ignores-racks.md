@@ -7,8 +7,10 @@
 **Cause.** With four usable servers, the control shard shrinks from five members to three. Three members stayed, so the planner replaced none, whatever their racks. The
 balancer would have corrected that, but waits for the end of all drains.
 
-**Fix.** A draining member is also replaced if the shard would otherwise have fewer than three racks, and a server in another rack has room. That replacement does not count as surplus.
+**Fix.** The control shard gets a further member whenever its staying ones are in fewer than three racks, and a server in another rack has room. That one does not count as surplus.
+
+**A first attempt** did so only for the rack of a draining member. A second model stopped the only server of a rack for 10 s during the shrink, which dropped it for the whole drain.
 
 **Cost.** The shrink waits for one more copy of the control shard. Dead members are still dropped at once, because three of five voters survive no further loss.
 
-**Test.** `control_shard_stays_in_three_racks_when_drains_shrink_it`.
+**Test.** `control_shard_stays_in_three_racks_when_drains_shrink_it` and `control_shard_regains_its_third_rack_before_a_drain_ends`.

@@ -21,7 +21,7 @@ That alone does not fix a drain or a repair. There the planner publishes four me
 its current learners, the planner drops the old member on that report, and the leader delays a promotion while the placement has surplus members.
 
 **A first attempt** delayed only for an even number of members. A model that tested it, and did not write it, drained two servers of one rack, which gave
-that rack four of the seven voters of the control shard.
+that rack four of the seven voters of the control shard. The second attempt measured the delay for the first learner only, so another model made the other one 5 s late.
 
 **Remaining limits.** That delay ends after 5 s, because a control shard that wants five members may find room for only four. So the window returns while the control
 shard is down for longer. The first choice, 10 s, failed a test that grows a shard to four members. The control shard has five members, and the fix helps only if both

@@ -10,7 +10,7 @@ use crate::config::count_ticks;
 use crate::context::Context;
 use crate::job::ReplicaFault;
 use crate::lateness::Lateness;
-use crate::membership::{Health, Membership, Step, find_absent};
+use crate::membership::{Health, Membership, Step};
 
 /// The preferred leader gets the leadership once it has been current for this long.
 const STABLE_TICKS: u64 = count_ticks(2_000);
@@ -104,9 +104,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         let member_count = placement.members.len();
         member_count != CONTROL_REPLICA_COUNT
             && member_count > context.resources.config.replica_count.max(3) as usize
-            && find_absent(&next.voters, &self.membership.voters)
-                .and_then(|learner| self.leadership.as_ref()?.followers.get(&learner.replica))
-                .is_some_and(|learner| learner.current_tick_count < REPLACEMENT_TICKS)
+            && (next.voters.iter().filter(|voter| self.membership.learners.contains(voter)))
+                .filter_map(|learner| self.leadership.as_ref()?.followers.get(&learner.replica))
+                .any(|learner| learner.current_tick_count < REPLACEMENT_TICKS)
     }
 
     fn track_followers(&mut self, tick: u64) {

@@ -80,3 +80,18 @@ fn shard_survives_the_loss_of_a_rack_while_it_grows_or_shrinks() {
     verify_rack_losses(&[0, 1, 2], &[&[0, 1, 2, 3, 4]]);
     verify_rack_losses(&[0, 1, 2, 3, 4], &[&[0, 1, 2]]);
 }
+
+#[test]
+fn surplus_learners_wait_for_the_next_placement_from_the_end_of_the_last_copy() {
+    let mut simulation = Simulation::new(1, NODE_COUNT, &[&[0, 1, 2, 3, 4]]);
+    simulation.run_until(5_000, |this| this.controller.is_converged());
+    simulation.kill_node(9);
+    simulation.move_shard(0, &[0, 1, 2, 3, 4, 6, 9]);
+    simulation.run_for(10_000);
+
+    simulation.start_node(9);
+    simulation.run_for(4_000);
+
+    assert!(can_all_members_vote(&mut simulation));
+    assert_eq!(simulation.get_host(0).get_replica_statuses()[0].route.replicas.len(), 5);
+}

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::ids::ShardId;
 
 use super::{Health, Plan, ServerIndex, ShardPlan};
 
@@ -51,11 +52,11 @@ impl Plan<'_> {
         members.filter(|&member| self.get_member_health(shard, member) <= worst_health).collect()
     }
 
-    /// Counts the racks of `members`, up to the number with which `shard` survives the loss of one.
-    fn count_racks(&self, shard: &ShardPlan, members: &[ServerIndex]) -> usize {
+    /// Returns whether `members` are in too few racks for `shard` to survive the loss of one.
+    fn lacks_racks(&self, shard: &ShardPlan, members: &[ServerIndex]) -> bool {
         let racks =
             BTreeSet::from_iter(members.iter().map(|&member| self.servers[member].rack_index));
-        racks.len().min(shard.target_count).min(3)
+        racks.len() < shard.target_count.min(3)
     }
 
     /// Keeps at least a majority of the target count, so that a fault which stops one replica after
@@ -80,7 +81,7 @@ impl Plan<'_> {
         // A control shard that shrinks has enough members, but those may be in too few racks.
         let has_enough_members = staying.len() >= shard.target_count;
         if has_enough_members
-            && self.count_racks(shard, &staying) == self.count_racks(shard, &working)
+            && (shard.id != ShardId::CONTROL || !self.lacks_racks(shard, &staying))
         {
             return None;
         }
@@ -119,15 +120,19 @@ impl Plan<'_> {
             return None;
         }
         let up = self.list_members(shard, Health::Up);
-        let is_surplus = |member| {
+        let is_replacement_surplus = up.len() > shard.target_count;
+        let adds_rack = |member| {
             let others = Vec::from_iter(up.iter().copied().filter(|&other| other != member));
-            up.len() > shard.target_count
-                && self.count_racks(shard, &others) == self.count_racks(shard, &up)
+            shard.id == ShardId::CONTROL
+                && is_replacement_surplus
+                && up.contains(&member)
+                && self.count_rack_peers(&up, member) == 0
+                && self.lacks_racks(shard, &others)
         };
         let worst = shard.members.iter().copied().max_by_key(|&member| {
-            let is_joining = shard.joining.contains(&member);
+            let is_joining = shard.joining.contains(&member) && !adds_rack(member);
             (
-                is_joining && is_surplus(member),
+                is_joining && is_replacement_surplus,
                 self.get_member_health(shard, member),
                 is_joining,
                 self.count_rack_peers(&shard.members, member),

@@ -201,6 +201,20 @@ fn control_shard_stays_in_three_racks_when_drains_shrink_it() {
 }
 
 #[test]
+fn control_shard_regains_its_third_rack_before_a_drain_ends() {
+    let mut model = Model::new([0, 1, 0, 1, 2]);
+    (model.servers[0].health, model.servers[4].health) = (Health::Draining, Health::Silent);
+    model.start_changes();
+    model.servers[4].health = Health::Up;
+
+    model.start_changes();
+
+    assert_eq!(model.count_racks(model.cluster.placements()[&ShardId::CONTROL].stores()), 3);
+    model.run_until_stable();
+    assert_eq!(model.count_racks(model.voters[&ShardId::CONTROL].iter().copied()), 3);
+}
+
+#[test]
 fn draining_server_gets_replicas_only_while_no_other_server_can_restore_redundancy() {
     let mut model = Model::new(0..4);
     model.servers[3].health = Health::Draining;
