@@ -24,9 +24,9 @@ completes the handle, which the manual of 0.3.0 allows. A panic hook would repla
 **Failed attempt.** The first version counted such a close in any incarnation, unless the handle ended where its log did at the open. A model that tested
 it, and did not write it, closed a listener that polls. Each successor polled beyond the log, so the job failed.
 
-**Still open.** An error that the client cannot see, in a later incarnation of the handle, looks like that deliberate close. The
+**Still open.** An error that the client cannot see, on a handle that has [restarted its worker before](resume-disables-guard-of-closed-handle.md), looks like that deliberate close. The
 worker finishes, and `run` names the handle and exits with 1. That includes C++ with a static standard library.
-`worker_that_drops_a_handle_in_a_later_incarnation_is_restarted` is expected to fail.
+`worker_that_drops_a_handle_a_second_time_is_restarted` is expected to fail.
 
 **Considered for that, and not built.** The `finish` of the own process could return without a commit while a handle is closed, and the exit of the worker could then
 decide on a restart. That serves both programs. But the code after that `finish` would run again, and the manual promises that it runs at most once. It would

@@ -7,7 +7,9 @@ use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::{
     ControlRequest, ControlResponse, FinishState, Opened, RecoveryProgress,
 };
-use tuplelog_protocol::ids::{CheckpointId, Digest, DigestBuilder, Incarnation, Sequence, ShardId};
+use tuplelog_protocol::ids::{
+    CheckpointId, Digest, DigestBuilder, Incarnation, ProcessId, Sequence, ShardId,
+};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::peer::CheckpointLabel;
@@ -60,6 +62,8 @@ pub(crate) struct Process {
     pub finish_state: FinishState,
     /// See [`Session::set_earlier_replay_time`](crate::Session::set_earlier_replay_time).
     pub earlier_replay_time: Duration,
+    /// See [`Session::set_closed_handles`](crate::Session::set_closed_handles).
+    pub closed_handles: Vec<ProcessId>,
     finish_started_at: Option<Instant>,
     checkpointer: Checkpointer,
     supervision: Supervision,
@@ -109,6 +113,7 @@ impl Process {
             resume_count: opened.resume_count,
             finish_state: opened.finish_state,
             earlier_replay_time: Duration::ZERO,
+            closed_handles: Vec::new(),
             finish_started_at: None,
             checkpointer: Checkpointer::new(context, opened),
             supervision,
@@ -282,9 +287,13 @@ impl Process {
         context.cancel(|_| true);
         let Context { process, incarnation, .. } = *context;
         let missed_polls = self.executor.missed_polls.hashes.clone();
-        let request = match missed_polls.is_empty() {
-            true => ControlRequest::Finish { process, incarnation },
-            false => ControlRequest::FinishAfterPolls { process, incarnation, missed_polls },
+        let closed_handles = std::mem::take(&mut self.closed_handles);
+        let request = if !closed_handles.is_empty() {
+            ControlRequest::FinishAfterCloses { process, incarnation, closed_handles }
+        } else if !missed_polls.is_empty() {
+            ControlRequest::FinishAfterPolls { process, incarnation, missed_polls }
+        } else {
+            ControlRequest::Finish { process, incarnation }
         };
         context.send_control(request, Purpose::Finish);
         self.stage = Stage::Finishing;

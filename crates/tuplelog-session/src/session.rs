@@ -275,6 +275,13 @@ impl Session {
         }
     }
 
+    /// Tells the own process of a worker, before its `finish`, which further handles were closed unfinished.
+    pub fn set_closed_handles(&mut self, closed_handles: Vec<ProcessId>) {
+        if let Some(process) = &mut self.process {
+            process.closed_handles = closed_handles;
+        }
+    }
+
     /// Tells the own process of a worker the sum of [`Self::measure_stored_bytes`] over its finished further
     /// handles, which must not decrease. It makes checkpoints due that free those (R31).
     pub fn set_finished_handle_bytes(&self, total_bytes: u64) {

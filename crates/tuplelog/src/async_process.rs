@@ -174,6 +174,7 @@ impl AsyncProcess {
         let start = |session: &mut Session| {
             if call == Call::Finish {
                 crate::finished_handles::prepare_finish(session);
+                closed_handles::prepare_finish(session);
             }
             if call == Call::Finish
                 && let Err(error) = closed_handles::check_finish(session)

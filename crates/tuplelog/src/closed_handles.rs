@@ -13,8 +13,9 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use tuplelog_protocol::ids::Sequence;
+use tuplelog_protocol::ids::{ProcessId, Sequence};
 use tuplelog_protocol::job::is_shell_process_name;
+use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_session::{OpenMode, Session, SessionOptions};
 
 use self::crash_records::{Crash, CrashRecords};
@@ -38,6 +39,9 @@ struct Handle {
     /// The OS process that has opened it, if it is the process that the worker was assigned.
     own_pid: Option<u32>,
     is_closed: bool,
+    /// The id of a further handle that was closed or interrupted, without an exception or a panic.
+    closed_id: Option<ProcessId>,
+    has_unwound: bool,
     /// Whether the crash of the newest session has been recorded. Another OS process may remove that record.
     is_crash_recorded: bool,
     next_check_time: Duration,
@@ -130,6 +134,11 @@ impl Handles {
             self.crashes.remove(&crash_key);
             return;
         }
+        handle.has_unwound |= is_unwinding;
+        let is_plain_close =
+            !handle.has_unwound && matches!(failure, None | Some(Error::Interrupted));
+        handle.closed_id = (is_plain_close && crash_key.is_some() && session.incarnation().0 > 0)
+            .then(|| session.process_id());
         let has_crashed = has_crashed(session, is_unwinding);
         handle.is_closed |=
             session.incarnation().0 > 0 && !matches!(failure, Some(Error::Fenced { .. }));
@@ -168,6 +177,15 @@ impl Handles {
 
     fn list_crashed(&self) -> Vec<Key> {
         self.crashes.list_crashes().into_iter().filter_map(|crash| crash.key).collect()
+    }
+
+    /// Returns a crashed further handle, other than those whose `closed_id` the control shard checks.
+    fn find_unreported_crash(&self) -> Option<Key> {
+        let is_reported =
+            |key: &Key| self.records.get(key).is_some_and(|it| it.closed_id.is_some());
+        (self.crashes.list_crashes().into_iter()).find_map(|Crash { key, time, .. }| {
+            key.filter(|key| time.is_some() || !is_reported(key))
+        })
     }
 
     /// Returns the keys of the crashes that are older than `ORPHAN_TIMEOUT`, the own one first.
@@ -292,12 +310,21 @@ pub(crate) async fn forget_finished_handles(process: &mut AsyncProcess) {
     }
 }
 
+/// Tells `session`, whose `finish` starts, of the closed handles, if it is the worker's own.
+pub(crate) fn prepare_finish(session: &mut Session) {
+    if session.options().assignment.is_some() {
+        session.set_closed_handles(with_handles(|handles| {
+            handles.records.values().filter_map(|it| it.closed_id).take(MAX_PAGE_LENGTH).collect()
+        }));
+    }
+}
+
 /// Refuses the `finish` of the worker's own process after the crash of a further handle.
 pub(crate) fn check_finish(session: &Session) -> Result<()> {
     if session.options().assignment.is_none() || session.is_finished() {
         return Ok(());
     }
-    with_handles(|handles| handles.list_crashed()).first().map_or(Ok(()), |(_, name)| {
+    with_handles(|handles| handles.find_unreported_crash()).map_or(Ok(()), |(_, name)| {
         Err(Error::Refused(format!(
             "cannot finish: an error has closed the handle {name:?} of this worker before its \
              `finish`; exit, and the next worker recovers both"

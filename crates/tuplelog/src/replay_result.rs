@@ -11,7 +11,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::ids::{ProcessId, Sequence};
 use tuplelog_protocol::job::{REPLAY_COMPLETE_LINE, environment};
-use tuplelog_protocol::replay_report::{ReplayReport, format_awaited_line};
+use tuplelog_protocol::replay_report::{
+    HANDLE_END_LINE, OWN_FRONTIER_LINE, ReplayReport, format_awaited_line,
+};
 use tuplelog_session::{Session, SessionOptions};
 
 use crate::Error;
@@ -65,10 +67,23 @@ pub(crate) fn report_replay_progress(session: &Session, awaited_call: LastCall) 
     get_result_path().is_some_and(|path| append_line(&path, &line).is_ok()) && is_complete
 }
 
-/// Delays the error that ends the program, whose other threads may still have calls to repeat.
+/// Reports and returns whether `session`, of the replayed process, has completed its last logged call.
+pub(crate) fn report_own_frontier(session: &Session) -> bool {
+    session.sequence() >= session.recovery_statistics().frontier
+        && get_result_path()
+            .is_none_or(|path| append_line(&path, &format!("{OWN_FRONTIER_LINE}\n")).is_ok())
+}
+
+/// At the end of the own log, delays the error that ends the program, whose other threads may still have calls
+/// to repeat.
 pub(crate) async fn wait_for_further_handles() {
     let (mut last_progress, mut progress_time) = (None, Instant::now());
-    while let Some(ReplayReport { awaited_handles, line_count, failure: None, .. }) = read_report()
+    while let Some(ReplayReport {
+        awaited_handles,
+        line_count,
+        failure: None,
+        is_own_log_complete: true,
+    }) = read_report()
         && !awaited_handles.is_empty()
     {
         if last_progress.replace(line_count) != Some(line_count) {
@@ -85,7 +100,9 @@ pub(crate) fn append_replay_result(options: &SessionOptions, error: &Error) -> i
     let Some(path) = get_result_path() else { return Ok(()) };
     let line = match error {
         // The end of the log of a further handle says nothing about that of the replayed process.
-        Error::ReplayComplete { .. } if !is_replayed_process(options) => return Ok(()),
+        Error::ReplayComplete { .. } if !is_replayed_process(options) => {
+            format!("{HANDLE_END_LINE}\n")
+        }
         Error::ReplayComplete { .. } => format!("{REPLAY_COMPLETE_LINE}\n"),
         // Another thread may open a new name while the replayed process waits. An awaited handle stays so.
         Error::Refused(_) if read_report().is_some_and(|it| it.is_own_log_complete) => {

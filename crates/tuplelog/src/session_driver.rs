@@ -15,7 +15,7 @@ use tracing::subscriber::NoSubscriber;
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::job::environment;
-use tuplelog_session::{CallOutput, Event, Session};
+use tuplelog_session::{CallOutput, Event, OpenMode, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
 use crate::agent_directory::{report_open, report_promotion};
@@ -46,6 +46,8 @@ pub(crate) struct State {
     replay_registration: ReplayRegistration,
     /// The last call that `tuplelog process replay` awaits, until this further handle has repeated it.
     awaited_call: Option<LastCall>,
+    /// Whether this is the process of that command, and has yet to report its frontier.
+    must_report_frontier: bool,
     is_caller_polling: bool,
     background_waker: Option<Waker>,
 }
@@ -93,6 +95,8 @@ impl State {
             match event {
                 Event::Opened { restored_checkpoint } => {
                     self.progress.opened = Some(restored_checkpoint);
+                    self.must_report_frontier = session.options().mode == OpenMode::ReadOnlyReplay
+                        && replay_result::is_replayed_process(session.options());
                     self.awaited_call =
                         session.options().awaited_calls.get(&session.process_id()).copied();
                 }
@@ -114,6 +118,8 @@ impl State {
                     self.progress.failure = Some(error);
                 }
             }
+            self.must_report_frontier =
+                self.must_report_frontier && !replay_result::report_own_frontier(session);
             self.awaited_call.take_if(|call| replay_result::report_replay_progress(session, *call));
         }
     }
@@ -155,6 +161,7 @@ impl SessionDriver {
             progress: Progress::default(),
             replay_registration: ReplayRegistration::default(),
             awaited_call: None,
+            must_report_frontier: false,
             is_caller_polling: false,
             background_waker: None,
         }));
@@ -224,9 +231,7 @@ impl SessionDriver {
         })
         .await;
         guard.is_complete = true;
-        if matches!(result, Err(Error::ReplayComplete { .. }))
-            && replay_result::is_replayed_process(self.lock().session().options())
-        {
+        if matches!(result, Err(Error::ReplayComplete { .. })) {
             // The box keeps the future of every call small.
             Box::pin(replay_result::wait_for_further_handles()).await;
         }

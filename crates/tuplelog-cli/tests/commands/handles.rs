@@ -343,6 +343,8 @@ fn run_worker_with_dropped_handle() {
     let mut process = tuplelog::open().unwrap();
     let put_counts = std::env::var("PUT_COUNTS").unwrap();
     compute_tile(put_counts.as_bytes()[process.incarnation().0 as usize - 1] - b'0');
+    let must_crash = process.incarnation().0 == 1 && std::env::var_os("CRASH").is_some();
+    assert!(!must_crash, "the first worker crashes");
     process.finish().unwrap();
     if std::env::var_os("REOPEN").is_some() {
         compute_tile(3);
@@ -363,6 +365,11 @@ fn worker_that_drops_a_new_handle_is_restarted() {
 }
 
 #[test]
+fn worker_that_drops_a_handle_after_a_crash_is_restarted() {
+    expect_three_results("--env PUT_COUNTS=113 --env CRASH=1");
+}
+
+#[test]
 fn worker_may_complete_a_dropped_handle_after_its_own_finish() {
     // The number of calls of a listener that polls differs between executions.
     for put_counts in ["11", "12", "21"] {
@@ -373,6 +380,6 @@ fn worker_may_complete_a_dropped_handle_after_its_own_finish() {
 /// It is expected to fail; see journal/bugs/dropped-handle-finishes-job.md.
 #[test]
 #[should_panic(expected = "is unfinished, so work may be missing")]
-fn worker_that_drops_a_handle_in_a_later_incarnation_is_restarted() {
+fn worker_that_drops_a_handle_a_second_time_is_restarted() {
     expect_three_results("--env PUT_COUNTS=113");
 }

@@ -102,3 +102,32 @@ fn replay_compares_the_puts_of_a_handle_whose_log_grows_past_the_own_log() {
         assert_eq!(error.contains("the replay failed"), expected_code == 1, "{error}");
     }
 }
+
+/// Waits in a further handle. With `SKIP`, it omits the call of its own process.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_worker_that_waits_in_a_further_handle() {
+    let mut process = tuplelog::open().unwrap();
+    if std::env::var_os("SKIP").is_none() {
+        process.put(tuple!["task"]).unwrap();
+    }
+    let mut solver = OpenOptions::new().name("solver").open().unwrap();
+    solver.put(tuple!["started"]).unwrap();
+    solver.take(&template!["stop"]).unwrap();
+}
+
+#[test]
+fn replay_may_end_in_a_further_handle_after_the_last_call_of_the_own_log() {
+    let cluster = TestCluster::start(1);
+    let test_name = "replays::run_worker_that_waits_in_a_further_handle";
+    expect_exit(
+        run_with_test(&mut cluster.build_command("run --space test --detach"), test_name),
+        0,
+    );
+    cluster.expect_exit("tuple take started", 0);
+
+    for (variable, expected_code) in [(None, 0), (Some(("SKIP", "1")), 1)] {
+        let mut command = cluster.build_command("process replay worker-0");
+        expect_exit(run_with_test(command.envs(variable), test_name), expected_code);
+    }
+}

@@ -136,6 +136,12 @@ pub enum ControlRequest {
     RepeatFinish { standby: AssignmentId, process: ProcessId },
     /// Like `Finish`, for a further handle that has [`Opened::missed_polls`].
     FinishAfterPolls { process: ProcessId, incarnation: Incarnation, missed_polls: Vec<u64> },
+    /// Like `Finish`, for a worker that has closed further handles. Each unfinished one refuses one worker.
+    FinishAfterCloses {
+        process: ProcessId,
+        incarnation: Incarnation,
+        closed_handles: Vec<ProcessId>,
+    },
 }
 
 /// A response of the control shard. Requests whose description names none get `Response::Done`.

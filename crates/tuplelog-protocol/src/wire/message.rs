@@ -311,6 +311,7 @@ impl ControlRequest {
             | Self::Spawn { .. }
             | Self::Finish { .. }
             | Self::FinishAfterPolls { .. }
+            | Self::FinishAfterCloses { .. }
             | Self::RepeatFinish { .. }
             | Self::ForceFinish { .. }
             | Self::SubmitJob { .. }

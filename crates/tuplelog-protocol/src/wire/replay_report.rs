@@ -8,6 +8,10 @@ use crate::ids::{CallHash, ProcessId, Sequence};
 use crate::job::REPLAY_COMPLETE_LINE;
 
 const AWAITED_PREFIX: &str = "awaited ";
+/// Reports that the replayed process has completed its last logged call.
+pub const OWN_FRONTIER_LINE: &str = "own frontier";
+/// Reports that a further handle has made a call past the end of its log.
+pub const HANDLE_END_LINE: &str = "handle end";
 
 /// Returns the line that awaits the calls of the further handle `id` up to `call` or to the end of its log.
 /// Sequence 0 reports that it has repeated them.
@@ -26,7 +30,7 @@ fn parse_awaited_line(line: &str) -> Option<(ProcessId, LastCall)> {
 /// The state of a replay.
 #[derive(Debug, Default)]
 pub struct ReplayReport {
-    /// Whether the replayed process has reached the end of its log.
+    /// Whether the replayed process has reached the end of its log, and a call of any handle has gone past its own.
     pub is_own_log_complete: bool,
     /// The further handles that have calls left to repeat, each with the last of those.
     pub awaited_handles: BTreeMap<ProcessId, LastCall>,
@@ -40,6 +44,7 @@ impl ReplayReport {
     /// Parses the contents of the file.
     pub fn parse(text: &str) -> Self {
         let mut report = Self::default();
+        let (mut is_at_frontier, mut has_handle_ended) = (false, false);
         for line in text.lines() {
             report.line_count += 1;
             match parse_awaited_line(line) {
@@ -48,9 +53,12 @@ impl ReplayReport {
                 }
                 Some((id, call)) => _ = report.awaited_handles.insert(id, call),
                 None if line == REPLAY_COMPLETE_LINE => report.is_own_log_complete = true,
+                None if line == OWN_FRONTIER_LINE => is_at_frontier = true,
+                None if line == HANDLE_END_LINE => has_handle_ended = true,
                 None => _ = report.failure.get_or_insert_with(|| line.to_owned()),
             }
         }
+        report.is_own_log_complete |= is_at_frontier && has_handle_ended;
         report
     }
 }

@@ -371,6 +371,9 @@ impl ControlService {
             }
             Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
+            Request::FinishAfterCloses { process, incarnation, closed_handles } => {
+                Command::FinishAfterCloses { process, incarnation, closed_handles }
+            }
             Request::FinishAfterPolls { process, incarnation, missed_polls } => {
                 Command::FinishAfterPolls { process, incarnation, missed_polls }
             }

@@ -60,6 +60,9 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         | ControlRequest::CommitDeferredCheckpoint { manifest, .. } => {
             validate_checkpoint_length(manifest.length)
         }
+        ControlRequest::FinishAfterCloses { closed_handles, .. } => {
+            require_range("the length of closed_handles", closed_handles.len(), 1..=MAX_PAGE_LENGTH)
+        }
         ControlRequest::FinishAfterPolls { missed_polls, .. } => require_range(
             "the length of missed_polls",
             missed_polls.len(),

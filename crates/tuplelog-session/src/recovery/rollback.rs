@@ -394,6 +394,7 @@ fn is_write(body: &ClientMessageBody) -> bool {
                 | ControlRequest::Spawn { .. }
                 | ControlRequest::Finish { .. }
                 | ControlRequest::FinishAfterPolls { .. }
+                | ControlRequest::FinishAfterCloses { .. }
                 | ControlRequest::RepeatFinish { .. }
         ),
         ClientMessageBody::Shard(_, request) => {

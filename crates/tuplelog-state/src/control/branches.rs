@@ -134,6 +134,7 @@ impl ControlState {
             copy.is_cooperative = original.is_cooperative;
             copy.has_only_own_handle = original.has_only_own_handle;
             copy.worker = worker;
+            copy.sole_worker = worker.filter(|_| original.sole_worker.is_some());
             copy.worker_epoch = worker.and(original.worker_epoch).map(|_| AssignmentEpoch(0));
         }
         Ok(())

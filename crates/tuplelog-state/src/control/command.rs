@@ -162,6 +162,11 @@ pub enum ControlCommand {
     },
     /// Precedes the first `Promote` of a standby.
     StoreStandbyRecord(AssignmentId, StandbyRecord),
+    FinishAfterCloses {
+        process: ProcessId,
+        incarnation: Incarnation,
+        closed_handles: Vec<ProcessId>,
+    },
 }
 
 /// Why the leader has not heard the workers of a job.
@@ -306,6 +311,7 @@ impl ControlCommand {
             | Self::CommitDeferredCheckpoint { process, .. }
             | Self::CommitFinalCheckpoint { process, .. }
             | Self::UnguardedFinish { process, .. }
+            | Self::FinishAfterCloses { process, .. }
             | Self::FinishAfterPolls { process, .. }
             | Self::Finish { process, .. } => Some(ControlEvent::UploadEnded(*process)),
             Self::ExpireLeases(_) => Some(ControlEvent::LeasesExpired),

@@ -154,6 +154,45 @@ impl ControlState {
         Ok(())
     }
 
+    /// Refuses the `finish` of `incarnation` of `owner`, if it is the first one beside an unfinished handle in
+    /// `closed_handles`. An error may have closed that. But a program may also close a handle, and complete it
+    /// after its own `finish`, so each handle restarts the worker only once.
+    pub(super) fn check_closed_handles(
+        &mut self,
+        owner: ProcessId,
+        incarnation: Incarnation,
+        closed_handles: &[ProcessId],
+    ) -> Result<(), Refusal> {
+        if self.get_unfinished(owner).is_err() {
+            return Ok(());
+        }
+        let (finish, mut result) = ((owner, incarnation), Ok(()));
+        for &id in closed_handles {
+            if let Ok(handle) = self.get_unfinished(id)
+                && *handle.refused_finish.get_or_insert(finish) == finish
+            {
+                result = Err(Refusal::Invalid(format!(
+                    "cannot finish: the handle {:?} of this worker was closed before its `finish`; \
+                     exit, and the next worker recovers both",
+                    handle.name
+                )));
+            }
+        }
+        result
+    }
+
+    /// Finishes the further handles that only workers of the cancelled `job` have ever opened. Another
+    /// job or program may still need the log of any other one.
+    pub(super) fn finish_handles_of_job(&mut self, job: JobId) {
+        let handles = self.unfinished_processes().filter(|(_, handle)| {
+            handle.launch.is_none()
+                && handle.sole_worker.and_then(|owner| self.get_owner_job(owner)) == Some(job)
+        });
+        for id in Vec::from_iter(handles.map(|(id, _)| id)) {
+            self.finish_process(id);
+        }
+    }
+
     /// Returns whether the current worker of `owner` has called `suspend`, with any of its handles.
     pub(super) fn has_suspended(&self, owner: ProcessId) -> bool {
         let process = &self.tables.processes[&owner];

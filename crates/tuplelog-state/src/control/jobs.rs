@@ -427,6 +427,7 @@ impl ControlState {
 
     fn cancel_job(&mut self, job: JobId) {
         self.set_job_state(job, JobState::Cancelled);
+        self.finish_handles_of_job(job);
         for id in self.tables.jobs.list_remaining(job) {
             self.finish_process(id);
             self.retire_process(id, None);

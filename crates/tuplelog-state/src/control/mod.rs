@@ -238,6 +238,11 @@ impl ControlState {
                     missed_polls,
                 ));
             }
+            Command::FinishAfterCloses { process, incarnation, closed_handles } => {
+                self.check_finish(process, incarnation)?;
+                self.check_closed_handles(process, incarnation, &closed_handles)?;
+                return respond_with_done(self.finish_for_worker(process, incarnation, Vec::new()));
+            }
             Command::RepeatFinish { standby, process } => {
                 return respond_with_done(
                     self.update_standby_record(standby, |it| it.record_finish(process)),

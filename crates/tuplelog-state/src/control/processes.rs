@@ -68,6 +68,12 @@ pub struct Process {
     /// The assigned process of a worker that did not open it again in a hold, which then cleared `worker`.
     #[serde(with = "AddedIn::<5>")]
     pub(super) abandoning_worker: Option<ProcessId>,
+    /// The assigned process whose workers have opened all its incarnations, if that is known.
+    #[serde(with = "AddedIn::<6>")]
+    pub(super) sole_worker: Option<ProcessId>,
+    /// The incarnation of its owner whose `finish` was refused, because this further handle was closed.
+    #[serde(with = "AddedIn::<6>")]
+    pub(super) refused_finish: Option<(ProcessId, Incarnation)>,
     /// The last assignment whose worker has created a further handle.
     #[serde(with = "AddedIn::<4>")]
     pub(super) new_name_epoch: Option<AssignmentEpoch>,
@@ -233,6 +239,8 @@ impl ControlState {
             worker: None,
             abandoning_worker: None,
             worker_epoch: None,
+            sole_worker: None,
+            refused_finish: None,
             new_name_epoch: None,
             has_exited_in_hold: false,
             launch: None,
@@ -252,6 +260,18 @@ impl ControlState {
         };
         self.tables.processes.insert(id, process);
         Ok(id)
+    }
+
+    /// Undoes [`Self::create_process`] for a process without a log, unless it has joined a job.
+    pub(super) fn delete_unused_process(&mut self, id: ProcessId) {
+        if self.tables.processes[&id].job.is_some() {
+            return;
+        }
+        let Process { space, name, .. } = self.tables.processes.remove(&id).expect("it was read");
+        self.process_ids.entry(space).and_modify(|ids| _ = ids.remove(&name));
+        let record = self.tables.spaces.get_mut(space).expect("the space of a process exists");
+        record.process_ids.remove(get_id_range(id));
+        self.tables.feed.publish_finish(id);
     }
 
     pub(super) fn get_unfinished(&mut self, id: ProcessId) -> Result<&mut Process, Refusal> {
@@ -516,6 +536,17 @@ impl ControlState {
         Ok(())
     }
 
+    pub(super) fn check_finish(
+        &self,
+        id: ProcessId,
+        incarnation: Incarnation,
+    ) -> Result<(), Refusal> {
+        self.check_worker_is_current(id)?;
+        self.check_opener(id)?;
+        self.check_handles_are_not_suspended(id)?;
+        self.check_finishing_incarnation(id, incarnation)
+    }
+
     /// Applies the `finish` that a program has called. See [`Opened::missed_polls`].
     pub(super) fn finish_for_worker(
         &mut self,
@@ -523,10 +554,7 @@ impl ControlState {
         incarnation: Incarnation,
         missed_polls: Vec<u64>,
     ) -> Result<(), Refusal> {
-        self.check_worker_is_current(id)?;
-        self.check_opener(id)?;
-        self.check_handles_are_not_suspended(id)?;
-        self.check_finishing_incarnation(id, incarnation)?;
+        self.check_finish(id, incarnation)?;
         if !self.retain_handle(id, missed_polls) {
             self.finish_opened_process(id);
         }

@@ -43,6 +43,9 @@ pub(super) struct Verification {
     /// The finished handles that a worker has first tried to open again in it.
     #[serde(with = "AddedIn::<6>")]
     pub refused_handles: BTreeSet<ProcessId>,
+    /// The children that were created in it, and of which no incarnation could bypass it. They have no log.
+    #[serde(with = "AddedIn::<6>")]
+    unused_children: BTreeSet<ProcessId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -161,6 +164,12 @@ impl ControlState {
     /// logged then, so no log needs its acceptances or refusals, and its new children belong to no program.
     pub(super) fn revert_unfinished_hold(&mut self, job: JobId) {
         let Some(verification) = self.get_verification(job).cloned() else { return };
+        // An acceptance lets every child bypass the hold, and a worker that has finished outlives a stop.
+        for id in verification.unused_children {
+            if verification.replaced_acceptances.is_empty() && self.check_opener(id).is_err() {
+                self.delete_unused_process(id);
+            }
+        }
         for (id, accepted) in verification.replaced_acceptances {
             if let Some(process) = self.get_process_row_mut(id) {
                 process.accepted_incarnation = accepted;
@@ -346,6 +355,10 @@ impl ControlState {
         let process = self.tables.processes.get_mut(&id).expect("an open process exists");
         (process.worker, process.worker_epoch, process.abandoning_worker) = (worker, epoch, None);
         let previous = Incarnation(process.incarnation.0 - 1);
+        let is_new = self.format >= 6 && previous == Incarnation(0);
+        process.sole_worker = worker.filter(|_| is_new || process.sole_worker == worker);
+        let was_unused =
+            held_job.is_some_and(|job| self.get_verification_mut(job).unused_children.remove(&id));
         self.await_checkpoint(id);
         self.record_handle_name(id);
         let Some((member, job)) = self.get_member(id) else { return };
@@ -356,6 +369,9 @@ impl ControlState {
             }
             it.has_unique_names |= has_unique_name;
         });
+        if member != id && (is_new || was_unused) && self.is_held(id) && !self.may_bypass_hold(id) {
+            self.get_verification_mut(job).unused_children.insert(id);
+        }
         if member != id && !self.is_held(id) {
             self.tables.processes.entry(member).and_modify(|it| it.has_only_own_handle = false);
         } else if member != id && held_job.is_none() {

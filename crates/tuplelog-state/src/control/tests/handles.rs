@@ -105,6 +105,10 @@ fn replaced_worker_can_neither_open_nor_spawn_nor_finish() {
 fn stopped_job_reports_its_handles_as_replaced() {
     for (change, has_ended) in [(JobChange::Cancel, true), (SUSPEND, false)] {
         let (mut state, workers) = start_job(1, 1);
+        // A cancellation finishes the handle, unless another program has opened it too.
+        if has_ended {
+            state.open_next("tile", None).unwrap();
+        }
         let tile = state.open_handle(&workers[0], "tile").unwrap().process;
         assert!(!state.get_summary(tile).owner.unwrap().is_replaced);
 
@@ -403,4 +407,69 @@ fn failed_job_has_no_running_handle() {
 
     let is_failed = state.get_job().state == JobState::Failed;
     assert!(!is_failed || state.check_opener(tile).is_err(), "a handle of the failed job runs on");
+}
+
+#[test]
+fn closed_handle_refuses_the_finish_of_one_current_worker_and_each_retry_of_that() {
+    let (mut state, mut workers) = start_job(1, 1);
+    let mut worker = workers.remove(0);
+    let (process, tile) = (worker.process, state.open_handle(&worker, "tile").unwrap().process);
+    let build_finish = |incarnation| ControlCommand::FinishAfterCloses {
+        process,
+        incarnation: Incarnation(incarnation),
+        closed_handles: vec![tile],
+    };
+    state.open_worker(&worker).unwrap();
+    for incarnation in [2, 3] {
+        worker = state.exit_worker(&worker, ExitCause::Signal(9)).unwrap();
+        state.run_command(build_finish(incarnation - 1)).unwrap_err();
+        state.open_worker(&worker).unwrap();
+
+        for _ in 0..2 {
+            assert_eq!(state.run_command(build_finish(incarnation)).is_ok(), incarnation == 3);
+        }
+    }
+}
+
+#[test]
+fn cancellation_finishes_the_handles_that_only_its_job_has_opened() {
+    let (mut state, workers) = start_job(1, 1);
+    state.open_next("older", None).unwrap();
+    for name in ["own", "own", "older", "shared"] {
+        state.open_handle(&workers[0], name).unwrap();
+    }
+    state.open_next("shared", None).unwrap();
+    state.open_handle(&workers[0], "shared").unwrap();
+
+    state.change_first_job(JobChange::Cancel).unwrap();
+
+    state.assert_invariants();
+    let names = Vec::from_iter(state.unfinished_processes().map(|(_, process)| &*process.name));
+    assert_eq!(names, ["older", "shared"]);
+}
+
+#[test]
+fn stop_within_a_hold_frees_a_name_that_only_held_workers_have_opened() {
+    for is_opened_outside in [false, true] {
+        let (mut state, workers) = start_job(1, 1);
+        state.open_worker(&workers[0]).unwrap();
+        let restart_job = |state: &mut ControlState| {
+            state.change_first_job(SUSPEND).unwrap();
+            let revision = state.get_job().revision;
+            state.run_command(ControlCommand::EndSuspension { job: JOB, revision }).unwrap();
+            state.change_first_job(JobChange::Resume).unwrap();
+            state.list_assignments(1).remove(0)
+        };
+        let worker = restart_job(&mut state);
+        state.open_handle(&worker, "writer").unwrap();
+        if is_opened_outside {
+            state.open_next("writer", None).unwrap();
+        }
+        state.open_handle(&worker, "writer").unwrap();
+
+        restart_job(&mut state);
+
+        state.assert_invariants();
+        assert_eq!(state.find_process_id(SPACE, "writer").is_some(), is_opened_outside);
+    }
 }
