@@ -9,13 +9,18 @@ workers that had never paused were replaced for an expired lease.
 but its clock ran. It took the silence of its relays for that of the workers. The rule for mass silence only doubles the lease, and the short terms added up their parts of it.
 Some of those workers even had a link report at the leader, which was no sign of life.
 
-**Fix.** The lease of a process starts again within a term while most servers of any tuple shard are silent, and no stalled worker moves for half a lease afterwards. If those
-servers are dead, no successor could recover either. A link report of the current worker renews its lease. The same command then replaced no worker in 140 s, although
+**Fix.** The lease of a process starts again within a term while most servers, and most of any tuple shard, are silent. That excuses at most two leases of its silence. No stalled worker
+moves until half a lease afterwards. A link report of the current worker renews its lease. With the first attempt, the same command replaced no worker in 140 s, although
 over 4,000 were unheard for 10 s at times. Neither version completes that run.
 
-**Cost.** A machine that is lost during the outage of a shard is replaced up to one lease after that ends. A new leader counts from when it has heard most servers.
+**The first attempt** had no limit, and needed only one shard. A model that tested it, and did not write it, cut two of five servers from the others. Every shard
+served, but a dead machine was never replaced. The link reports also counted as renewals in the rule for cut-off machines, so a worker that kept opening again never moved.
+Only the expiry of a lease reads them now. The starved benchmark was not repeated after these corrections.
+
+**Cost.** A machine that is lost while most servers are silent is replaced up to two leases later. A new leader counts from when it has heard most servers.
 
 **Rejected.** Stopping the lease while over half of all servers are silent: one large rack can hold that many. Stopping it while servers report saturation: all 20 do so
 throughout the ordinary benchmark.
 
-**Tests.** `lease_does_not_run_while_most_servers_of_a_shard_are_silent`, `link_reports_of_the_current_worker_renew_its_lease`.
+**Tests.** `lease_does_not_run_while_most_servers_of_a_shard_are_silent`, `link_reports_of_the_current_worker_renew_its_lease`,
+`silent_servers_postpone_a_recovery_by_at_most_two_leases`, `link_reports_do_not_keep_a_worker_on_a_cut_off_machine`.

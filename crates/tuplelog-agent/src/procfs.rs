@@ -30,6 +30,9 @@ pub struct ProcessStat {
     pub is_stopped: bool,
     /// Whether its main thread runs, or waits for a processor.
     pub is_runnable: bool,
+    /// Whether its main thread is in an uninterruptible wait.
+    pub is_uninterruptible: bool,
+    /// The kernel sets this before it maps the program, which can still block.
     pub has_called_exec: bool,
 }
 
@@ -47,6 +50,7 @@ impl ProcessStat {
             has_exited: matches!((get_field(3)?, get_field(20)?), ("Z" | "X", "0" | "1")),
             is_stopped: matches!(get_field(3)?, "T" | "t"),
             is_runnable: get_field(3)? == "R",
+            is_uninterruptible: get_field(3)? == "D",
             has_called_exec: (get_field(9)?.parse::<u32>())
                 .is_ok_and(|flags| flags & FORK_WITHOUT_EXEC_FLAG == 0),
         })

@@ -48,7 +48,11 @@ pub(super) fn start_worker(
 /// Returns the children of the shim `pid` if its start is blocked. It is not if it only lacks a processor, or
 /// if the program already runs.
 pub(super) fn find_blocked_start(pid: RawPid) -> Option<Vec<ProcessHandle>> {
-    let is_progressing = |own| matches!(ProcessStat::read(own), Ok(Some(it)) if it.is_runnable || own != pid && it.has_called_exec);
+    let is_progressing = |own| {
+        ProcessStat::read(own).ok().flatten().is_some_and(|it| {
+            it.is_runnable || own != pid && it.has_called_exec && !it.is_uninterruptible
+        })
+    };
     if is_progressing(pid) {
         return None;
     }

@@ -85,6 +85,7 @@ impl ControlService {
             LeaseHolder::Agent(id) => evidence.agents.get_silence(id, now).is_some(),
             LeaseHolder::Process(id, _) | LeaseHolder::Shim(id, _) => {
                 evidence.processes.get_silence(id, now).is_some()
+                    || evidence.worker_reports.get_silence(id, now).is_some()
             }
         });
         let leases = Leases { state, health: &self.health, usage: &self.lease_usage, lease, now };
@@ -208,13 +209,17 @@ impl Leases<'_> {
     }
 
     /// Every process lease starts again while no agent is heard, so the first to return does not take
-    /// the processes of the others. It also does while the servers relay no renewals.
+    /// the processes of the others. It also does while the servers relay no renewals, but for at most two
+    /// leases: they may only be cut off from this leader.
     fn measure_process_silence(&self, id: ProcessId) -> Duration {
         let evidence = &self.health.evidence;
-        let silence = evidence.processes.measure_silence(id, self.now);
-        silence
-            .min(evidence.agents.measure_contact(self.now))
-            .min(evidence.measure_relay_uptime(self.now))
+        let silence = evidence
+            .processes
+            .measure_silence(id, self.now)
+            .min(evidence.worker_reports.measure_silence(id, self.now));
+        silence.min(evidence.agents.measure_contact(self.now)).min(
+            evidence.measure_relay_uptime(self.now).max(silence.saturating_sub(2 * self.lease)),
+        )
     }
 
     /// Returns the assignment of a process of a lost agent, if its lease has expired.

@@ -38,8 +38,10 @@ pub(in crate::control) struct Evidence {
     pub agents: SilenceTable<AgentId>,
     /// The reports of the checkpoint stores of agents.
     pub holders: SilenceTable<AgentId>,
-    /// The lease renewals of the current incarnations, and the link reports of the current workers.
+    /// The lease renewals of the current incarnations.
     pub processes: SilenceTable<ProcessId>,
+    /// The link reports of the current workers. They keep a lease, but do not show that a call completes.
+    pub worker_reports: SilenceTable<ProcessId>,
     /// The heartbeats and the checkpoints of workers, by assigned process.
     pub workers: SilenceTable<ProcessId>,
     /// The frequent heartbeats of agents and of the workers of jobs with standbys, by machine.
@@ -49,7 +51,7 @@ pub(in crate::control) struct Evidence {
     pub(super) machines_observed_at: Option<Uptime>,
     /// When a server was last heard for the first time in this term.
     pub(super) last_server_arrival: Uptime,
-    /// The last census at which most servers of a tuple shard were silent.
+    /// The last census at which most servers, and most of one tuple shard, were silent.
     relay_outage_at: Uptime,
     pub(super) server_reports: BTreeMap<StoreId, ServerReport>,
     /// When a server last reported that it refuses connections, which can isolate a worker anywhere.
@@ -144,7 +146,7 @@ impl Evidence {
     }
 
     /// Returns for how long the servers have relayed messages. A longer silence or stall of a worker may be
-    /// theirs: starved servers lose renewals. If they are dead instead, no successor could recover.
+    /// theirs: starved servers lose renewals.
     pub fn measure_relay_uptime(&self, now: Uptime) -> Duration {
         now - self.relay_outage_at
     }
@@ -193,7 +195,9 @@ impl Evidence {
         now: Uptime,
     ) {
         for AssignmentId { process, epoch } in std::mem::take(&mut self.reporting_workers) {
-            self.record_renewal(state, LeaseHolder::Shim(process, epoch), now);
+            if state.get_process(process).is_some_and(|row| row.epoch() == epoch) {
+                self.worker_reports.record_message(process, Duration::ZERO, now);
+            }
         }
         let stores = state.cluster().placements().values().flat_map(PlacementRecord::stores);
         self.servers.take_census(
@@ -204,10 +208,12 @@ impl Evidence {
         );
         let is_silent =
             |store: &StoreId| !self.servers.is_heard_within(*store, config.confirmation_time, now);
-        if state.cluster().placements().values().any(|record| {
-            record.placement.shard.kind == ShardKind::Tuple
-                && 2 * record.stores().filter(is_silent).count() > record.stores().count()
-        }) {
+        if self.servers.has_mass_silence(now)
+            && state.cluster().placements().values().any(|record| {
+                record.placement.shard.kind == ShardKind::Tuple
+                    && 2 * record.stores().filter(is_silent).count() > record.stores().count()
+            })
+        {
             self.relay_outage_at = now;
         }
         let agents = state.agents().iter().filter(|(_, agent)| !agent.is_lost).map(|(id, _)| *id);
@@ -246,8 +252,9 @@ impl Evidence {
         self.machines.drop_silent_senders(lease, is_registered, now);
         self.holders.drop_silent_senders(lease, |_| false, now);
         self.workers.drop_silent_senders(lease, |_| false, now);
-        // `list_stalled_processes` measures a silence beyond the lease.
-        self.processes.drop_silent_senders(2 * lease, |_| false, now);
+        // While servers are silent, a process expires only after a silence of three leases.
+        self.processes.drop_silent_senders(3 * lease, |_| false, now);
+        self.worker_reports.drop_silent_senders(3 * lease, |_| false, now);
         self.reports.retain(|_, (time, _)| now - *time < config.confirmation_time);
         self.stalls.retain(|_, (_, time)| now - *time < STALL_LIFETIME);
         self.refused_at.take_if(|time| now - *time >= config.confirmation_time);

@@ -56,6 +56,11 @@ impl<K: Copy + Eq + Hash> SilenceTable<K> {
         self.measure_silence(sender, now).min(now - self.mass_silence_at.unwrap_or_default())
     }
 
+    /// Returns whether silence was widespread at the census of `now`.
+    pub(super) fn has_mass_silence(&self, now: Uptime) -> bool {
+        self.mass_silence_at == Some(now)
+    }
+
     /// Returns whether `sender` has not been heard since most were silent.
     pub(super) fn shares_mass_silence(&self, sender: K, now: Uptime) -> bool {
         self.mass_silence_at.is_some_and(|time| !self.is_heard_within(sender, now - time, now))

@@ -238,6 +238,21 @@ fn agent_that_misses_the_control_leader_loses_only_its_silent_processes() {
 }
 
 #[test]
+fn link_reports_do_not_keep_a_worker_on_a_cut_off_machine() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    let worker = harness.list_assignments(1).remove(0);
+    harness.break_links(1, 0..2);
+    for _ in 0..60 {
+        let mut heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(4)].clone());
+        let report = (Reporter::Worker(worker.get_id()), build_outage_report([0, 1]));
+        heartbeat.health.forwarded_reports.push(report);
+        harness.call_control(ControlRequest::ServerHeartbeat(heartbeat));
+        harness.run_for_seconds(1.0);
+    }
+    assert_eq!(harness.list_moved_processes(), [worker.process]);
+}
+
+#[test]
 fn silence_on_a_cut_off_machine_counts_from_the_first_missed_renewal() {
     let mut harness = Harness::start_with_network(5, 3, 3);
     let worker = harness.list_assignments(1).remove(0);

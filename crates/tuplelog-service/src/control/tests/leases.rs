@@ -411,3 +411,15 @@ fn link_reports_of_the_current_worker_renew_its_lease() {
     let remaining = Vec::from_iter(harness.list_assignments(0).iter().map(Assignment::get_id));
     assert_eq!(remaining, [current]);
 }
+
+#[test]
+fn silent_servers_postpone_a_recovery_by_at_most_two_leases() {
+    let mut harness = start_job(10);
+    harness.run_for_seconds(60.0);
+    harness.live_servers.retain(|store, _| *store == StoreId(0));
+    kill_machine(&mut harness, 0);
+    harness.run_for_seconds(27.0);
+    assert_eq!(count_moved_processes(&harness), 0);
+    harness.run_for_seconds(4.0);
+    assert_eq!(count_moved_processes(&harness), 8);
+}
