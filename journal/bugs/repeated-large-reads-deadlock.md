@@ -52,6 +52,6 @@ with 16 readers. To admit them would remove the bound on the memory. `reader_wit
 **Cost.** The wire format. A reader far from the front repeats its request up to 1 s apart, instead of 250 ms. Six stalled holders on one shard could still deadlock, which was not seen.
 
 **Tests.** `processes_that_repeat_a_large_read_are_admitted_in_turn` and `permit_of_an_earlier_incarnation_blocks_no_reader_at_depleted_memory` failed before.
-`repeated_reads_of_all_tuples_complete_in_every_process` replaces the script that showed the waits on real servers.
+`repeated_reads_of_all_tuples_complete_in_every_process` replaces the script that showed the waits on real servers. It runs only with `--ignored`.
 `readers_with_lower_ids_get_few_further_permits_and_end_no_earlier_one` now allows 6 s for each admission, instead of 1 s, and
 `delayed_readers_with_lower_ranks_get_few_further_permits_at_once` keeps that 1 s for equal tickets. A later ticket overtakes only after 5 s.

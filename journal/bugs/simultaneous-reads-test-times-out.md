@@ -33,3 +33,16 @@ the last reader misses its deadline in any order.
 
 **Tests.** `large_read_is_admitted_although_lower_ids_keep_reading` and `large_reads_keep_their_order_although_a_repetition_is_late` failed before.
 `crashed_reader_delays_the_next_large_read_briefly` limits the cost.
+
+## A failure after the tickets
+
+In a full run at a load of about 250, 4 of the 60 readers missed their deadline. The number of waiting readers fell throughout, and 23 other tests took over 60 s
+beside it, so it was slow and no deadlock. One of those was the new `repeated_reads_of_all_tuples_complete_in_every_process`, whose 40 readers share the OS process.
+That test is now ignored by default. How much that gains was not measured.
+
+| Five pairs of runs, each pair on the same cores, at a load of 300 to 400 | Process ids | Tickets |
+|---|---|---|
+| Three cores | 12.4 to 18.5 s | 10.3 to 18.5 s |
+| One core: readers that still waited after 95 s | 0, 21, 29, 32, 33 | 29, 29, 34, 38, 42 |
+
+So both orders miss the deadline without enough processor time, and the tickets may be somewhat slower then. The test can still fail on an overloaded machine.

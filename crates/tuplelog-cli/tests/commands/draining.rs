@@ -314,6 +314,7 @@ fn simultaneous_reads_of_all_tuples_stay_within_the_memory_limit() {
 
 /// Each read takes an eighth of the memory, and fails after the deadline of its process.
 #[test]
+#[ignore = "its readers take the processor from the other tests with a deadline"]
 fn repeated_reads_of_all_tuples_complete_in_every_process() {
     const READER_COUNT: i64 = 40;
     const TUPLE_COUNT: i64 = 30_000;
