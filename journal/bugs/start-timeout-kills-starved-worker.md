@@ -9,12 +9,13 @@ file, working directory or program did not open within 30s", although their proc
 **Cause.** The lost rack had no part in it. While 6,400 workers start on 18 cores, a shim can need 30 s to start its worker. Its watchdog took that for a hung file system.
 It then scanned `/proc` for descendants, presumably for seconds, and killed the worker without checking whether the start had completed meanwhile.
 
-**Fix.** After the timeout, the start fails only if the shim and its child are both blocked, the child has not called `exec` or is in an uninterruptible wait, and the start is still incomplete after the
+**Fix.** After the timeout, the start fails only if the shim and its child are both blocked, the child has not completed its `exec`, and the start is still incomplete after the
 scan. Otherwise it is checked again every 5 s. One run with the fix, on a much busier host and with real-time load during the start, restarted no survivor and recovered in 57.7 s.
 The bug did not show in every run before, so that is weak evidence.
 
 **A first attempt** took every child that had called `exec` for running. A model that tested it, and did not write it, made a file system hang after the first page of the
-program. The kernel clears that flag before it maps the program, so the start never timed out.
+program. The kernel clears that flag before it maps the program, so the start never timed out. A second attempt looked for state `D`, but FUSE waits in state `S`. The check now
+reads `startcode`, which is 0 until the program is mapped.
 
 **Cost.** A file system that spins in the kernel, instead of blocking, no longer fails the start.
 

@@ -30,10 +30,8 @@ pub struct ProcessStat {
     pub is_stopped: bool,
     /// Whether its main thread runs, or waits for a processor.
     pub is_runnable: bool,
-    /// Whether its main thread is in an uninterruptible wait.
-    pub is_uninterruptible: bool,
-    /// The kernel sets this before it maps the program, which can still block.
-    pub has_called_exec: bool,
+    /// Whether it has called `exec`, and the kernel has mapped the program. Until then `startcode` is 0.
+    pub has_completed_exec: bool,
 }
 
 impl ProcessStat {
@@ -50,9 +48,9 @@ impl ProcessStat {
             has_exited: matches!((get_field(3)?, get_field(20)?), ("Z" | "X", "0" | "1")),
             is_stopped: matches!(get_field(3)?, "T" | "t"),
             is_runnable: get_field(3)? == "R",
-            is_uninterruptible: get_field(3)? == "D",
-            has_called_exec: (get_field(9)?.parse::<u32>())
-                .is_ok_and(|flags| flags & FORK_WITHOUT_EXEC_FLAG == 0),
+            has_completed_exec: get_field(26)? != "0"
+                && (get_field(9)?.parse::<u32>())
+                    .is_ok_and(|flags| flags & FORK_WITHOUT_EXEC_FLAG == 0),
         })
     }
 

@@ -49,9 +49,10 @@ pub(super) fn start_worker(
 /// if the program already runs.
 pub(super) fn find_blocked_start(pid: RawPid) -> Option<Vec<ProcessHandle>> {
     let is_progressing = |own| {
-        ProcessStat::read(own).ok().flatten().is_some_and(|it| {
-            it.is_runnable || own != pid && it.has_called_exec && !it.is_uninterruptible
-        })
+        ProcessStat::read(own)
+            .ok()
+            .flatten()
+            .is_some_and(|it| it.is_runnable || own != pid && it.has_completed_exec)
     };
     if is_progressing(pid) {
         return None;
