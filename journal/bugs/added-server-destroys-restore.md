@@ -88,6 +88,9 @@ of the new puts. A refused server now answers no request, and exits after 10 s.
 **The simulator found a false stop.** One old disk, whose former peers were all declared lost, counted as admitted when a current member proved it old. A stop now also takes a majority
 of the voters that have responded (`old_disk_whose_former_peers_are_all_lost_is_rebuilt`).
 
+**A refused server still gave routes,** with the higher terms of its history. A model that tested that fix, and did not write it, saw 13 of 60 large takes block after the server had exited.
+It now gives none (`refused_server_gives_no_routes`). From reading the code, a client that got such a route before the refusal can still block, because a failed fetch does not forget a leader.
+
 **The stricter test had timed out** in 3 of 3 runs, and that was a real gap. It required that `server-0` and `server-1` retire all 25 replicas, and each retired 19. The other
 6 were those that had moved to the added server and come back under a new id with the drain. The added server addresses that id, so the restored replica never
 asked it, and those shards kept a restored majority. Now the whole server stops.

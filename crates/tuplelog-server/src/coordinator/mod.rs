@@ -160,6 +160,8 @@ impl Coordinator {
     /// Answers a request that any server answers by itself.
     pub fn handle_request(&mut self, now: Instant, request: ServerRequest) -> Response {
         match request {
+            // Their higher terms would hide the leaders of the other history.
+            ServerRequest::GetRoutes(_) if self.refusal.is_some() => Response::Routes(Vec::new()),
             ServerRequest::GetRoutes(shards) => {
                 Response::Routes(self.directory.get_routes(now, shards))
             }
@@ -485,6 +487,25 @@ mod tests {
     use tuplelog_protocol::ids::AgentId;
 
     use super::*;
+
+    #[test]
+    fn refused_server_gives_no_routes() {
+        let server = ServerDescriptor { store: StoreId(1), name: "a".into(), rack: "a".into() };
+        let now = Instant::now();
+        let mut coordinator = Coordinator::new(now, server, ClusterSettings::new(3), 0);
+        let route = ShardRoute {
+            shard: ShardId::CONTROL,
+            term: Default::default(),
+            leader: None,
+            replicas: vec![StoreId(1)],
+        };
+        coordinator.directory.replace_remote_routes(now, vec![route], Vec::new());
+        let request = ServerRequest::GetRoutes(vec![ShardId::CONTROL]);
+        assert_ne!(coordinator.handle_request(now, request.clone()), Response::Routes(Vec::new()));
+        let reply = HeartbeatReply { has_history_conflict: true, ..Default::default() };
+        coordinator.handle_heartbeat_reply(now, reply);
+        assert_eq!(coordinator.handle_request(now, request), Response::Routes(Vec::new()));
+    }
 
     #[test]
     fn refused_server_stops_serving_and_delays_its_exit_if_it_has_had_a_map() {
