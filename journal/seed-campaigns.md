@@ -140,6 +140,15 @@ At 0acfcacd, one of 7,500 new seeds failed: 4,500 from 8200000, and 1,500 each f
 
 Of 20 stability seeds from 2000900000, just before ba696a7a, 2000900003 failed with 78% of its speed beside a full disk. It was not traced. Its other 15 variations passed, and all 16 did at e03186ec.
 
+## The last seeds of 0.5.0
+
+At 65f1c383, none of 3,600 new seeds failed: 500 each from 9300000 and 1009300000, 200 from 3009300000, and the same at offsets of 1,000 and 2,000.
+The stability class was not run. 1008300716, one of 400 earlier seeds, failed because [the check was wrong](bugs/checker-forgets-a-program-failure.md).
+
+On the same commit and 32 cores, `rack-failure --processes 6400 --servers 20 --rate 95000 --warmup-seconds 24 --seconds 110 --fault-second 15` recovered under
+load in 57.2, 46.3 and 41.9 s, and no survivor restarted. The virtual processors waited for their host for 46 s in the first run, and for 2 s in the others.
+The third had a `survivor_throughput_ratio` of 0.77 instead of 1.06 and 1.07, and a client waited 5 s for the control leader. That was not traced.
+
 ## The causes of the remaining failures
 
 | Failure | Reproduction | Cause |
@@ -152,8 +161,6 @@ Of 20 stability seeds from 2000900000, just before ba696a7a, 2000900003 failed w
 
 ## Still open
 
-- 1008300716, one of 400 seeds during the work on 0.5.0: a worker was moved at its frontier, 30 ms after its start, because its predecessor had exited with 1. That move is
-  intended, but the checker did not count the program as failing at that time. Why is not traced.
 - 2500001206: beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,
   but frees files more slowly than it writes them. In one trace its chunk log grew from 4.4 to 6.2 MB with 3.1 MB live, and 1.5 MB only waited for their removal. The job
   then stands still for 3 to 7 s, until the server is bypassed. Just before d9d29ff, two of four variations had 68 and 82%; those were not traced. No run lost data or restarted

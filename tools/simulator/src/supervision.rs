@@ -197,7 +197,10 @@ impl SupervisionHistory {
     pub fn record_new_call(&mut self, execution: usize) {
         if let Some(worker) = self.workers.get_mut(&execution) {
             (worker.progressed_at, worker.started_at) = (self.sampled_at, None);
-            self.failing_processes.remove(&worker.assignment.process);
+            // A move may already be decided, and a worker younger than `SAMPLE_INTERVAL` may have no sample.
+            if self.failing_processes.remove(&worker.assignment.process) {
+                worker.stoppable_at = worker.stoppable_at.max(Some(self.sampled_at));
+            }
         }
     }
 
@@ -430,4 +433,43 @@ fn list_relays(environment: &Environment, state: &ControlState) -> Vec<Node> {
         candidates.iter().all(|&leader| is_connected(environment, server, leader))
     });
     servers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Scenario;
+
+    #[test]
+    fn program_failure_justifies_a_move_until_the_decision_timeout_after_a_new_call() {
+        for (has_failed, delay, is_justified) in [
+            (true, DECISION_TIMEOUT, true),
+            (true, DECISION_TIMEOUT + SAMPLE_INTERVAL, false),
+            (false, Duration::ZERO, false),
+        ] {
+            let mut environment = Environment::new(Scenario::generate(0));
+            environment.scenario.agent_count = 1;
+            let mut history = SupervisionHistory::new(&environment);
+            let worker = WorkerHistory {
+                assignment: AssignmentId { process: ProcessId(1), epoch: AssignmentEpoch(2) },
+                machine_index: 0,
+                phase: WorkerPhase::Open,
+                silence: history.machines[0].agent_silence,
+                progressed_at: environment.now,
+                held_since: None,
+                started_at: Some(environment.now),
+                lost_at: None,
+                stoppable_at: None,
+                is_replaced: false,
+            };
+            history.workers.insert(0, worker);
+            if has_failed {
+                history.record_program_failure(0);
+            }
+            history.record_new_call(0);
+            history.confirmed_at += delay;
+            let result = history.check_replacement(&mut environment, 0);
+            assert_eq!(result.is_ok(), is_justified, "has_failed={has_failed}, delay={delay:?}");
+        }
+    }
 }
