@@ -57,7 +57,6 @@ pub fn open(
         options = options.deadline(convert_seconds("deadline", deadline)?);
     }
     let earlier_interrupt = find_keyboard_interrupt(py)?.unbind();
-    let earlier_exception_address = get_handled_exception(py)?.as_ptr().addr();
     let process = run_blocking(py, || options.open())?;
     Ok(Process {
         space: process.space().to_owned(),
@@ -69,16 +68,10 @@ pub fn open(
         checkpoint_object: OnceLock::new(),
         owner_pid: std::process::id(),
         earlier_interrupt,
-        earlier_exception_address,
         interrupts: InterruptMonitor::default(),
         progress: Progress::default(),
         handle: Mutex::new(Handle::Open(Box::new(process))),
     })
-}
-
-/// Returns the exception of the innermost `except`, `finally` or `__exit__`, or `None`.
-fn get_handled_exception(py: Python<'_>) -> PyResult<Object<'_>> {
-    get_module(py, "sys").call_method0("exc_info")?.get_item(1)
 }
 
 fn find_keyboard_interrupt(py: Python<'_>) -> PyResult<Object<'_>> {
@@ -118,8 +111,6 @@ pub struct Process {
     owner_pid: u32,
     /// The `KeyboardInterrupt` that the program was handling when it opened the process, or `None`.
     earlier_interrupt: Py<PyAny>,
-    /// The address of any exception that it was handling then. A reference would keep its frames alive.
-    earlier_exception_address: usize,
     interrupts: InterruptMonitor,
     progress: Progress,
     handle: Mutex<Handle>,
@@ -154,15 +145,6 @@ impl Process {
             let message = format!("the handle of process {process:?} is closed; open it again");
             create_exception(py, "Error", message)
         })
-    }
-
-    fn close_handle(&self, py: Python<'_>) -> PyResult<()> {
-        let mut handle = self.lock_handle(py)?;
-        if matches!(*handle, Handle::Open(_)) {
-            let open_handle = std::mem::replace(&mut *handle, Handle::Closed);
-            run_without_gil(py, || drop(open_handle));
-        }
-        Ok(())
     }
 
     fn begin_call(&self, py: Python<'_>) -> PyResult<ActiveCall<'_>> {
@@ -281,7 +263,7 @@ impl Process {
 impl Drop for Process {
     /// Closing may wait, and drops the arguments of a failed call, so it must release the GIL.
     fn drop(&mut self) {
-        Python::try_attach(|py| drop(self.close_handle(py)));
+        Python::try_attach(|py| drop(self.close(py)));
     }
 }
 
@@ -624,14 +606,12 @@ impl Process {
     ///
     /// After an interrupted take, wait up to 3 s until that take can no longer match.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        let exception = get_handled_exception(py)?;
-        if !exception.is_none()
-            && exception.as_ptr().addr() != self.earlier_exception_address
-            && let Handle::Open(process) = &*self.lock_handle(py)?
-        {
-            process.record_exception();
+        let mut handle = self.lock_handle(py)?;
+        if matches!(*handle, Handle::Open(_)) {
+            let open_handle = std::mem::replace(&mut *handle, Handle::Closed);
+            run_without_gil(py, || drop(open_handle));
         }
-        self.close_handle(py)
+        Ok(())
     }
 
     /// Whether calls still repeat the log. Calls must not depend on it.
@@ -665,7 +645,7 @@ impl Process {
         {
             process.record_exception();
         }
-        result.and(self.close_handle(py))
+        result.and(self.close(py))
     }
 
     fn __repr__(&self) -> String {

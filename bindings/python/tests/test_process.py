@@ -172,20 +172,6 @@ with tuplelog.open():
     assert "computed" in run_job(job_cluster, space, "--", sys.executable, "-c", program)
 
 
-def test_exception_that_calls_close_restarts_its_worker_each_time(
-    job_cluster: Path, space: str
-) -> None:
-    program = """
-import contextlib, tuplelog
-with tuplelog.open():
-    with contextlib.suppress(AssertionError), contextlib.closing(tuplelog.open(name="t")) as handle:
-        assert handle.incarnation > 2
-        handle.finish()
-        print("computed")
-"""
-    assert "computed" in run_job(job_cluster, space, "--", sys.executable, "-c", program)
-
-
 def test_worker_finishes_after_a_child_has_finished_its_crashed_handle(
     job_cluster: Path, space: str
 ) -> None:

@@ -154,19 +154,16 @@ impl ControlState {
         Ok(())
     }
 
-    /// Refuses the `finish` of `incarnation` of `owner`, if it is the first one beside an unfinished handle in
+    /// Refuses the `finish` of `owner`, if its worker is the first to finish beside an unfinished handle in
     /// `closed_handles`. An error may have closed that. But a program may also close a handle, and complete it
     /// after its own `finish`, so each handle restarts the worker only once.
     pub(super) fn check_closed_handles(
         &mut self,
         owner: ProcessId,
-        incarnation: Incarnation,
         closed_handles: &[ProcessId],
     ) -> Result<(), Refusal> {
-        if self.get_unfinished(owner).is_err() {
-            return Ok(());
-        }
-        let (finish, mut result) = ((owner, incarnation), Ok(()));
+        let Ok(process) = self.get_unfinished(owner) else { return Ok(()) };
+        let (finish, mut result) = ((owner, process.epoch), Ok(()));
         for &id in closed_handles {
             if let Ok(handle) = self.get_unfinished(id)
                 && *handle.refused_finish.get_or_insert(finish) == finish

@@ -240,7 +240,7 @@ impl ControlState {
             }
             Command::FinishAfterCloses { process, incarnation, closed_handles } => {
                 self.check_finish(process, incarnation)?;
-                self.check_closed_handles(process, incarnation, &closed_handles)?;
+                self.check_closed_handles(process, &closed_handles)?;
                 return respond_with_done(self.finish_for_worker(process, incarnation, Vec::new()));
             }
             Command::RepeatFinish { standby, process } => {

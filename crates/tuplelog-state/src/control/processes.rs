@@ -71,9 +71,9 @@ pub struct Process {
     /// The assigned process whose workers have opened all its incarnations, if that is known.
     #[serde(with = "AddedIn::<6>")]
     pub(super) sole_worker: Option<ProcessId>,
-    /// The incarnation of its owner whose `finish` was refused, because this further handle was closed.
+    /// The assignment of its owner whose `finish` was refused, because this further handle was closed.
     #[serde(with = "AddedIn::<6>")]
-    pub(super) refused_finish: Option<(ProcessId, Incarnation)>,
+    pub(super) refused_finish: Option<(ProcessId, AssignmentEpoch)>,
     /// The last assignment whose worker has created a further handle.
     #[serde(with = "AddedIn::<4>")]
     pub(super) new_name_epoch: Option<AssignmentEpoch>,

@@ -432,6 +432,21 @@ fn closed_handle_refuses_the_finish_of_one_current_worker_and_each_retry_of_that
 }
 
 #[test]
+fn closed_handle_refuses_the_finish_of_a_worker_that_opens_its_process_again() {
+    let (mut state, workers) = start_job(1, 1);
+    let tile = state.open_handle(&workers[0], "tile").unwrap().process;
+    for _ in 0..2 {
+        let opened = state.open_worker(&workers[0]).unwrap();
+        let finish = ControlCommand::FinishAfterCloses {
+            process: opened.process,
+            incarnation: opened.incarnation,
+            closed_handles: vec![tile],
+        };
+        assert!(matches!(state.run_command(finish), Err(Refusal::Invalid(_))));
+    }
+}
+
+#[test]
 fn cancellation_finishes_the_handles_that_only_its_job_has_opened() {
     let (mut state, workers) = start_job(1, 1);
     state.open_next("older", None).unwrap();
