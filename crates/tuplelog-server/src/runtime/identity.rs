@@ -12,8 +12,8 @@ use crate::engine::EngineLayout;
 
 /// Version 2 has epochs in the names of log files, which a reader of version 1 would overlook.
 /// Version 3 has increments of snapshots, which a reader of version 2 would take for damage.
-/// Versions 5 and 6 have commands that a reader of the version before cannot decode.
-pub(super) const FORMAT_VERSION: u32 = 6;
+/// Versions 5 to 7 have commands that a reader of the version before cannot decode.
+pub(super) const FORMAT_VERSION: u32 = 7;
 const FIRST_VERSION_WITH_CHECKSUM: u32 = 4;
 pub(super) const IDENTITY_FILE_NAME: &str = "store.json";
 pub(super) const CLUSTER_ID_FILE_NAME: &str = "cluster-id";

@@ -47,6 +47,7 @@ pub(super) enum Format1Command {
     Format4(#[serde(with = "InFormat::<4>")] ControlCommand),
     Format5(#[serde(with = "InFormat::<5>")] ControlCommand),
     Format6(#[serde(with = "InFormat::<6>")] ControlCommand),
+    Format7(#[serde(with = "InFormat::<7>")] ControlCommand),
 }
 
 impl ControlState {
@@ -96,7 +97,8 @@ impl ControlState {
             | Old::Format3(_)
             | Old::Format4(_)
             | Old::Format5(_)
-            | Old::Format6(_) => {
+            | Old::Format6(_)
+            | Old::Format7(_) => {
                 unreachable!("the caller unwraps later formats")
             }
         };

@@ -18,8 +18,8 @@ use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 use self::format1::Format1Command;
 use super::{ControlCommand, ControlState, Tables};
 
-/// The variant index of [`Format1Command::Format6`].
-const CURRENT_FORMAT_TAG: u32 = 21;
+/// The variant index of [`Format1Command::Format7`].
+const CURRENT_FORMAT_TAG: u32 = 22;
 
 /// A command that an earlier release logged. Only decoding creates one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ impl Serialize for ControlCommand {
 impl<'de> Deserialize<'de> for ControlCommand {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(match with_format(1, || Format1Command::deserialize(deserializer))? {
-            Format1Command::Format6(command) => command,
+            Format1Command::Format7(command) => command,
             command => Self::Old(OldCommand(Box::new(command))),
         })
     }
@@ -71,7 +71,8 @@ impl ControlState {
             Format1Command::Format2(command)
             | Format1Command::Format3(command)
             | Format1Command::Format4(command)
-            | Format1Command::Format5(command) => {
+            | Format1Command::Format5(command)
+            | Format1Command::Format6(command) => {
                 _ = self.execute_command(command);
             }
             command => self.apply_format_1(command),
@@ -82,6 +83,7 @@ impl ControlState {
     pub(super) fn enter_format_of(&mut self, command: &ControlCommand) {
         let format = match command {
             ControlCommand::Old(OldCommand(command)) => match **command {
+                Format1Command::Format6(_) => 6,
                 Format1Command::Format5(_) => 5,
                 Format1Command::Format4(_) => 4,
                 Format1Command::Format3(_) => 3,

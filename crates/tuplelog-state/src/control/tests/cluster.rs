@@ -109,7 +109,7 @@ fn removed_server_registers_again_only_after_activation() {
 #[test]
 fn snapshot_of_another_format_version_is_refused() {
     let mut snapshot = create_state().encode_snapshot().to_vec();
-    snapshot[0] = 7;
+    snapshot[0] = 8;
     let error = ControlState::restore_snapshot(&snapshot.into()).unwrap_err();
-    assert!(error.to_string().contains("format version 7"), "{error}");
+    assert!(error.to_string().contains("format version 8"), "{error}");
 }
