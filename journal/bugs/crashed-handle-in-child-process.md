@@ -17,7 +17,7 @@ unfinished would break programs that complete a handle after it.
 handle now costs one restart, as a thread does.
 
 **A regression,** found by a model that tested this fix: the crash of the own handle in one stage of a wrapper failed the calls of the next stage.
-It now counts only while its OS process exists.
+It then counted only while its OS process existed, which had [two further faults](crash-record-follows-pid.md).
 
 **Limits.** A child that a signal kills records nothing, and neither does one that cannot write to the directory. If the parent ignores
 its exit status and finishes, `run` names the handle and exits with 1. `test_killed_child_process_prevents_the_finish_of_its_worker` is

@@ -22,8 +22,6 @@ SCRIPTS = [
     "finished_handles_add_their_replays",
     "throttled_worker_never_moves",
     "slow_copy_repeats_data",
-    "child_in_pipeline_outlives_crash",
-    "reused_pid_fails_next_stage",
     "listener_pins_finished_handles",
     "clean_environment_wrapper_hangs_job",
     "finished_handles_fill_the_disk",

@@ -126,6 +126,51 @@ def test_crash_of_the_own_handle_in_an_exited_os_process_ends_no_call(
     run_job(job_cluster, space, "--", sys.executable, "-c", program)
 
 
+def check_orphan_in_a_pipeline_ends(
+    job_cluster: Path, space: str, statement: str, opens_after_crash: bool
+) -> None:
+    """The listener inherits the pipe, so the worker exits only after the listener."""
+    listener = f"""if True:
+        import os, sys, time, tuplelog
+        incarnation, parent_pid = sys.argv[1:]
+        while {opens_after_crash} and incarnation == "1" and os.path.exists("/proc/" + parent_pid):
+            time.sleep(0.01)
+        with tuplelog.open(name="listener") as handle:
+            handle.put(("ready",))
+            if handle.take(("stop",), timeout=45) is None:
+                print("not restarted")
+    """
+    program = f"""if True:
+        import os, subprocess, sys, tuplelog
+        with tuplelog.open() as process:
+            arguments = [sys.argv[1], str(process.incarnation), str(os.getpid())]
+            command = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-c", *arguments]
+            child = subprocess.Popen(command)
+            if not {opens_after_crash}:
+                process.take(("ready",))
+            if process.incarnation == 1:
+                {statement}
+            process.put(("stop",))
+            assert child.wait() == 0
+    """
+    command = ["bash", "-c", 'set -o pipefail; "$@" | cat', "bash", sys.executable, "-c", program]
+    assert "not restarted" not in run_job(job_cluster, space, "--", *command, listener)
+
+
+@pytest.mark.parametrize("opens_after_crash", [False, True])
+def test_child_of_a_crashed_program_in_a_pipeline_does_not_prevent_the_restart(
+    job_cluster: Path, space: str, opens_after_crash: bool
+) -> None:
+    check_orphan_in_a_pipeline_ends(job_cluster, space, "raise OSError", opens_after_crash)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see Known issues in README.md")
+def test_child_of_a_killed_program_in_a_pipeline_does_not_prevent_the_restart(
+    job_cluster: Path, space: str
+) -> None:
+    check_orphan_in_a_pipeline_ends(job_cluster, space, "os.kill(os.getpid(), 9)", False)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="see Known issues in README.md")
 def test_exception_in_a_later_incarnation_ends_the_wait_for_its_handle(
     job_cluster: Path, space: str

@@ -36,6 +36,8 @@ type Key = (String, String);
 struct Handle {
     /// The seed of the newest session of the process. That fences the older ones, whose ends are ignored.
     seed: u64,
+    /// When the open of that session began, by `read_clock`.
+    open_time: Duration,
     /// The OS process that has opened it, if it is the process that the worker was assigned.
     own_pid: Option<u32>,
     is_closed: bool,
@@ -110,6 +112,7 @@ impl Handles {
         }
         let handle = self.records.entry(key).or_default();
         (handle.seed, handle.is_crash_recorded) = (options.seed, false);
+        handle.open_time = read_clock();
         handle.is_closed
     }
 
@@ -117,7 +120,9 @@ impl Handles {
         if let Some(key) = build_key(options) {
             let own_pid = options.assignment.map(|_| std::process::id());
             self.crashes.remove(&own_pid.is_none().then(|| key.clone()));
-            self.records.insert(key, Handle { seed: options.seed, own_pid, ..Handle::default() });
+            let handle = self.records.entry(key).or_default();
+            let open_time = handle.open_time;
+            *handle = Handle { seed: options.seed, open_time, own_pid, ..Handle::default() };
         }
     }
 
@@ -188,16 +193,15 @@ impl Handles {
         })
     }
 
-    /// Returns the keys of the crashes that are older than `ORPHAN_TIMEOUT`, the own one first.
-    fn list_expired_crashes(&self, now: Duration) -> Vec<Option<Key>> {
+    /// Returns the keys of the crashes that are older than `ORPHAN_TIMEOUT` and affect a handle with
+    /// `open_time`, the own one first.
+    fn list_expired_crashes(&self, open_time: Duration, now: Duration) -> Vec<Option<Key>> {
         let mut crashes = self.crashes.list_crashes();
-        // An OS process that has exited waits for no handle, and a wrapper may run a further program.
-        crashes.retain(|crash| {
-            crash.ends_calls && (crash.key.is_some() || crash.is_process_running())
-        });
+        crashes.retain(|crash| crash.ends_calls);
         let oldest_time = crashes.iter().filter_map(|crash| crash.time).fold(now, Duration::min);
         EARLIEST_TIMEOUT_SECONDS.store((oldest_time + ORPHAN_TIMEOUT).as_secs(), Ordering::Relaxed);
         crashes.retain(|crash| crash.time.is_some_and(|time| now >= time + ORPHAN_TIMEOUT));
+        crashes.retain(|crash| crash.affects_handle(open_time));
         crashes.sort_by_key(|crash| crash.key.is_some());
         crashes.into_iter().map(|crash| crash.key).collect()
     }
@@ -205,8 +209,8 @@ impl Handles {
     /// Describes the crash for which the current call of `session` must fail, if there is one.
     fn find_fatal_crash(&mut self, session: &Session, now: Duration) -> Option<String> {
         let key = build_key(session.options()).filter(|(_, name)| !is_shell_process_name(name))?;
-        self.records.get(&key).filter(|handle| now >= handle.next_check_time)?;
-        let crash_key = self.list_expired_crashes(now).into_iter().next();
+        let handle = self.records.get(&key).filter(|handle| now >= handle.next_check_time)?;
+        let crash_key = self.list_expired_crashes(handle.open_time, now).into_iter().next();
         let can_restart = self.find_own_handle().is_some();
         let handle = self.records.get_mut(&key)?;
         handle.next_check_time = now + CRASH_CHECK_INTERVAL;
@@ -392,11 +396,11 @@ mod tests {
     fn further_handles_are_orphaned_until_the_own_one_is_opened_again() {
         let options = SessionOptions { assignment: WORKER, ..build_options(1) };
         let (mut handles, _) = fail_open(options.clone(), Error::Suspended { process: "".into() });
-        assert_eq!(handles.list_expired_crashes(ORPHAN_TIMEOUT / 2), []);
-        assert_eq!(handles.list_expired_crashes(ORPHAN_TIMEOUT), [None]);
+        assert_eq!(handles.list_expired_crashes(Duration::ZERO, ORPHAN_TIMEOUT / 2), []);
+        assert_eq!(handles.list_expired_crashes(Duration::ZERO, ORPHAN_TIMEOUT), [None]);
 
         handles.record_open_start(&options);
 
-        assert_eq!(handles.list_expired_crashes(ORPHAN_TIMEOUT), []);
+        assert_eq!(handles.list_expired_crashes(Duration::ZERO, ORPHAN_TIMEOUT), []);
     }
 }

@@ -49,6 +49,7 @@ mod fork;
 mod host_program;
 mod lost_assignment;
 mod options;
+mod os_process;
 mod process;
 mod replay_result;
 #[doc(hidden)]

@@ -8,10 +8,8 @@ use std::fs;
 use tuplelog_protocol::job::{environment, format_shim_process};
 use tuplelog_session::{OpenMode, SessionOptions};
 
+use crate::os_process::iter_ancestor_pids;
 use crate::{Error, Result};
-
-/// Reused process ids could form a cycle during the search.
-const MAX_ANCESTOR_COUNT: usize = 256;
 
 /// Refuses an `open` without an assignment, if the shim of that process is an ancestor of this program.
 pub(crate) fn check_assignment(cluster_id: &str, options: &SessionOptions) -> Result<()> {
@@ -19,12 +17,11 @@ pub(crate) fn check_assignment(cluster_id: &str, options: &SessionOptions) -> Re
         return Ok(());
     };
     let entry = format_shim_process(cluster_id, space, name);
-    let is_shim = |pid: String| {
+    let is_shim = |pid: u32| {
         let variables = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
         variables.split(|&byte| byte == 0).any(|variable| variable == entry.as_bytes())
     };
-    let ancestors = std::iter::successors(read_parent_pid("self"), |pid| read_parent_pid(pid));
-    if !ancestors.take(MAX_ANCESTOR_COUNT).any(is_shim) {
+    if !iter_ancestor_pids().any(is_shim) {
         return Ok(());
     }
     Err(Error::Configuration(format!(
@@ -32,10 +29,4 @@ pub(crate) fn check_assignment(cluster_id: &str, options: &SessionOptions) -> Re
          wrapper that cleans the environment must pass on every TUPLELOG_* variable",
         environment::ASSIGNMENT
     )))
-}
-
-fn read_parent_pid(pid: &str) -> Option<String> {
-    let status = fs::read(format!("/proc/{pid}/status")).ok()?;
-    (String::from_utf8_lossy(&status).lines())
-        .find_map(|line| Some(line.strip_prefix("PPid:")?.trim().to_owned()))
 }

@@ -9,14 +9,13 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::flush::CRASHED_HANDLES_EXTENSION;
 use tuplelog_protocol::job::{OpenRecord, environment};
 
 use super::Key;
+use crate::os_process::{OsProcess, iter_ancestor_pids, list_children};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Crash {
@@ -27,17 +26,27 @@ pub(super) struct Crash {
     /// Whether the calls of other handles fail some time after `time`.
     pub ends_calls: bool,
     /// The OS process that had the handle.
-    pub pid: u32,
+    pub process: OsProcess,
+    /// The children of `process` at the crash, if `key` is `None`.
+    pub children: Vec<OsProcess>,
 }
 
 impl Crash {
     pub fn new(key: Option<Key>, time: Option<Duration>) -> Self {
-        Self { key, time, ends_calls: true, pid: std::process::id() }
+        let process = OsProcess::from_pid(std::process::id());
+        let children = if key.is_none() { list_children() } else { Vec::new() };
+        Self { key, time, ends_calls: true, process, children }
     }
 
-    pub fn is_process_running(&self) -> bool {
-        Pid::from_raw(self.pid.cast_signed())
-            .is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
+    /// Returns whether it concerns a handle that this OS process began to open at `open_time`. A crash of
+    /// the own handle does not concern a program that a wrapper runs after the exit of the crashed one.
+    pub fn affects_handle(&self, open_time: Duration) -> bool {
+        let is_child = |pid| self.children.iter().any(|it| it.pid == pid && it.is_running());
+        self.key.is_some()
+            || self.time.is_some_and(|time| open_time <= time)
+            || self.process.is_running()
+            || is_child(std::process::id())
+            || iter_ancestor_pids().any(is_child)
     }
 }
 
@@ -83,7 +92,8 @@ impl CrashRecords {
         // A file that is being written does not decode.
         let shared = (entries.into_iter().flatten().flatten())
             .filter_map(|entry| codec::decode(&fs::read(entry.path()).ok()?.into()).ok());
-        let unshared = self.unshared.values().filter(|crash| crash.pid == std::process::id());
+        let unshared =
+            self.unshared.values().filter(|crash| crash.process.pid == std::process::id());
         shared.chain(unshared.cloned()).collect()
     }
 }
@@ -94,7 +104,8 @@ mod tests {
 
     #[test]
     fn forked_child_ignores_the_unshared_records_of_its_parent() {
-        let record = Crash { pid: std::process::id() + 1, ..Crash::new(None, None) };
+        let process = OsProcess::from_pid(std::process::id() + 1);
+        let record = Crash { process, ..Crash::new(None, None) };
         assert!(CrashRecords { unshared: [(None, record)].into() }.list_crashes().is_empty());
     }
 }
