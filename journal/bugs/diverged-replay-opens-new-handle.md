@@ -22,6 +22,24 @@ They send the same requests until that call has returned.
 | Fail after such a timeout | It also fails a deterministic program, whose second thread gets further than its original while the first computes within its replay. |
 | Refuse only after the thread has replayed a call | It misses the first task after each checkpoint, and still refuses the second program. |
 
+**Four rules were built in the client, and none was kept.** The prototype knew which thread had last used the own handle, and whether that still replayed. Each rule applied to a handle in its
+first incarnation. The two refusals applied only in that thread, and only if it had opened no old name, so a deterministic program would lose at most one restart. Each program ran once on a
+local cluster, with 5 tasks, one SIGKILL and `--max-failures 2`. A hang is a job that still ran after 60 s.
+
+| Program | No rule | Delay until the replay ends | Delay only in another thread | Refuse each call | Refuse a take that follows no put |
+|---|---|---|---|---|---|
+| The script | 2 lost | hangs | 2 lost | fails, none lost | fails, none lost |
+| It takes in a thread that it joins | 2 lost | hangs | hangs | 2 lost | 2 lost |
+| It drains the queue, and is killed between its first take and the put of that result | 1 lost | 1 lost | 1 lost | 1 lost | 1 lost |
+| It only puts its progress under random names | finishes | hangs | finishes | fails | finishes |
+| It replaces the tuple of its address at each start, under a name with its incarnation | finishes | hangs | finishes | fails | fails |
+
+Each rule that protects the script breaks the last program, which works today, after every crash. And none reaches the third program: its own log is fully replayed when it opens the new name,
+so nothing diverges, and the job even finishes.
+
+**Checking the order of opens** was not built. It could prove that a name differs from that of the original, but that is true of the last two programs too. Replaying the old handle in place of the
+new name would give the last program the calls of its predecessor.
+
 **Workaround.** Derive the name from the state of the program, or pass it through `record`.
 
 **Test.** `tools/known_issues/diverged_replay_opens_new_handle.py`, which is expected to fail.

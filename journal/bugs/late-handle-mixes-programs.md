@@ -24,7 +24,12 @@ judged too high a price. But the refusal changes nothing, and a mixed job cannot
 | diverges over 55 s after the crash of all workers | has a long replay | keep the other processes from their 60 s |
 | replaces the file of a running job, and one worker restarts | is a plain crash | stop survivors, whose calls no replay can check |
 
-**Considered, and not built.** A digest of the executable misses scripts, libraries and input files.
+**Built, and not kept.** `is_required_child` applied the rule for another command to every resume. The script then failed its job with nothing changed, on real processes. But so did the twin:
+five tests failed, among them `r26_abandoned_child_handle_delays_only_one_resume` and `r26_open_child_handle_is_awaited_until_its_worker_has_waited_for_the_timeout`. An unchanged program that opens a
+handle at its first use would need an operator at each resume, and so in each Slurm allocation.
+
+**Considered, and not built.** A digest of the executable misses scripts, libraries and input files. The modification times of all files that the command names would cover a script, but not its
+imports, and would take an output file for a change of the program.
 
 **Tests.** `r26_new_command_that_omits_an_old_handle_fails_the_job_and_changes_nothing`, `r26_new_command_stays_held_while_the_replay_of_a_child_advances`
 and `r26_new_command_may_omit_a_handle_that_has_stopped_cooperatively`. [`late_handle_mixes_programs.py`](../../tools/known_issues/late_handle_mixes_programs.py)
