@@ -14,7 +14,7 @@ const BARRIER: (u32, i64) = (3, 2);
 const STEP_COUNT: i64 = 4;
 
 /// Passes `state` through a further handle, and finishes that.
-fn run_task(rank: u32, step: i64, state: f64) -> f64 {
+pub fn run_task(rank: u32, step: i64, state: f64) -> f64 {
     let mut task = OpenOptions::new().name(format!("task-{rank}-{step}")).open().unwrap();
     if task.restored_checkpoint().is_none() {
         task.put(tuple!["task", rank, state.cos()]).unwrap();
@@ -28,6 +28,10 @@ fn run_task(rank: u32, step: i64, state: f64) -> f64 {
 }
 
 pub fn run_model() {
+    run_model_with(run_task);
+}
+
+pub fn run_model_with(run_task: fn(u32, i64, f64) -> f64) {
     let mut process = tuplelog::open().unwrap();
     let rank = process.rank().unwrap();
     if process.space() == "aborted" {

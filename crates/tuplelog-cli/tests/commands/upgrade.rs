@@ -7,6 +7,8 @@ mod format_3_model;
 mod format_4_model;
 #[path = "../../testdata/format-5/model.rs"]
 mod format_5_model;
+#[path = "../../testdata/format-6/model.rs"]
+mod format_6_model;
 #[path = "../../testdata/format-2/model.rs"]
 mod model;
 
@@ -65,6 +67,12 @@ fn run_format_4_model() {
 #[ignore = "this is the worker of another test"]
 fn run_format_5_model() {
     format_5_model::run_model();
+}
+
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_format_6_model() {
+    format_6_model::run_model();
 }
 
 /// Version 1 of the collectives refuses these operands.
@@ -149,6 +157,13 @@ fn job_of_format_5_with_finished_handles_completes_its_suspension_and_resumes_to
     resume_model(&cluster, format_5_model::RANK_COUNT);
 }
 
+#[test]
+fn job_of_format_6_with_missed_polls_completes_its_suspension_and_resumes_to_the_same_bits() {
+    let cluster = start_model("format-6/servers.tar.gz", "run_format_6_model");
+    wait_for_suspension(&cluster);
+    resume_model(&cluster, format_6_model::RANK_COUNT);
+}
+
 fn wait_for_suspension(cluster: &TestCluster) {
     wait_until("the end of the suspension", || {
         (cluster.get_json("job list")[1]["state"] == "suspended").then_some(())
@@ -168,6 +183,11 @@ fn job_of_format_4_resumes_after_its_aborted_collective_is_corrected() {
 #[test]
 fn job_of_format_5_resumes_after_its_aborted_collective_is_corrected() {
     resume_aborted_job(&start_model("format-5/servers.tar.gz", "run_format_5_model"));
+}
+
+#[test]
+fn job_of_format_6_resumes_after_its_aborted_collective_is_corrected() {
+    resume_aborted_job(&start_model("format-6/servers.tar.gz", "run_format_6_model"));
 }
 
 fn resume_aborted_job(cluster: &TestCluster) {

@@ -8,15 +8,15 @@ use tuplelog_protocol::{call::*, chunk::*, cluster::*, control::*, event::*, gro
 use tuplelog_protocol::{ids::*, job::*, space::*};
 use tuplelog_state::{StateMachine, control::*};
 
-fn draw(bound: u64) -> u64 {
+pub fn draw(bound: u64) -> u64 {
     fastrand::u64(..bound)
 }
 
-fn draw_id<T: From<u64>>(count: u64) -> T {
+pub fn draw_id<T: From<u64>>(count: u64) -> T {
     T::from(1 + draw(count))
 }
 
-fn choose<T>(values: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>) -> T {
+pub fn choose<T>(values: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>) -> T {
     fastrand::choice(values).unwrap()
 }
 
@@ -51,7 +51,7 @@ fn draw_cluster_command(step: u64) -> ClusterCommand {
     }
 }
 
-fn draw_control_command(state: &ControlState, step: u64) -> ControlCommand {
+pub fn draw_control_command(state: &ControlState, step: u64) -> ControlCommand {
     use ControlCommand as Command;
     let limits = SpaceLimits {
         replay_budget: Duration::from_millis(draw(5000)),
@@ -339,7 +339,11 @@ fn draw_supervision_command(
     }
 }
 
-fn generate_log(seed: u64, old_segments: &[(Payload, Payload)]) -> Vec<(Payload, Payload)> {
+pub fn generate_log(
+    seed: u64,
+    old_segments: &[(Payload, Payload)],
+    draw_command: fn(&ControlState, u64) -> ControlCommand,
+) -> Vec<(Payload, Payload)> {
     fastrand::seed(seed);
     let mut state = ControlState::default();
     let generate_segment = |segment: u64| {
@@ -350,7 +354,7 @@ fn generate_log(seed: u64, old_segments: &[(Payload, Payload)]) -> Vec<(Payload,
             entry.clone()
         } else {
             let draw_and_apply = |step| {
-                let command = draw_control_command(&state, step);
+                let command = draw_command(&state, step);
                 apply(&mut state, codec::decode(&codec::encode(&command)).unwrap());
                 command
             };
@@ -369,7 +373,8 @@ fn main() {
     // The first three logs of format 4 begin in format 3.
     let get_old_segments =
         |seed: usize| if seed < 3 { &old_logs[2 + seed][..4 - seed] } else { &[] };
-    let logs =
-        Vec::from_iter((0..16).map(|seed| generate_log(seed as u64, get_old_segments(seed))));
+    let logs = Vec::from_iter(
+        (0..16).map(|seed| generate_log(seed as u64, get_old_segments(seed), draw_control_command)),
+    );
     std::fs::write("control.bin", codec::encode(&logs)).unwrap();
 }
