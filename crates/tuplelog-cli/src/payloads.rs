@@ -69,10 +69,18 @@ async fn fetch_payload(
     shard: ShardId,
     request: Request,
 ) -> anyhow::Result<Option<Payload>> {
-    Ok(match admin.request(shard, request).await? {
-        Response::Payloads(mut payloads) => payloads.pop().flatten(),
-        _ => None,
-    })
+    let send_fetch = async || -> anyhow::Result<_> {
+        Ok(match admin.request(shard, request.clone()).await? {
+            Response::Payloads(mut payloads) => payloads.pop().flatten(),
+            _ => None,
+        })
+    };
+    if let Some(payload) = send_fetch().await? {
+        return Ok(Some(payload));
+    }
+    // A lagging replica may have answered. A request that only the leader answers corrects the route.
+    admin.inspect_shard(shard, Inspection::Statistics).await?;
+    send_fetch().await
 }
 
 /// Returns one page of the live tuples of `shard`, oldest first, and where the next page starts.

@@ -72,7 +72,8 @@ impl ClusterClient {
         Self { commands, next_command_id: Arc::default() }
     }
 
-    /// Sends `request` to the leader of `shard`.
+    /// Sends `request` to the leader of `shard`. Another replica may answer a fetch while that leader is
+    /// unknown or unresponsive.
     pub async fn request(
         &self,
         shard: ShardId,
@@ -160,7 +161,9 @@ impl Task {
         match command {
             Command::Send { command_id, body, reply } => {
                 let id = match body {
-                    ClientMessageBody::Shard(shard, request) => router.send(now, shard, request),
+                    ClientMessageBody::Shard(shard, request) => {
+                        router.send_to_leader_first(now, shard, request)
+                    }
                     ClientMessageBody::Server(request) => router.send_to_any_server(now, request),
                     ClientMessageBody::Forward(_) => unreachable!("only a router forwards calls"),
                     ClientMessageBody::Path(_) => unreachable!("only a link controls its path"),

@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tuplelog::{OpenOptions, template, tuple};
 
+use crate::network::run_in_private_network;
 use crate::support::{Background, TestCluster, wait_until};
 
 /// Submits a job whose only process is never opened, and suspends it.
@@ -83,6 +84,27 @@ fn branch_fails_if_a_process_takes_a_tuple_during_the_copy() {
 
     branch.expect_exit(1);
     assert!(!cluster.expect_exit("space list", 0).0.contains("copy"));
+}
+
+#[test]
+fn export_and_branch_succeed_while_a_follower_lags() {
+    run_in_private_network(|network| {
+        let (cluster, directory) = (start_suspended_job(""), TempDir::new().unwrap());
+        let [lagging, first, second] = [0, 1, 2].map(|index| cluster.0.nodes()[index].ip);
+        network.drop_packets(&format!("ip saddr {lagging} ip daddr {{{first},{second}}}"));
+        network.drop_packets(&format!("ip daddr {lagging} ip saddr {{{first},{second}}}"));
+        let mut producer = cluster.open_process("producer");
+        // A listing contains neither kind of payload, and the longer one has chunks.
+        for length in [20_000, 2 << 20] {
+            let tuples = (0..12).map(|_| tuple!["result", 0, vec![1_u8; length]]);
+            producer.put_many(tuples.collect()).unwrap();
+        }
+        producer.finish().unwrap();
+
+        let path = directory.path().join("results.npz");
+        cluster.expect_exit(&format!("tuple export {}", path.display()), 0);
+        cluster.expect_exit("job branch test copy", 0);
+    });
 }
 
 #[test]
