@@ -1,5 +1,6 @@
 //! Builds a [`StatusReport`] from the answers of the shards.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::{Member, Pressure};
@@ -187,11 +188,19 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
         return problems;
     };
     if !cluster.is_initialized {
+        let names =
+            BTreeSet::from_iter(cluster.servers.iter().map(|server| &server.descriptor.name));
         problems.push(format!(
             "the cluster is initializing; {} of its {} initial servers have registered",
-            cluster.servers.len(),
+            names.len(),
             cluster.settings.initial_server_count
         ));
+        if names.len() < cluster.servers.len() {
+            problems.push(
+                "servers with equal names count once; restart them with distinct values of --name"
+                    .into(),
+            );
+        }
     }
     problems.extend(list_link_problems(cluster));
     let degraded = shards.iter().filter(|shard| shard.available && is_under_replicated(shard));

@@ -200,13 +200,22 @@ impl SingleSeedCluster {
     }
 
     fn start_server(&self, host: u8) -> Background {
-        let (Self { directory, markers, network, port }, name) = (self, format!("host-{host}"));
+        self.start_named_server(host, &format!("host-{host}"))
+    }
+
+    fn start_named_server(&self, host: u8, name: &str) -> Background {
+        let (Self { directory, markers, network, port }, machine) = (self, format!("host-{host}"));
         let arguments = format!(
             "server --name {name} --listen {network}.{host}:{port} --data-dir data --threads 1 \
              --rollback-marker-dir {}",
             markers.path().display()
         );
-        Background::spawn(&mut build_machine_command(directory.path(), &name, "server", &arguments))
+        Background::spawn(&mut build_machine_command(
+            directory.path(),
+            &machine,
+            "server",
+            &arguments,
+        ))
     }
 
     fn wait_for_status(&self, description: &str, condition: impl Fn(&Value) -> bool) -> Value {
@@ -216,6 +225,22 @@ impl SingleSeedCluster {
             serde_json::from_slice(&command.output().unwrap().stdout).ok().filter(&condition)
         })
     }
+}
+
+#[test]
+fn status_explains_that_initial_servers_with_one_name_count_once() {
+    let cluster = SingleSeedCluster::create();
+    let servers = [1, 2, 3].map(|host| cluster.start_named_server(host, "localhost"));
+
+    let status = cluster.wait_for_status("all servers have registered", |status| {
+        status["servers"].as_array().is_some_and(|servers| servers.len() == 3)
+    });
+
+    let problems = status["problems"].to_string();
+    assert!(problems.contains("1 of its 3") && problems.contains("--name"), "{problems}");
+    drop(servers);
+    let _servers = [1, 2, 3].map(|host| cluster.start_server(host));
+    cluster.wait_for_status("the cluster serves", |status| status["serving"] == true);
 }
 
 #[test]
