@@ -37,7 +37,7 @@ impl LocalCluster {
         let _lock = lock_directory(directory)?;
         let previous = LocalOptions::load(directory)?;
         let is_new = previous.is_none();
-        let options = &options.resolve_settings(previous)?;
+        let options = &options.resolve_settings(previous.clone())?;
         if is_new {
             create_files(directory, options)?;
         }
@@ -45,8 +45,14 @@ impl LocalCluster {
         let mut cluster = Self::open(executable, directory)?;
         add_nodes(&mut cluster.nodes, &cluster.directory, options);
         write_json(directory, NODES_FILE, &cluster.nodes)?;
-        cluster.start_and_wait(is_new, START_TIMEOUT)?;
-        Ok(cluster)
+        let result = cluster.start_and_wait(is_new, START_TIMEOUT);
+        if let Err(LocalError::NodeExited { .. }) = result {
+            // A start without server arguments would repeat those that a server may have refused.
+            let server_arguments = previous.unwrap_or_default().server_arguments;
+            let restored = LocalOptions { server_arguments, ..options.clone() };
+            drop(write_json(directory, OPTIONS_FILE, &restored));
+        }
+        result.map(|()| cluster)
     }
 
     /// Starts the nodes that are not running, and returns once they serve.

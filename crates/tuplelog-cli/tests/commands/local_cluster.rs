@@ -57,6 +57,21 @@ fn start_reports_the_log_of_a_node_that_exits() {
 }
 
 #[test]
+fn failed_start_keeps_the_previous_server_arguments() {
+    let cluster = TestCluster::start(0);
+    let directory = cluster.0.directory();
+    let load_arguments = || LocalOptions::load(directory).unwrap().unwrap().server_arguments;
+    let previous_arguments = load_arguments();
+    cluster.0.stop().unwrap();
+
+    let start = format!("local start --dir {}", directory.display());
+    cluster.expect_exit(&format!("{start} -- --no-such-option"), 1);
+
+    assert_eq!(load_arguments(), previous_arguments);
+    cluster.expect_exit(&start, 0);
+}
+
+#[test]
 fn temporary_cluster_of_run_leaves_nothing_behind() {
     for signal in [Signal::INT, Signal::KILL] {
         let parent = tempfile::tempdir().unwrap();
