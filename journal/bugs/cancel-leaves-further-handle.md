@@ -13,5 +13,6 @@
 **Cost.** One field in control format 6. The next job gets `AlreadyFinished` for that name, as after a job that has finished.
 
 **Limit.** A handle that another program has opened too, or that is older than 0.5.0, stays unfinished until `process finish`.
+`cancellation_ends_the_log_of_a_handle_that_another_program_has_opened` is expected to fail.
 
 **Test.** `cancellation_finishes_the_handles_that_only_its_job_has_opened`.

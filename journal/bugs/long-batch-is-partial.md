@@ -14,6 +14,7 @@ which are taken one by one.
 Each long call is a round trip of its own. A space has one more stored flag.
 
 **What remains.** A space of an earlier release splits as it did, because the split decides the sequence numbers and hashes of its logs.
+`long_batch_for_one_shard_is_atomic_in_an_earlier_space` is expected to fail.
 
 **An earlier fix was built, in 011ef90, and undone.** In it, the client sends every part for a shard but the last as `Stage`. The shard retains the payloads and keeps the keys, and the next put of that process adds them
 before its own tuples. The steps, their sequence numbers and their hashes are those of 0.3.0, so old logs replay, even one that ends within such a batch.

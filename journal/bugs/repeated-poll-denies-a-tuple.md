@@ -21,5 +21,6 @@ call is a `Divergence`, before a request.
 at a sentinel tuple, and polls again after restoring its last checkpoint, now diverges, as it does with a blocking take. Its checkpoint must record the end of the loop.
 
 **Limit.** A handle that finished under 0.4.0 has no hashes, and keeps the old answer.
+`poll_that_had_matched_diverges_on_a_handle_that_finished_before_format_6` is expected to fail.
 
 **Tests.** `poll_that_had_matched_diverges_after_the_last_checkpoint_of_a_finished_handle` on real processes, and `repeated_finish_keeps_the_missed_polls_of_the_first`.

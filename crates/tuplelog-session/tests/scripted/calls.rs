@@ -288,6 +288,15 @@ fn batch_reaches_each_shard_in_one_part_unless_its_space_is_of_an_earlier_releas
     }
 }
 
+/// Returns how many of `MAX_CALL_PART_COUNT + 1` tuples for one shard are in the first request.
+fn count_first_part_of_long_batch(tag: &str, is_new_space: bool) -> usize {
+    let mut opened = create_opened(1);
+    opened.space.has_atomic_long_batches = is_new_space;
+    let mut script = Script::open_with(create_options(), opened);
+    script.start_call(Call::Put(vec![tuple![tag, 0]; MAX_CALL_PART_COUNT + 1]));
+    script.take_requests()[0].get_operation().get_new_tuples().len()
+}
+
 #[test]
 fn long_batch_for_one_shard_is_split_only_in_an_earlier_space_or_a_collective() {
     for (tag, is_new_space, expected_count) in [
@@ -295,11 +304,14 @@ fn long_batch_for_one_shard_is_split_only_in_an_earlier_space_or_a_collective() 
         ("hot", false, MAX_CALL_PART_COUNT),
         (tuplelog_session::COLLECTIVE_TAG, true, MAX_CALL_PART_COUNT),
     ] {
-        let mut opened = create_opened(1);
-        opened.space.has_atomic_long_batches = is_new_space;
-        let mut script = Script::open_with(create_options(), opened);
-        script.start_call(Call::Put(vec![tuple![tag, 0]; MAX_CALL_PART_COUNT + 1]));
-        let parts = script.take_requests();
-        assert_eq!(parts[0].get_operation().get_new_tuples().len(), expected_count);
+        assert_eq!(count_first_part_of_long_batch(tag, is_new_space), expected_count);
     }
+}
+
+/// It is expected to fail; see journal/bugs/long-batch-is-partial.md.
+#[test]
+#[should_panic(expected = "the batch is split")]
+fn long_batch_for_one_shard_is_atomic_in_an_earlier_space() {
+    let count = count_first_part_of_long_batch("hot", false);
+    assert_eq!(count, MAX_CALL_PART_COUNT + 1, "the batch is split");
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::control::{ControlRequest, Opened};
+use tuplelog_protocol::control::{ControlRequest, FinishState, Opened};
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::ids::{CheckpointId, JobId, Sequence};
 use tuplelog_protocol::limits::CHUNK_BYTES;
@@ -81,6 +81,43 @@ fn committed_checkpoint_is_restored_by_the_next_incarnation() {
         let restored_checkpoint = Some(data);
         assert!(script.take_events() == [Event::Opened { restored_checkpoint }]);
         assert_eq!(script.session.sequence(), Sequence(1));
+    }
+}
+
+/// It is expected to fail; see journal/bugs/repeated-poll-denies-a-tuple.md.
+#[test]
+#[should_panic(
+    expected = "missed_polls is None, and the poll returns [CallCompleted(Tuple(None))]"
+)]
+fn poll_that_had_matched_diverges_on_a_handle_that_finished_before_format_6() {
+    let create_poll = || create_take(template!["field", 0], Some(Duration::ZERO));
+    let mut script = Script::open();
+    script.start_call(create_poll());
+    let poll = script.take_request();
+    script.reply_with_matches(&poll, vec![inline(&tuple!["field", 0])]);
+    script.take_output();
+    start_checkpoint(&mut script, "state");
+    let (manifest, chunks) = commit_checkpoint(&mut script);
+
+    for missed_polls in [Some(Vec::new()), None] {
+        let opened = Opened {
+            checkpoint: Some(manifest),
+            finish_state: FinishState::Reopened,
+            missed_polls: missed_polls.clone(),
+            ..create_opened(2)
+        };
+        let mut script = Script::start(create_options(), opened);
+        serve_chunks(&mut script, &chunks);
+        script.answer_fences(|_| Gathered { checkpoint: manifest.mark, ..Gathered::default() });
+        script.take_events();
+
+        script.start_call(create_poll());
+
+        let events = script.take_events();
+        assert!(
+            matches!(events[..], [Event::Failed(Error::Divergence { .. })]),
+            "missed_polls is {missed_polls:?}, and the poll returns {events:?}"
+        );
     }
 }
 

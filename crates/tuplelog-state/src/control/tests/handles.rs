@@ -463,6 +463,20 @@ fn cancellation_finishes_the_handles_that_only_its_job_has_opened() {
     assert_eq!(names, ["older", "shared"]);
 }
 
+/// It is expected to fail; see journal/bugs/cancel-leaves-further-handle.md.
+#[test]
+#[should_panic(expected = "the next open replays the calls of the cancelled job")]
+fn cancellation_ends_the_log_of_a_handle_that_another_program_has_opened() {
+    let (mut state, workers) = start_job(1, 1);
+    state.open_next("shared", None).unwrap();
+    let handle = state.open_handle(&workers[0], "shared").unwrap().process;
+
+    state.change_first_job(JobChange::Cancel).unwrap();
+
+    let has_same_log = state.open_next("shared", None).is_ok_and(|next| next.process == handle);
+    assert!(!has_same_log, "the next open replays the calls of the cancelled job");
+}
+
 #[test]
 fn stop_within_a_hold_frees_a_name_that_only_held_workers_have_opened() {
     for is_opened_outside in [false, true] {
