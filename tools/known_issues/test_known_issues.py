@@ -35,7 +35,6 @@ SCRIPTS = [
     "partial_restore_cannot_be_confirmed",
     "added_majority_serves_abandoned_history",
     "batch_exceeds_free_space",
-    "stale_take_fences_other_process",
     "blocked_handle_disables_progress_timeout",
     "system_exit_joins_blocked_thread",
     "forked_pool_keeps_restart_file_open",

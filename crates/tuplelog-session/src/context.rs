@@ -265,9 +265,25 @@ impl Context {
         self.cancel_requests(|request| matches!(request.purpose, Purpose::RollbackCheck));
     }
 
-    /// Forgets every request of a failed session, except its revocations.
+    /// Forgets every request of a failed session, except its revocations. Those start a new rollback
+    /// check if they need one.
     pub fn retain_revocations(&mut self) {
         self.cancel_requests(|request| !matches!(request.purpose, Purpose::Revoke));
+        self.rollback_detector.abort_check();
+    }
+
+    /// Handles the replies to a failed session. Its program already has an error, so a refusal or a detected
+    /// restore only drops the revocations that await the rollback check.
+    pub fn dispatch_withdrawal_replies(&mut self) {
+        while let Some(reply) = self.poll_reply().transpose() {
+            let result = reply.and_then(|Reply { shard, purpose, response }| match purpose {
+                Purpose::RollbackCheck => self.handle_rollback_check(shard, response),
+                _ => Ok(()),
+            });
+            if result.is_err() && self.rollback_detector.abort_check() {
+                self.cancel_requests(|_| true);
+            }
+        }
     }
 
     /// Forgets the health checks of all but `shards`.

@@ -249,7 +249,7 @@ impl Session {
     /// The session needs a driver until this is false. If the call matched before its withdrawal,
     /// the next incarnation gets that tuple.
     pub fn is_withdrawing(&self) -> bool {
-        self.failure.is_some() && self.context.has_pending(|_| true)
+        self.failure.is_some() && self.context.has_pending(|it| matches!(it, Purpose::Revoke))
     }
 
     /// Returns the error that has failed the session.
@@ -429,9 +429,7 @@ impl Session {
         self.context.now = now;
         if self.is_withdrawing() {
             apply_input(&mut self.context);
-            // The program already has its error, so a refusal only ends the request.
-            while !matches!(self.context.poll_reply(), Ok(None)) {}
-            return;
+            return self.context.dispatch_withdrawal_replies();
         }
         if !self.is_active() {
             return;
@@ -496,6 +494,9 @@ impl Endpoint for Session {
 
     fn handle_timeout(&mut self, now: Instant) {
         self.advance(now, |context| context.router.handle_timeout(now));
+        if self.is_withdrawing() {
+            self.context.handle_rollback_timeout();
+        }
         if !self.is_active() {
             return;
         }
@@ -515,7 +516,8 @@ impl Endpoint for Session {
 
     fn poll_timeout(&self) -> Option<Instant> {
         if self.is_withdrawing() {
-            return self.context.router.poll_timeout();
+            let check_timeout = self.context.rollback_detector.poll_timeout();
+            return self.context.router.poll_timeout().into_iter().chain(check_timeout).min();
         }
         let timeouts = [
             self.context.router.poll_timeout(),

@@ -12,7 +12,7 @@
 //! The second way says nothing about the chunks of a flush in progress, so that flush starts again.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::DeterminantPosition;
@@ -109,6 +109,13 @@ impl RollbackDetector {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.check.as_ref()?.timeout_at
+    }
+
+    /// Drops the check and the transmissions that await it. Returns whether one was in progress.
+    pub fn abort_check(&mut self) -> bool {
+        self.deferred_writes.clear();
+        self.deferred_since = None;
+        self.check.take().is_some()
     }
 
     fn is_verified(&self, store: StoreId) -> bool {
@@ -218,10 +225,9 @@ impl Context {
         let Some(check) = detector.check.as_mut().filter(|check| check.awaits_only_open()) else {
             return;
         };
-        for write in detector.deferred_writes.range(start_index..) {
-            check
-                .uptime_request_ids
-                .push(self.router.send_once(write.store, ServerRequest::GetUptime));
+        let writes = detector.deferred_writes.range(start_index..);
+        for store in writes.map(|write| write.store).collect::<BTreeSet<_>>() {
+            check.uptime_request_ids.push(self.router.send_once(store, ServerRequest::GetUptime));
         }
     }
 
@@ -382,7 +388,7 @@ pub(crate) fn find_logged_sequence(request: &Request, purpose: &Purpose) -> Opti
     }
 }
 
-/// Returns whether `body` continues the history of the process.
+/// Returns whether `body` continues the history of the process, or fences an incarnation.
 fn is_write(body: &ClientMessageBody) -> bool {
     match body {
         ClientMessageBody::Shard(_, Request::Control(request)) => matches!(
@@ -390,6 +396,7 @@ fn is_write(body: &ClientMessageBody) -> bool {
             ControlRequest::CommitCheckpoint { .. }
                 | ControlRequest::CommitDeferredCheckpoint { .. }
                 | ControlRequest::CommitFinalCheckpoint { .. }
+                | ControlRequest::JoinGroup(_)
                 | ControlRequest::Promote(_)
                 | ControlRequest::Spawn { .. }
                 | ControlRequest::Finish { .. }
@@ -403,6 +410,8 @@ fn is_write(body: &ClientMessageBody) -> bool {
                 Request::Call(_)
                     | Request::ClaimedPut(..)
                     | Request::DiscardChunks(_)
+                    | Request::Fence(_)
+                    | Request::Revoke(_)
                     | Request::StoreChunk(_)
                     | Request::FlushChunk(..)
             )

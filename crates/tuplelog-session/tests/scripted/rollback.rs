@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use tuplelog_protocol::call::{Determinant, Gathered, LastCall};
 use tuplelog_protocol::cluster::ShardRoute;
-use tuplelog_protocol::control::ControlResponse;
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
+use tuplelog_protocol::group::GroupSpec;
 use tuplelog_protocol::ids::{Incarnation, StoreId, Term};
-use tuplelog_protocol::message::{Channel, Request, Response, ServerMessage};
+use tuplelog_protocol::message::{
+    Channel, ClientMessageBody, Refusal, Request, Response, ServerMessage,
+};
 use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::{template, tuple};
 use tuplelog_session::{Call, Durability, Endpoint, Error, Event};
@@ -238,4 +241,118 @@ fn flush_stores_its_chunks_again_if_the_backup_may_lack_them() {
         script.reply(&commit, Response::Done);
         assert!(matches!(script.session.poll_event(), Some(Event::CheckpointCommitted(_))));
     }
+}
+
+/// Interrupts a blocked take that has lost its connection, and returns the check that follows.
+fn interrupt_disconnected_take(script: &mut Script) -> Sent {
+    script.start_call(create_lock_take());
+    script.take_request();
+    script.break_connection();
+    script.advance_time(Duration::from_millis(100));
+    let _unanswered_check = script.take_request();
+    script.session.fail(Error::Interrupted);
+    let check = script.take_request();
+    check.get_control_request();
+    check
+}
+
+#[test]
+fn take_is_revoked_after_a_restart_that_lost_nothing() {
+    let mut script = Script::open();
+    let check = interrupt_disconnected_take(&mut script);
+
+    script.reply(&check, ControlResponse::Opened(create_opened(1)).into());
+
+    let revocation = script.take_request();
+    assert!(matches!(revocation.request, Request::Revoke(_)), "{revocation:?}");
+    script.reply(&revocation, Response::Done);
+    assert!(!script.session.is_withdrawing());
+}
+
+#[test]
+fn interrupted_take_is_not_revoked_on_restored_servers() {
+    let mut other = create_opened(1);
+    other.lineage.add_incarnation(7);
+    let refusal = Refusal::Invalid("no such process".into());
+    for result in [Ok(ControlResponse::Opened(other).into()), Err(refusal)] {
+        let mut script = Script::open();
+        let check = interrupt_disconnected_take(&mut script);
+
+        script.deliver(check.id, result);
+
+        script.assert_no_request();
+        assert!(!script.session.is_withdrawing());
+    }
+}
+
+#[test]
+fn take_that_detects_a_restore_is_not_revoked() {
+    let mut script = Script::open();
+    run_take(&mut script);
+    script.start_call(create_lock_take());
+    script.take_request();
+    script.break_connection();
+    script.advance_time(Duration::from_millis(100));
+
+    for _ in 0..2 {
+        let check = script.take_request();
+        assert!(matches!(check.request, Request::Gather { .. }), "{check:?}");
+        script.reply(&check, Response::Gathered(Gathered::default()));
+    }
+
+    script.assert_restore_detected();
+    script.assert_no_request();
+    assert!(!script.session.is_withdrawing());
+}
+
+#[test]
+fn take_is_revoked_on_a_new_leader_although_the_old_one_is_silent() {
+    let mut script = Script::open();
+    script.start_call(create_lock_take());
+    let take = script.take_request();
+    script.is_reachable = false;
+    script.move_leader(&take);
+
+    script.session.fail(Error::Interrupted);
+    script.assert_no_request();
+    script.advance_time(Duration::from_millis(100));
+    script.confirm_open();
+
+    assert!(matches!(script.take_request().request, Request::Revoke(_)));
+}
+
+#[test]
+fn fences_of_a_successor_are_repeated_only_if_the_servers_still_have_its_open() {
+    let is_fence = |request: &Request| matches!(request, Request::Fence(_));
+    for (stored_incarnation, expected_count) in [(2, 5), (1, 0)] {
+        let mut script = Script::start(create_options(), create_opened(2));
+        assert_eq!(script.take_matching(is_fence).len(), 5);
+        script.break_connection();
+        script.advance_time(Duration::from_millis(100));
+        let check = script.take_request();
+
+        script.reply(&check, ControlResponse::Opened(create_opened(stored_incarnation)).into());
+
+        let fences = std::iter::from_fn(|| script.session.poll_transmit()).filter(
+            |it| matches!(&it.message.body, ClientMessageBody::Shard(_, request) if is_fence(request)),
+        );
+        assert_eq!(fences.count(), expected_count);
+    }
+}
+
+#[test]
+fn join_of_a_group_is_not_sent_to_restored_servers() {
+    let opened = Opened { memberships: Some(Default::default()), ..create_opened(1) };
+    let mut script = Script::open_with(create_options(), opened);
+    let mut other = create_opened(1);
+    other.lineage.add_incarnation(7);
+    script.break_connection();
+
+    script.start_call(Call::JoinGroup(GroupSpec { name: "ocean".into(), rank: 0, size: 2 }));
+
+    let check = script.take_request();
+    assert!(matches!(check.get_control_request(), ControlRequest::DescribeById { .. }));
+    script.reply(&check, ControlResponse::Opened(other).into());
+    script.assert_restore_detected();
+    script.assert_no_request();
 }
