@@ -23,8 +23,8 @@ its current learners, the planner drops the old member on that report, and the l
 **A first attempt** delayed only for an even number of members. A model that tested it, and did not write it, drained two servers of one rack, which gave
 that rack four of the seven voters of the control shard. The second attempt measured the delay for the first learner only, so another model made the other one 5 s late.
 
-**Remaining limits.** That delay ends after 5 s, because a control shard that wants five members may find room for only four. So the window returns while the control
-shard is down for longer. The first choice, 10 s, failed a test that grows a shard to four members. The control shard has five members, and the fix helps only if both
+**Remaining limits.** In the control shard that delay ends after 5 s, because it may find room for only four of five members. At first
+[it ended in every shard](promotion-without-control-shard.md). The first choice, 10 s, failed a test that grows a shard to four members. The control shard has five members, and the fix helps only if both
 the old and the new five survive the rack.
 
 **Cost.** A stored membership has one more field, and the wire has one more list. When two replicas of a shard move at once, the first votes only when the second is current.

@@ -42,6 +42,9 @@ pub struct HostConfig {
     /// without a rollback marker is taken for an old copy, and waits for a cluster map. It also
     /// sets `storage.corruption_policy`: a damaged replica is retired only if it has other copies.
     pub replica_count: u32,
+    /// Whether a placement with more than `replica_count` members is always followed by one without the
+    /// surplus members. That does not hold for the control shard.
+    pub has_fixed_replica_count: bool,
     /// After it opens, a replica waits this long for the peers that could prove its disk old.
     pub peer_check_timeout: Duration,
     /// The history in which the store has served before this start.
@@ -59,6 +62,7 @@ impl Default for HostConfig {
             waits_for_followers: false,
             transfer_piece_bytes: 1 << 20,
             replica_count: 3,
+            has_fixed_replica_count: false,
             peer_check_timeout: Duration::from_secs(1),
             stored_history: ClusterHistory::default(),
         }

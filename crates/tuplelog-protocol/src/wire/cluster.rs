@@ -53,6 +53,8 @@ pub struct ReplicaStatus {
     pub applied_index: LogIndex,
     /// The bytes of the payloads that the replica holds.
     pub payload_bytes: u64,
+    /// The memory that its state occupies.
+    pub memory_bytes: u64,
     /// Present if the replica leads.
     pub leadership: Option<LeadershipStatus>,
 }
@@ -66,6 +68,8 @@ pub struct LeadershipStatus {
     pub current_voters: Vec<StoreId>,
     /// The learners that are up to date, and so can replace a voter.
     pub current_learners: Vec<StoreId>,
+    /// Whether a commit needs a majority of the old voters and one of the new voters.
+    pub is_in_joint_change: bool,
     /// The number of commands that the leader has proposed in this term.
     pub command_count: u64,
 }
@@ -221,6 +225,8 @@ pub struct ServerHeartbeat {
     pub disk_capacity_bytes: u64,
     /// What may be written to the store.
     pub disk_room: DiskRoom,
+    /// The memory that each tuple engine of the sender has left below [`Pressure::High`].
+    pub spare_memory_bytes: u64,
     /// What the sender and its clients have measured.
     pub health: Box<HealthReport>,
     /// The highest pressure on the sender.

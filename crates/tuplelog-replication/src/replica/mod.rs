@@ -245,6 +245,7 @@ impl<M: StateMachine, T> Replica<M, T> {
                 },
                 current_voters: voters.filter(is_current).map(|voter| voter.store).collect(),
                 current_learners: current_learners.map(|learner| learner.store).collect(),
+                is_in_joint_change: self.membership.joint_change.is_some(),
                 command_count: leadership.proposals.command_count,
             }
         });
@@ -253,6 +254,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             replica: self.address.replica,
             applied_index: self.get_applied_index(),
             payload_bytes: context.resources.store.get_payload_bytes(self.address.shard),
+            memory_bytes: self.get_state().map_or(0, M::estimate_memory_bytes),
             leadership,
         }
     }

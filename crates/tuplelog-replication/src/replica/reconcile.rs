@@ -16,7 +16,8 @@ use crate::membership::{Health, Membership, Step};
 const STABLE_TICKS: u64 = count_ticks(2_000);
 /// Proposals wait during a transfer of the leadership, so a failed one is not repeated sooner.
 const TRANSFER_RETRY_TICKS: u64 = count_ticks(5_000);
-/// A current learner waits this long for a placement that drops the voter which it replaces.
+/// Without `has_fixed_replica_count`, a current learner waits only this long for a placement that drops
+/// the voter which it replaces.
 const REPLACEMENT_TICKS: u64 = count_ticks(5_000);
 
 impl<M: StateMachine, T> Replica<M, T> {
@@ -101,12 +102,14 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// placement drops those, and one joint change can then exchange them.
     fn is_promotion_early(&self, context: &Context<M, T>, step: &Step) -> bool {
         let (Step::Propose(next), Some(placement)) = (step, &self.placement) else { return false };
-        let member_count = placement.members.len();
+        let (member_count, config) = (placement.members.len(), &context.resources.config);
         member_count != CONTROL_REPLICA_COUNT
-            && member_count > context.resources.config.replica_count.max(3) as usize
+            && member_count > config.replica_count.max(3) as usize
             && (next.voters.iter().filter(|voter| self.membership.learners.contains(voter)))
                 .filter_map(|learner| self.leadership.as_ref()?.followers.get(&learner.replica))
-                .any(|learner| learner.current_tick_count < REPLACEMENT_TICKS)
+                .any(|learner| {
+                    config.has_fixed_replica_count || learner.current_tick_count < REPLACEMENT_TICKS
+                })
     }
 
     fn track_followers(&mut self, tick: u64) {

@@ -95,3 +95,26 @@ fn surplus_learners_wait_for_the_next_placement_from_the_end_of_the_last_copy() 
     assert!(can_all_members_vote(&mut simulation));
     assert_eq!(simulation.get_host(0).get_replica_statuses()[0].route.replicas.len(), 5);
 }
+
+#[test]
+fn shard_survives_the_loss_of_a_rack_while_its_drain_waits_for_the_control_shard() {
+    let mut simulation = Simulation::new(1, 5, &[&[0, 1, 2]]);
+    for node in 0..5 {
+        simulation.kill_node(node);
+        simulation.nodes[node].config.has_fixed_replica_count = true;
+        simulation.start_node(node);
+    }
+    simulation.run_until(5_000, |this| this.controller.is_converged());
+    simulation.move_shard(0, &[0, 1, 2, 4]);
+    simulation.run_for(20_000);
+    assert!(can_all_members_vote(&mut simulation));
+
+    [1, 4].into_iter().for_each(|node| simulation.cut_power(node));
+    simulation.run_for(500);
+    let commit_count = simulation.histories[0].len();
+    simulation.run_until(10_000, |this| this.histories[0].len() > commit_count);
+
+    simulation.start_node(4);
+    simulation.move_shard(0, &[0, 2, 4]);
+    simulation.verify_convergence();
+}

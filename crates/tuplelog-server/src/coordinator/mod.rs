@@ -334,6 +334,8 @@ impl Coordinator {
         let available_bytes = reports.clone().map(|report| report.disk_available_bytes).min();
         let chunk_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Chunk);
         let rooms = chunk_reports.map(|report| report.disk_room);
+        let tuple_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Tuple);
+        let spare_memory_bytes = tuple_reports.map(|report| report.spare_memory_bytes).min();
         let heartbeat = ServerHeartbeat {
             server: self.server.clone(),
             settings: self.settings.clone(),
@@ -353,6 +355,7 @@ impl Coordinator {
             disk_room: rooms
                 .min_by_key(|room| room.checkpoint_bytes)
                 .unwrap_or(DiskRoom::UNLIMITED),
+            spare_memory_bytes: spare_memory_bytes.unwrap_or(0),
             health: self.health.take_report(now, &self.router).into(),
             pressure: self.get_pressure(),
         };

@@ -60,7 +60,11 @@ impl<S: Service> ShardEngine<S> {
         let EngineConfig { id, layout, store, host, tuple_limits, control, unix_time, seed } =
             config;
         let mut random = fastrand::Rng::with_seed(seed);
-        let host = HostConfig { waits_for_followers: id.kind == ShardKind::Chunk, ..host };
+        let host = HostConfig {
+            waits_for_followers: id.kind == ShardKind::Chunk,
+            has_fixed_replica_count: id.kind != ShardKind::Control,
+            ..host
+        };
         let host = ReplicaHost::open(file_system, store, host, random.u64(..), now)?;
         Ok(Self {
             id,
@@ -280,6 +284,7 @@ impl<S: Service> ShardEngine<S> {
             disk_recyclable_bytes: usage.recyclable_bytes,
             disk_available_bytes: usage.available_bytes,
             disk_room: usage.room,
+            spare_memory_bytes: host.get_spare_memory_bytes(),
             disk_reserve_bytes: usage.reserve_bytes,
             pressure: host.get_local_pressure(),
         }

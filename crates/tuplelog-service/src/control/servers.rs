@@ -1,6 +1,6 @@
 //! What heartbeats say about servers and shards, and when silence means that a server is dead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::{
@@ -71,6 +71,7 @@ struct ServerReport {
     disk_used_bytes: u64,
     disk_capacity_bytes: u64,
     disk_room: DiskRoom,
+    spare_memory_bytes: u64,
     pressure: Pressure,
     failed_replicas: Vec<(ShardId, ReplicaId)>,
 }
@@ -82,6 +83,8 @@ struct ShardReport {
     current_voters: Vec<StoreId>,
     /// The voters, and the learners that are up to date.
     complete_stores: Vec<StoreId>,
+    is_in_joint_change: bool,
+    memory_bytes: u64,
 }
 
 impl ServerMonitor {
@@ -101,6 +104,7 @@ impl ServerMonitor {
             disk_used_bytes,
             disk_capacity_bytes,
             disk_room: heartbeat.disk_room,
+            spare_memory_bytes: heartbeat.spare_memory_bytes,
             pressure,
             failed_replicas,
         };
@@ -160,8 +164,13 @@ impl ServerMonitor {
             return;
         }
         self.shard_bytes.entry(route.shard).or_insert(status.payload_bytes);
-        if let Some(LeadershipStatus { current_voters, current_learners, command_count, .. }) =
-            &status.leadership
+        if let Some(LeadershipStatus {
+            current_voters,
+            current_learners,
+            is_in_joint_change,
+            command_count,
+            ..
+        }) = &status.leadership
         {
             self.shard_bytes.insert(route.shard, status.payload_bytes);
             self.loads.record_report(route.shard, route.term, *command_count, now);
@@ -170,7 +179,14 @@ impl ServerMonitor {
             let complete_stores = [&route.replicas[..], current_learners].concat();
             self.shards.insert(
                 route.shard,
-                ShardReport { received_at: now, route, current_voters, complete_stores },
+                ShardReport {
+                    received_at: now,
+                    route,
+                    current_voters,
+                    complete_stores,
+                    is_in_joint_change: *is_in_joint_change,
+                    memory_bytes: status.memory_bytes,
+                },
             );
         } else if known.is_some_and(|known| known.leader == Some(store) && known.term < route.term)
         {
@@ -196,7 +212,14 @@ impl ServerMonitor {
             let mut pressures: Vec<_> =
                 others.filter_map(|voter| Some(self.servers.get(voter)?.pressure)).collect();
             pressures.sort_unstable();
-            pressures.get(report.route.replicas.len() / 2).copied()
+            // Any second voter may be needed for the old or for the new majority of a joint change.
+            let voter_count = report.route.replicas.len();
+            let index = if report.is_in_joint_change {
+                voter_count.saturating_sub(2)
+            } else {
+                voter_count / 2
+            };
+            pressures.get(index).copied()
         };
         let records = cluster.placements().values();
         // A retiring member votes until its replacement has been copied.
@@ -258,6 +281,7 @@ impl ServerMonitor {
         self.loads.update_loads(now);
         let view_shard = |shard| ShardView {
             bytes: self.get_shard_bytes(shard),
+            memory_bytes: self.shards.get(&shard).map_or(0, |report| report.memory_bytes),
             voters: (self.get_current_report(shard, now))
                 .map(|report| (&report.complete_stores[..], &report.current_voters[..])),
         };
@@ -316,10 +340,16 @@ impl ServerMonitor {
             is_evicted: self.get_eviction(health, *store).is_some(),
             pressure: self.servers.get(store).map_or(Pressure::Normal, |report| report.pressure),
             capacity_bytes: self.servers.get(store).map_or(0, |report| report.disk_capacity_bytes),
+            spare_memory_bytes: self
+                .servers
+                .get(store)
+                .map_or(0, |report| report.spare_memory_bytes),
             is_lastingly_uneven: (self.uneven_starts.get(store))
                 .is_some_and(|start| now - *start >= self.config.min_imbalance_duration),
             is_lastingly_full: self.full_servers.is_lastingly_full(&self.config, *store),
             is_freeing_space: self.full_servers.is_freeing_space(&self.config, *store, now),
+            is_drained_as_full: server.state == ServerState::Active
+                && self.full_servers.is_unusable(*store),
             failed_shards: Vec::new(),
         };
         cluster.servers().iter().map(view_server).collect()
@@ -338,7 +368,9 @@ impl ServerMonitor {
         match server.state {
             ServerState::Lost => Health::Dead,
             ServerState::Active if health.is_up(store, now) => {
-                match self.full_servers.is_unusable(store) {
+                match self.full_servers.is_unusable(store)
+                    && !self.is_needed_for_racks(cluster, health, &server.descriptor, now)
+                {
                     true => Health::Draining,
                     false => Health::Up,
                 }
@@ -348,6 +380,23 @@ impl ServerMonitor {
             _ if silence >= self.compute_repair_delay(cluster, settings, store) => Health::Dead,
             _ => Health::Silent,
         }
+    }
+
+    /// Returns whether the usable servers are in three racks only with `server`.
+    fn is_needed_for_racks(
+        &self,
+        cluster: &Cluster,
+        health: &HealthTable,
+        server: &ServerDescriptor,
+        now: Uptime,
+    ) -> bool {
+        let others = cluster.servers().iter().filter(|&(&store, other)| {
+            other.state == ServerState::Active
+                && health.is_up(store, now)
+                && !self.full_servers.is_unusable(store)
+        });
+        let racks = BTreeSet::from_iter(others.map(|(_, other)| &other.descriptor.rack));
+        cluster.replica_count() >= 3 && racks.len() == 2 && !racks.contains(&server.rack)
     }
 
     /// Adds the time that the repair of `store` would take, so that a reboot does not recopy a
@@ -463,44 +512,96 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn retiring_voter_is_not_bypassed_while_its_shard_needs_it() {
+    /// Returns five servers, and a shard that moves from the first three to `target_ids`.
+    fn start_move(target_ids: [u64; 3]) -> (Cluster, ServerMonitor) {
         let (mut cluster, mut monitor) = (Cluster::default(), ServerMonitor::default());
         cluster.apply(ClusterCommand::Bootstrap(ClusterSettings::new(3), StoreId(2))).unwrap();
-        for store in (1..=4).map(StoreId) {
-            let server = ServerDescriptor { store, name: store.to_string(), rack: "rack".into() };
+        for store in (1..=5).map(StoreId) {
+            let server = ServerDescriptor {
+                store,
+                name: store.to_string(),
+                rack: (store.0 % 3).to_string(),
+            };
             cluster.apply(ClusterCommand::RegisterServer(server)).unwrap();
             let report = ServerReport {
                 copied_bytes: 0,
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
                 disk_room: DiskRoom::UNLIMITED,
+                spare_memory_bytes: 0,
                 pressure: Pressure::Normal,
                 failed_replicas: Vec::new(),
             };
             monitor.servers.insert(store, report);
         }
         let shard = ShardId::tuple(0);
-        for (version, stores) in [(0, [1, 2, 3]), (1, [2, 3, 4])] {
+        for (version, stores) in [(0, [1, 2, 3]), (1, target_ids)] {
             let (base_version, stores) = (PlacementVersion(version), stores.map(StoreId).into());
             cluster.apply(ClusterCommand::Converge(vec![(shard, base_version)])).unwrap();
             let change = PlacementChange { shard, base_version, stores, preferred_leader: None };
             cluster.apply(ClusterCommand::Place(vec![change])).unwrap();
         }
+        (cluster, monitor)
+    }
 
-        for (current_ids, expected) in [(1..=3, Some(Pressure::Normal)), (1..=2, None)] {
-            let replicas = Vec::from([1, 2, 3].map(StoreId));
-            let report = ShardReport {
-                received_at: Uptime::ZERO,
-                complete_stores: replicas.clone(),
-                route: ShardRoute { shard, term: Term(1), leader: Some(StoreId(2)), replicas },
-                current_voters: current_ids.map(StoreId).collect(),
-            };
-            monitor.shards.insert(shard, report);
+    /// Reports the first `voter_count` stores as voters, and the first `current_count` as up to date.
+    fn report_voters(monitor: &mut ServerMonitor, voter_count: u64, current_count: u64) {
+        let (shard, replicas) = (ShardId::tuple(0), Vec::from_iter((1..=voter_count).map(StoreId)));
+        let report = ShardReport {
+            received_at: Uptime::ZERO,
+            complete_stores: replicas.clone(),
+            is_in_joint_change: voter_count > 3,
+            memory_bytes: 0,
+            route: ShardRoute { shard, term: Term(1), leader: Some(StoreId(2)), replicas },
+            current_voters: (1..=current_count).map(StoreId).collect(),
+        };
+        monitor.shards.insert(shard, report);
+    }
+
+    #[test]
+    fn retiring_voter_is_not_bypassed_while_its_shard_needs_it() {
+        let (cluster, mut monitor) = start_move([2, 3, 4]);
+        for (current_count, expected) in [(3, Some(Pressure::Normal)), (2, None)] {
+            report_voters(&mut monitor, 3, current_count);
             assert_eq!(
                 monitor.find_majority_pressure(&cluster, StoreId(1), Uptime::ZERO),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn two_old_voters_of_a_joint_change_are_not_both_bypassed() {
+        let (cluster, mut monitor) = start_move([2, 4, 5]);
+        report_voters(&mut monitor, 5, 5);
+        for pressure in [Pressure::Normal, Pressure::Depleted] {
+            monitor.servers.get_mut(&StoreId(3)).unwrap().pressure = pressure;
+            assert_eq!(
+                monitor.find_majority_pressure(&cluster, StoreId(1), Uptime::ZERO),
+                Some(pressure)
+            );
+        }
+    }
+
+    #[test]
+    fn depleted_server_is_drained_only_if_three_racks_remain() {
+        for (store, expected) in [(StoreId(1), Health::Draining), (StoreId(3), Health::Up)] {
+            let (cluster, mut monitor) = start_move([2, 3, 4]);
+            let (config, mut health) = (MovementConfig::DEFAULT, HealthTable::default());
+            let now = config.min_imbalance_duration;
+            (1..=5).for_each(|id| health.handle_heartbeat(StoreId(id), &Default::default(), now));
+            for time in [Uptime::ZERO, now / 2, now] {
+                let majority_pressure = Some(Pressure::Normal);
+                monitor.full_servers.record_pressure(
+                    &config,
+                    store,
+                    Pressure::Depleted,
+                    majority_pressure,
+                    time,
+                );
+            }
+            let views = monitor.view_servers(&cluster, &health, now);
+            assert_eq!(views[store.0 as usize - 1].health, expected);
         }
     }
 }

@@ -121,6 +121,7 @@ impl Cluster {
                 map.placements.iter().find(|placement| placement.shard == route.shard)?;
             let leadership = LeadershipStatus {
                 current_learners: Vec::new(),
+                is_in_joint_change: false,
                 command_count: 0,
                 converged_version: placement.version,
                 current_voters: vec![STORE],
@@ -130,6 +131,7 @@ impl Cluster {
                 replica: placement.members[0].replica,
                 applied_index: LogIndex(1),
                 payload_bytes: 0,
+                memory_bytes: 0,
                 leadership: Some(leadership),
             })
         });
@@ -151,6 +153,7 @@ impl Cluster {
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             disk_room: tuplelog_protocol::cluster::DiskRoom::UNLIMITED,
+            spare_memory_bytes: u64::MAX,
             pressure: Pressure::Normal,
         }
     }

@@ -3,12 +3,12 @@
 //! Each lowers the first of these measures that it changes: the members that share a rack, the bytes
 //! by which servers exceed `uneven_fill`, and the sum of the squared replica counts. All are bounded
 //! below, so movement ends. The one exception takes a replica off a full server, which gets none back
-//! until it has room.
+//! until it has room. No move raises the first measure.
 
 use std::cmp::Reverse;
 
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{ShardKind, StoreId};
 
 use super::{Health, Plan, ServerIndex, ShardPlan};
 
@@ -58,8 +58,7 @@ impl Plan<'_> {
         });
         let moves = shards.filter_map(|(index, shard)| {
             let targets = self.list_move_targets(shard).filter(|&target| {
-                self.stays_even(shard, target)
-                    && (is_full || self.compute_rack_gain(shard, source, target) >= 0)
+                self.stays_even(shard, target) && self.compute_rack_gain(shard, source, target) >= 0
             });
             let target = targets.min_by_key(|&target| {
                 (
@@ -119,6 +118,8 @@ impl Plan<'_> {
                 && !server.view.is_evicted
                 && server.joining_count < self.config.max_moves_per_server
                 && self.predict_fill(shard, target) <= self.config.high_fill
+                && (shard.id.kind != ShardKind::Tuple
+                    || shard.memory_bytes <= server.view.spare_memory_bytes)
         })
     }
 

@@ -45,12 +45,16 @@ pub(super) struct ServerView {
     pub is_evicted: bool,
     pub pressure: Pressure,
     pub capacity_bytes: u64,
+    /// The memory that a further replica of a tuple shard may occupy.
+    pub spare_memory_bytes: u64,
     /// Whether it has been among [`Outcome::uneven_stores`] for `min_imbalance_duration`.
     pub is_lastingly_uneven: bool,
     /// Whether its disk or its memory has been full for as long.
     pub is_lastingly_full: bool,
     /// Whether it is full, and a replica has just left it.
     pub is_freeing_space: bool,
+    /// Whether it would be [`Health::Draining`] only because it is full, and not by an operator.
+    pub is_drained_as_full: bool,
     /// The shards whose replica on this server has failed and is to be replaced.
     pub failed_shards: Vec<ShardId>,
 }
@@ -60,6 +64,8 @@ pub(super) struct ServerView {
 pub(super) struct ShardView<'a> {
     /// The length of its live payloads.
     pub bytes: u64,
+    /// The memory of its state.
+    pub memory_bytes: u64,
     /// Its voters with the learners that are ready to vote, and the voters that are up to date. `None` if
     /// it has no leader.
     pub voters: Option<(&'a [StoreId], &'a [StoreId])>,
@@ -164,6 +170,7 @@ struct ShardPlan {
     id: ShardId,
     target_count: usize,
     bytes: u64,
+    memory_bytes: u64,
     members: Vec<ServerIndex>,
     /// The members that cannot vote yet, because they are being copied.
     joining: Vec<ServerIndex>,
@@ -200,6 +207,7 @@ impl ShardPlan {
             id,
             target_count,
             bytes: 0,
+            memory_bytes: 0,
             members: Vec::new(),
             joining: Vec::new(),
             current: Vec::new(),
@@ -269,6 +277,7 @@ impl<'a> Plan<'a> {
         let has_leader = view.voters.is_some() || placement.shard == ShardId::CONTROL;
         let shard = ShardPlan {
             bytes: view.bytes,
+            memory_bytes: view.memory_bytes,
             members,
             joining: record.stores().filter(is_joining).filter_map(find_index).collect(),
             current: current.filter_map(find_index).collect(),

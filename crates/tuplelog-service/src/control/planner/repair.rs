@@ -91,6 +91,13 @@ impl Plan<'_> {
                 .fold(self.config.max_fill, f64::max),
             false => self.config.high_fill,
         };
+        // Room is not worth a rack, unless an operator has asked for the drain.
+        let max_rack_peer_count = (working.iter().filter(|member| !staying.contains(member)))
+            .map(|&member| match self.servers[member].view.is_drained_as_full && !is_copy_missing {
+                true => self.count_rack_peers(&staying, member),
+                false => usize::MAX,
+            })
+            .max();
         let is_candidate = |&server: &ServerIndex| {
             let view = self.servers[server].view;
             let has_room =
@@ -98,6 +105,8 @@ impl Plan<'_> {
             (view.health == Health::Up || view.health == Health::Draining && is_copy_missing)
                 && (has_room || shard.current.contains(&server))
                 && shard.can_add_member(server)
+                && max_rack_peer_count
+                    .is_none_or(|max| self.count_rack_peers(&staying, server) <= max)
                 && (!has_enough_members || self.count_rack_peers(&staying, server) == 0)
         };
         (0..self.servers.len()).filter(is_candidate).min_by_key(|&server| {

@@ -17,6 +17,7 @@ struct Model {
     servers: Vec<ServerView>,
     loads: ShardLoads,
     shard_bytes: BTreeMap<ShardId, u64>,
+    memory_bytes: BTreeMap<ShardId, u64>,
     /// The members of each shard when it last converged.
     voters: BTreeMap<ShardId, Vec<StoreId>>,
     /// The size of the replicas that have been added.
@@ -46,9 +47,11 @@ impl Model {
             is_evicted: false,
             pressure: Pressure::Normal,
             capacity_bytes: CAPACITY_BYTES,
+            spare_memory_bytes: CAPACITY_BYTES,
             is_lastingly_uneven: true,
             is_lastingly_full: false,
             is_freeing_space: false,
+            is_drained_as_full: false,
             failed_shards: Vec::new(),
         });
     }
@@ -60,6 +63,7 @@ impl Model {
     fn plan_changes(&self) -> Vec<PlacementChange> {
         let view_shard = |shard| ShardView {
             bytes: self.shard_bytes.get(&shard).copied().unwrap_or(0),
+            memory_bytes: self.memory_bytes.get(&shard).copied().unwrap_or(0),
             voters: self.voters.get(&shard).map(|voters| (&voters[..], &voters[..])),
         };
         plan_placements(&CONFIG, &self.cluster, &self.servers, &self.loads, view_shard).changes
@@ -503,6 +507,37 @@ fn full_server_gives_up_one_replica_at_a_time_and_only_to_servers_with_room() {
     assert_eq!(model.plan_changes(), []);
     model.run_until_stable();
     assert_eq!(model.cluster.count_replicas(StoreId(0)), 0);
+}
+
+#[test]
+fn full_server_gives_no_replica_to_a_rack_that_has_one() {
+    for health in [Health::Up, Health::Draining] {
+        let mut model = Model::new([0, 0, 1, 1, 2, 2, 0]);
+        let server = &mut model.servers[4];
+        (server.pressure, server.is_lastingly_full) = (Pressure::Depleted, true);
+        (server.health, server.is_drained_as_full) = (health, true);
+        for (pressure, is_emptied) in [(Pressure::Full, false), (Pressure::Normal, true)] {
+            model.servers[5].pressure = pressure;
+            model.run_until_stable();
+            for (shard, record) in model.cluster.placements() {
+                assert_eq!(model.count_racks(record.stores()), 3, "{shard} with {health:?}");
+            }
+            assert_eq!(model.count_replicas(ShardKind::Tuple)[4] == 0, is_emptied);
+        }
+    }
+}
+
+#[test]
+fn shard_moves_off_a_full_server_only_to_one_with_memory_for_it() {
+    let (mut model, shard) = (Model::new(0..4), ShardId::tuple(0));
+    let source = model.cluster.placements()[&shard].stores().next().unwrap();
+    let server = &mut model.servers[source.0 as usize];
+    (server.pressure, server.is_lastingly_full) = (Pressure::Full, true);
+    for (memory_bytes, is_moved) in [(CAPACITY_BYTES + 1, false), (CAPACITY_BYTES, true)] {
+        model.memory_bytes.insert(shard, memory_bytes);
+        model.run_until_stable();
+        assert_eq!(!model.voters[&shard].contains(&source), is_moved);
+    }
 }
 
 #[test]

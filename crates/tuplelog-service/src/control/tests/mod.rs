@@ -270,8 +270,10 @@ impl Harness {
             replica: record.placement.members[0].replica,
             applied_index: LogIndex(0),
             payload_bytes: 0,
+            memory_bytes: 0,
             leadership: Some(LeadershipStatus {
                 current_learners: Vec::new(),
+                is_in_joint_change: false,
                 converged_version,
                 current_voters,
                 command_count: 0,
@@ -296,6 +298,7 @@ impl Harness {
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             disk_room: tuplelog_protocol::cluster::DiskRoom::UNLIMITED,
+            spare_memory_bytes: u64::MAX,
             pressure: Pressure::Normal,
         }
     }
