@@ -11,6 +11,8 @@ with 0, so the branch and its original shared that child.
 
 **Cost.** Such a job cannot be branched until the child exits. One more request for each job that has such a worker.
 
-**Limit.** A finished child whose agent is lost counts as ended, since its exit may never be reported.
+**That fix was incomplete.** A finished child whose agent was lost counted as ended, although its machine may only be cut off. The command now also refuses while the exit of
+a finished child is unknown, as it does for a worker of the job itself. That costs one request for each child job. If the machine has really crashed, the branch needs the deletion of the child's space.
+Refusing only for an unfinished handle would spare that, but misses a child between two handles.
 
-**Test.** `branch_is_refused_while_a_finished_child_runs_in_another_space`.
+**Tests.** `branch_is_refused_while_a_finished_child_runs_in_another_space` and `branch_is_refused_while_the_exit_of_a_finished_child_is_unknown`.

@@ -12,7 +12,7 @@ use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::control::Branch;
 use tuplelog_protocol::ids::{Incarnation, ShardId, TupleId};
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{JobState, is_shell_process_name};
+use tuplelog_protocol::job::{ExitCause, JobState, is_shell_process_name};
 use tuplelog_protocol::space::Space;
 use tuplelog_transport::RequestError;
 
@@ -140,6 +140,11 @@ async fn check_children(
     unfinished: &[ProcessSummary],
 ) -> anyhow::Result<()> {
     let jobs = admin.list_jobs().await?;
+    for other in jobs.iter().filter(|it| it.space != job.space && it.state != JobState::Cancelled) {
+        if other.ancestor_jobs.as_ref().is_some_and(|ancestors| ancestors.contains(&job.id)) {
+            check_child_exits(admin, other).await?;
+        }
+    }
     let mut finishing = Vec::new();
     for other in jobs.iter().filter(|it| it.finishing_count > 0) {
         let rows = admin.list_processes(ProcessFilter::Job(other.id)).await?;
@@ -169,6 +174,23 @@ async fn check_children(
                 job.space
             );
         }
+    }
+    Ok(())
+}
+
+/// Fails if a finished process of `child_job` has no known exit. Its worker may still use further handles.
+async fn check_child_exits(admin: &Admin, child_job: &JobSummary) -> anyhow::Result<()> {
+    for row in admin.list_processes(ProcessFilter::Job(child_job.id)).await? {
+        ensure!(
+            row.state != ProcessState::Finished
+                || row.agent.is_some()
+                || !matches!(row.last_failure, Some((ExitCause::Unknown, _))),
+            "a worker has spawned process {:?} in space {:?}, whose exit after its finish is \
+             unknown; if it still runs, a branch would share it with its original; wait until \
+             its agent reports the exit, or delete that space",
+            row.name,
+            row.space
+        );
     }
     Ok(())
 }

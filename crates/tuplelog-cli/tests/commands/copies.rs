@@ -234,7 +234,7 @@ fn branch_is_refused_while_a_spawned_child_is_in_another_space() {
 
 /// Runs `start_job`, and suspends that job once its worker has spawned a child in the space `other`.
 fn start_parent_job(start_job: impl FnOnce(&TestCluster)) -> TestCluster {
-    let cluster = TestCluster::start(1);
+    let cluster = TestCluster::start(2);
     cluster.expect_exit("tuple put --space test spawn", 0);
     start_job(&cluster);
     cluster.expect_exit("tuple take --space test ready", 0);
@@ -280,6 +280,25 @@ fn branch_is_refused_while_a_finished_child_runs_in_another_space() {
     assert!(!cluster.expect_exit("space list", 0).0.contains("copy"));
     cluster.expect_exit("tuple put --space other exit", 0);
     cluster.expect_exit("job attach other", 0);
+    cluster.expect_exit("job branch test copy", 0);
+}
+
+#[test]
+fn branch_is_refused_while_the_exit_of_a_finished_child_is_unknown() {
+    let options = "--env CHILD_TEST=copies::run_finishing_child";
+    let cluster =
+        start_parent_job(|cluster| submit_program(cluster, options, "copies::run_spawning_worker"));
+    cluster.expect_exit("tuple take --space other finished", 0);
+    // The servers cannot tell this from a machine that is cut off.
+    let workers = cluster.0.list_workers("agent-1").unwrap();
+    let index = usize::from(workers.iter().any(|worker| worker.space == "other"));
+    cluster.0.kill_machine(&format!("agent-{index}")).unwrap();
+    let get_count = || cluster.get_json("job list")[1]["finishing_count"].clone();
+    wait_until("the child is retired", || (get_count() == 0).then_some(()));
+
+    assert!(cluster.expect_exit("job branch test copy", 1).1.contains("child-of-launcher-test"));
+
+    cluster.expect_exit("space delete other --force", 0);
     cluster.expect_exit("job branch test copy", 0);
 }
 
