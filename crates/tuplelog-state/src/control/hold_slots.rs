@@ -20,7 +20,9 @@ impl ControlState {
     /// Gives each of `borrowers` the slot of a verified member of `job`, as far as there are any.
     pub(super) fn lend_slots(&mut self, job: JobId, borrowers: Vec<ProcessId>) {
         let mut verified = self.tables.jobs.list_remaining(job);
-        verified.retain(|&id| self.has_usable_slot(id));
+        verified.retain(|&id| {
+            self.has_usable_slot(id) && !(self.format >= 7 && self.is_awaited_member(id))
+        });
         for (borrower, evicted) in borrowers.into_iter().zip(verified) {
             // The lease of a borrower that still has an agent has expired.
             if self.tables.processes[&borrower].agent.is_some() {

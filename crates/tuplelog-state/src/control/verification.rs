@@ -272,6 +272,10 @@ impl ControlState {
         self.get_awaited_worker(id).is_some_and(|worker| !worker.logs.is_empty())
     }
 
+    pub(super) fn is_awaited_member(&self, member: ProcessId) -> bool {
+        self.get_awaited_worker(member).is_some()
+    }
+
     fn get_awaited_worker(&self, id: ProcessId) -> Option<&AwaitedWorker> {
         let (member, job) = self.get_member(id)?;
         self.get_verification(job)?.workers.get(&member)
@@ -489,6 +493,7 @@ impl ControlState {
     /// Ends a stall of the hold. Only the program knows whether it will reach a call or open a child
     /// again, so a worker that has a slot is awaited no longer, and gives that slot to one that has none.
     /// A worker with a [required child](Self::is_required_child) stays awaited, and fails its job if it waits itself.
+    /// A new command also stays awaited until its first call, because it may yet fail to read its checkpoint.
     pub(super) fn expire_verification(&mut self, job: JobId) {
         let Some(verification) = self.get_verification(job).cloned() else { return };
         let record = &self.tables.jobs.records[&job];
@@ -506,6 +511,7 @@ impl ControlState {
         }) {
             return self.end_verification(job);
         }
+        let requires_calls = self.format >= 7 && self.must_verify_all_logs(job);
         let (mut waiting_members, mut stalled_members) = (Vec::new(), Vec::new());
         for (member, worker) in verification.workers {
             if self.tables.agents.is_waiting(job, member) || self.has_lost_worker(member) {
@@ -518,6 +524,7 @@ impl ControlState {
                         return self.fail_held_job(member, ExitCause::UnverifiedHandle(name));
                     }
                     Some(_) => {}
+                    None if requires_calls && worker.needs_call && !worker.has_waited => {}
                     None => stalled_members.push(member),
                 }
             }

@@ -198,6 +198,54 @@ fn r26_new_command_may_omit_a_handle_that_has_stopped_cooperatively() {
     assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
 }
 
+fn update_job_with_empty_logs() -> Cluster {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(2));
+    let workers = start_workers::<2>(&mut cluster);
+    workers.into_iter().for_each(|worker| cluster.commit_checkpoint(worker, "state"));
+    stop_job(&mut cluster, &workers);
+    update_command(&mut cluster, "changed");
+    cluster
+}
+
+#[test]
+fn r26_new_command_lends_no_slot_before_its_first_call() {
+    let mut cluster = update_job_with_empty_logs();
+    poll_agent(&mut cluster, AGENT, 1);
+    change_job(&mut cluster, JobChange::Resume);
+    wait_for_seconds(&mut cluster, 2, 1);
+    let assignments = poll_agent(&mut cluster, AGENT, 1);
+    let worker = open_worker(&mut cluster, &assignments[0]);
+
+    wait_for_seconds(&mut cluster, 100, 1);
+
+    assert_eq!(poll_agent(&mut cluster, AGENT, 1)[0].get_id(), assignments[0].get_id());
+    start_held_put(&mut cluster, worker);
+    wait_for_seconds(&mut cluster, 32, 1);
+    assert_ne!(poll_agent(&mut cluster, AGENT, 1)[0].process, assignments[0].process);
+}
+
+#[test]
+fn r26_new_command_stays_held_until_each_worker_reaches_a_call_after_its_checkpoint() {
+    for is_accepted in [false, true] {
+        let mut cluster = update_job_with_empty_logs();
+        change_job(&mut cluster, JobChange::Resume);
+        let [first, second] = start_workers(&mut cluster);
+        start_held_put(&mut cluster, first);
+
+        wait_for_seconds(&mut cluster, 100, 2);
+
+        assert_eq!(cluster.poll_output(first), None);
+        if is_accepted {
+            change_job(&mut cluster, JobChange::ResumeAcceptingDivergence);
+            wait_for_seconds(&mut cluster, 32, 2);
+        } else {
+            cluster.put_tuple(second, &make_item(1));
+        }
+        assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
+    }
+}
+
 #[test]
 fn r25_acceptance_ends_with_a_resume_that_never_left_the_hold() {
     let mut cluster = Cluster::default();
