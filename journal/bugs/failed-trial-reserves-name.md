@@ -14,4 +14,4 @@
 
 **Limit.** The name stays if the handle was allowed to bypass the hold, as under the same command. A space that the open has created stays too.
 
-**Test.** `stop_within_a_hold_frees_a_name_that_only_held_workers_have_opened`.
+**Test.** `stop_within_a_hold_frees_a_name_that_only_held_workers_have_opened`. `r26_failed_hold_frees_an_unused_name_under_the_same_command` shows the limit, and is expected to fail.

@@ -44,6 +44,7 @@ SCRIPTS = [
     "copies_of_different_ages",
     "output_goes_to_other_user",
     "cooperative_stop_skips_further_handle",
+    "retried_suspension_splits_group",
     "diverged_replay_opens_new_handle",
     "branch_cannot_open_setup_handle",
     "fortran_reopen_leaks_handle",

@@ -359,3 +359,20 @@ fn r26_hold_has_no_deadline_after_a_long_outage_or_a_failed_replay() {
         assert_eq!(cluster.poll_output(first), None, "has_failed: {has_failed}");
     }
 }
+
+/// A known issue: the control shard cannot tell whether a handle that could bypass the hold has a log.
+#[test]
+#[should_panic(expected = "the name is reserved")]
+fn r26_failed_hold_frees_an_unused_name_under_the_same_command() {
+    let mut cluster = stop_job_with_logs(Some("logger"));
+    change_job(&mut cluster, JobChange::Resume);
+    let [first, second] = start_workers(&mut cluster);
+    let writer = open_child(&mut cluster, "writer");
+    stop_job(&mut cluster, &[first, second, writer]);
+    change_job(&mut cluster, JobChange::Resume);
+
+    let driver = cluster.open_process("driver");
+    let spawn = Call::Spawn { name: "writer".into(), command: vec!["model".into()] };
+
+    cluster.run_call(driver, spawn).expect("the name is reserved");
+}
