@@ -11,6 +11,13 @@ use tuplelog_protocol::job::ExitCause;
 /// about the program, but an endless series of them (the OOM killer) must also end.
 const CRASH_WEIGHT: u64 = 50;
 
+/// The checkpoints up to this counter are *initial*: a restored peer checkpoint under its new id, and the
+/// first one of the program. That may be the restored state with another timestamp.
+const MAX_INITIAL_CHECKPOINT_COUNTER: u64 = 2;
+
+/// After this many crashes whose only progress was an initial checkpoint, that no longer counts as progress.
+const MAX_EARLY_CRASH_COUNT: u32 = 10;
+
 /// How a worker ended, and the end of its output.
 pub(super) type Failure = (ExitCause, String);
 
@@ -57,6 +64,9 @@ pub(super) struct FailureCounter {
     /// The newest checkpoint that an incarnation has restored.
     #[serde(with = "AddedIn::<3>")]
     restored: Option<(CheckpointId, Digest)>,
+    /// The crashes after an initial checkpoint, since the last other progress.
+    #[serde(with = "AddedIn::<7>")]
+    early_crash_count: u32,
 }
 
 impl FailureCounter {
@@ -82,13 +92,21 @@ impl FailureCounter {
     }
 
     /// Learns where the previous incarnation ended. A newer checkpoint is progress even without a call,
-    /// unless it is the same state under a new id. Returns whether it has made progress.
+    /// if it [has a new state](Self::is_new_state). Returns whether it has made progress.
     pub fn record_frontier(
         &mut self,
         frontier: Sequence,
         restored: Option<(CheckpointId, Digest)>,
+        format: u8,
     ) -> bool {
         let has_progressed = frontier > self.frontier || self.is_new_state(restored);
+        if has_progressed && format >= 7 {
+            if frontier > self.frontier || !is_initial_checkpoint(restored) {
+                self.early_crash_count = 0;
+            } else if self.provisional_weight == CRASH_WEIGHT {
+                self.early_crash_count += 1;
+            }
+        }
         (self.frontier, self.restored) = (self.frontier.max(frontier), self.restored.max(restored));
         if has_progressed {
             self.settled_weight = 0;
@@ -98,10 +116,13 @@ impl FailureCounter {
         has_progressed
     }
 
-    /// Returns whether `restored` is newer than every restored checkpoint, and has other contents.
+    /// Returns whether `restored` is newer than every restored checkpoint, and has other contents. An
+    /// initial checkpoint does not qualify after `MAX_EARLY_CRASH_COUNT` crashes.
     pub fn is_new_state(&self, restored: Option<(CheckpointId, Digest)>) -> bool {
         let ((id, digest), (old_id, old_digest)) = (restored.unzip(), self.restored.unzip());
-        id > old_id && digest != old_digest
+        let is_crash_loop =
+            self.early_crash_count >= MAX_EARLY_CRASH_COUNT && is_initial_checkpoint(restored);
+        id > old_id && digest != old_digest && !is_crash_loop
     }
 
     /// Returns whether `restored` is the newest checkpoint that an incarnation has restored.
@@ -120,6 +141,7 @@ impl FailureCounter {
     }
 
     pub fn reset_weight(&mut self) {
+        self.early_crash_count = 0;
         self.settled_weight = 0;
         self.settled_counts.clear();
         (self.provisional_agent, self.provisional_weight) = (None, 0);
@@ -136,6 +158,10 @@ impl FailureCounter {
         }
         self.settled_weight += std::mem::take(&mut self.provisional_weight);
     }
+}
+
+fn is_initial_checkpoint(restored: Option<(CheckpointId, Digest)>) -> bool {
+    restored.is_some_and(|(id, _)| id.counter <= MAX_INITIAL_CHECKPOINT_COUNTER)
 }
 
 fn get_weight(cause: &ExitCause) -> u64 {

@@ -79,7 +79,7 @@ impl ControlState {
                     && first_miss <= process.failures.frontier.next()
                     && !process.failures.is_new_state(restored);
                 if is_new
-                    && process.failures.record_frontier(frontier, restored)
+                    && process.failures.record_frontier(frontier, restored, format)
                     && !has_only_missed
                 {
                     self.credit_owner_with_progress(id);

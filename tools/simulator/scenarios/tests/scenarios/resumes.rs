@@ -435,6 +435,31 @@ fn r26_call_of_any_handle_verifies_the_idle_handles_of_its_worker() {
 }
 
 #[test]
+fn first_checkpoint_of_each_incarnation_hides_only_10_crashes() {
+    for (mut cluster, checkpoint_count, expected_count, expected_state) in [
+        (Cluster::default(), 1, 10 + 3, JobState::Failed),
+        (Cluster::with_peer_checkpoints(), 1, 10 + 3, JobState::Failed),
+        (Cluster::default(), 3, 20, JobState::Running),
+    ] {
+        submit_job(&mut cluster, JobSpec { max_failure_count: 3, ..build_job_spec(1) });
+        list_assignments(&mut cluster, AGENT);
+        let mut start_count = 0;
+        while start_count < 20
+            && let Some(assignment) = list_assignments(&mut cluster, AGENT).pop()
+        {
+            start_count += 1;
+            let worker = open_worker(&mut cluster, &assignment);
+            for index in 0..checkpoint_count {
+                cluster.start_checkpoint(worker, &format!("time {start_count}.{index}"));
+            }
+            cluster.crash_client(worker);
+            report_exit(&mut cluster, &assignment, 1);
+        }
+        assert_eq!((start_count, get_job(&mut cluster).state), (expected_count, expected_state));
+    }
+}
+
+#[test]
 fn checkpoint_with_new_contents_is_progress_even_without_a_call() {
     for (is_new, is_durable) in [(true, true), (true, false), (false, true), (false, false)] {
         let mut cluster =
