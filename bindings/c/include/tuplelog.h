@@ -499,7 +499,7 @@ tuplelog_status tuplelog_reject_argument(const char *message);
 // depend on it.
 tuplelog_status tuplelog_is_suspend_requested(tuplelog_process *process, bool *is_requested);
 
-// Commits a checkpoint as `tuplelog_checkpoint` does, and calls `exit(0)` without finishing the
+// Commits a checkpoint as `tuplelog_checkpoint` does, and calls `exit(75)` without finishing the
 // process. It returns only after an error.
 tuplelog_status tuplelog_suspend(tuplelog_process *process, const void *data, size_t length);
 

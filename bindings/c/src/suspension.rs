@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 
-use tuplelog::Result;
+use tuplelog::{Result, SUSPENDED_EXIT_CODE};
 
 use crate::checkpoints::borrow_path;
 use crate::pointer::require_pointer;
@@ -26,7 +26,7 @@ pub extern "C" fn tuplelog_is_suspend_requested(
     })
 }
 
-/// Commits a checkpoint as `tuplelog_checkpoint` does, and calls `exit(0)` without finishing the
+/// Commits a checkpoint as `tuplelog_checkpoint` does, and calls `exit(75)` without finishing the
 /// process. It returns only after an error.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tuplelog_suspend(
@@ -71,5 +71,5 @@ fn suspend_and_exit(
         suspend(handle)?;
         handle.process.release_restart_files()
     });
-    if status == Status::Ok { std::process::exit(0) } else { status }
+    if status == Status::Ok { std::process::exit(SUSPENDED_EXIT_CODE.into()) } else { status }
 }

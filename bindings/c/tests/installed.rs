@@ -63,10 +63,14 @@ impl Program {
     }
 
     /// Returns the standard output.
-    fn expect_success(mut self) -> String {
+    fn expect_success(self) -> String {
+        self.expect_exit(0)
+    }
+
+    fn expect_exit(mut self, expected_code: i32) -> String {
         let output = self.0.take().unwrap().wait_with_output().unwrap();
         let stdout = String::from_utf8(output.stdout).unwrap();
-        assert!(output.status.success(), "{}\n{stdout}", output.status);
+        assert_eq!(output.status.code(), Some(expected_code), "{}\n{stdout}", output.status);
         stdout
     }
 }
@@ -314,7 +318,7 @@ fn suspend_commits_variables_bytes_or_a_file_and_exits_without_finishing() {
     for language in ["c", "fortran", "python"] {
         let run_case = |case| {
             let mut command = cluster.create_group_command(language, "rust");
-            Program::start(command.arg(case).current_dir(&*BUILD_DIRECTORY)).expect_success();
+            Program::start(command.arg(case).current_dir(&*BUILD_DIRECTORY)).expect_exit(75);
             cluster.open_process()
         };
         let variables = run_case("suspend").restore_variables().unwrap().unwrap();

@@ -41,7 +41,7 @@ module tuplelog_checkpoints
     end subroutine
   end interface
 
-  !> Commits `bytes` as `tuplelog_checkpoint` does, and exits with 0 without finishing the process.
+  !> Commits `bytes` as `tuplelog_checkpoint` does, and exits with 75 without finishing the process.
   interface tuplelog_suspend
     subroutine tuplelog_suspend_bytes(process, bytes, stat, is_plain_data)
       import

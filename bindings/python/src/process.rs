@@ -572,10 +572,10 @@ impl Process {
         self.run_call(py, tuplelog::Process::is_suspend_requested)
     }
 
-    /// Commit `data` as `checkpoint` does, and raise SystemExit(0) without finishing the process.
+    /// Commit `data` as `checkpoint` does, and raise SystemExit(75) without finishing the process.
     fn suspend(&self, data: &Object<'_>) -> PyResult<()> {
         self.store_checkpoint(data, |process, data| process.suspend(data))?;
-        Err(PySystemExit::new_err(0))
+        Err(PySystemExit::new_err(tuplelog::SUSPENDED_EXIT_CODE))
     }
 
     /// Like `suspend`, with the contents of the file `path`, which the program has closed.
@@ -585,7 +585,7 @@ impl Process {
         #[pyo3(from_py_with = extract_path)] path: PathBuf,
     ) -> PyResult<()> {
         self.store_checkpoint_file(py, |process| process.suspend_file(path))?;
-        Err(PySystemExit::new_err(0))
+        Err(PySystemExit::new_err(tuplelog::SUSPENDED_EXIT_CODE))
     }
 
     /// End the logical process, and free its log. Its name cannot be opened again.

@@ -436,6 +436,24 @@ def test_cooperative_stop_exits_without_finishing(job_cluster: Path, space: str)
     assert "suspend returned" not in output
 
 
+@pytest.mark.parametrize("separator", ["&& echo next stage &&", ";"])
+def test_cooperative_stop_keeps_the_next_stage_of_a_script_from_its_put(
+    job_cluster: Path, space: str, separator: str
+) -> None:
+    model = """if True:
+        import tuplelog
+        with tuplelog.open() as process:
+            if not process.restored_checkpoint:
+                process.suspend(b"state")
+    """
+    script = f'"$0" -c "$1" {separator} tuplelog tuple put result'
+    run_job(job_cluster, space, "--", "sh", "-c", script, sys.executable, model)
+    output = run_command("job", "logs", "--cluster", str(job_cluster), find_job(job_cluster, space))
+    assert output.count("next stage") == separator.count("next stage")
+    with tuplelog.open(job_cluster, space, "observer") as observer:
+        assert observer.read_all(("result",)) == [("result",)]
+
+
 def test_no_call_comes_between_the_copy_of_a_checkpoint_and_its_position(process: Process) -> None:
     class State(dict[str, int]):
         def items(self) -> Any:

@@ -82,6 +82,10 @@ pub use tuplelog_protocol::{limits, template, tuple};
 pub use tuplelog_session::{DivergenceCause, Error, OpenMode, RecoveryStatistics};
 pub use variables::{ArrayLayout, ArrayView, CheckpointBuilder, Variables};
 
+/// The exit code of a program after [`Process::suspend`]: `EX_TEMPFAIL`. A job script would take 0 for a
+/// complete run, and start its next stage.
+pub const SUSPENDED_EXIT_CODE: u8 = 75;
+
 /// The result of an open or a call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

@@ -102,7 +102,7 @@ fn suspend_deletes_the_restart_directory() {
         let directory = BUILD_DIRECTORY.join(format!("temporary-{case}"));
         fs::create_dir(&directory).unwrap();
         Program::start(cluster.create_command("host-c", case).arg(case).env("TMPDIR", &directory))
-            .expect_success();
+            .expect_exit(75);
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
     }
 }

@@ -133,6 +133,19 @@ impl ControlState {
         Ok(())
     }
 
+    /// Refuses the open of a further handle after the `suspend` of the worker's own process. The next stage
+    /// of a job script would otherwise publish an incomplete result.
+    pub(super) fn check_owner_is_not_suspended(&self, open: &Open) -> Result<(), Refusal> {
+        let owner = open.worker.and_then(|owner| self.get_process(owner));
+        match owner.filter(|owner| owner.state == ProcessState::Suspended) {
+            Some(owner) if open.assignment.is_none() => Err(Refusal::Invalid(format!(
+                "cannot open {:?}: {:?}, the process of this worker, has called `suspend`, so the worker must exit",
+                open.name, owner.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Notes whether the further handle `id`, which a worker has just opened, has a new name.
     pub(super) fn record_handle_name(&mut self, id: ProcessId) {
         let handle = &self.tables.processes[&id];

@@ -337,6 +337,9 @@ impl ControlState {
         if self.format >= 5 {
             self.check_job_is_not_suspended(&open)?;
         }
+        if self.format >= 7 {
+            self.check_owner_is_not_suspended(&open)?;
+        }
         let id = match existing {
             Some(id) => id,
             // An assignment names a process that existed, so its space has been deleted.

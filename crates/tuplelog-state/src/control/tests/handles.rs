@@ -84,6 +84,20 @@ fn owner_cannot_finish_after_the_suspend_of_a_further_handle() {
 }
 
 #[test]
+fn worker_opens_no_further_handle_while_its_own_process_is_suspended() {
+    let (mut state, workers) = start_job(1, 1);
+    let process = state.open_worker(&workers[0]).unwrap().process;
+    let manifest = build_manifest(1, 1, 1);
+    state.run_command(ControlCommand::CommitFinalCheckpoint { process, manifest }).unwrap();
+
+    assert!(matches!(state.open_handle(&workers[0], "next-stage"), Err(Refusal::Invalid(_))));
+    assert_eq!(state.find_process_id(SPACE, "next-stage"), None);
+
+    state.open_worker(&workers[0]).unwrap();
+    state.open_handle(&workers[0], "next-stage").unwrap();
+}
+
+#[test]
 fn replaced_worker_can_neither_open_nor_spawn_nor_finish() {
     let (mut state, workers) = start_job(1, 1);
     let tile = state.open_handle(&workers[0], "tile").unwrap().process;
