@@ -69,7 +69,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Stored formats](stored-formats.md)
 - [Fencing the storage of a server](storage-fencing.md)
 - [Locks, markers and ballast on the file systems of a lab](stale-locks.md)
-- [Storage at the depth of the mission](depth.md)
+- [Storage at the target depth](depth.md)
 - [Smaller indexes, and a faster first use](index-size.md)
 - [Indexes by tag, and builds that do not grow](indexes-by-tag.md)
 - [Limits and disks on real clusters](limits-and-disks.md)
@@ -130,13 +130,13 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [How the benchmarks generate load and verify it](benchmarks.md)
 - [Running Valkey at its best](peers.md)
 - [Baseline](baseline.md)
-- [Recovery at the mission's size, on one machine](recovery-at-scale.md)
+- [Recovery at the target size, on one machine](recovery-at-scale.md)
 - [The rack failure on one machine: where the time went](rack-recovery.md)
 - [Recovery on one machine, with peer checkpoints and standbys](recovery-measurements.md)
 - [Runs on separate machines](separate-machines.md)
 - [The ensemble benchmark on separate machines](ensemble.md)
 - [The first run with 1 TB live, and what is still open](one-terabyte.md)
-- [The run at the mission's size](full-size.md)
+- [The run at the target size](full-size.md)
 - [Past figures: one machine](figures-one-machine.md)
 - [Past figures: recovery on one machine](figures-recovery.md)
 - [Past figures: separate machines](figures-separate-machines.md)

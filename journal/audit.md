@@ -142,7 +142,7 @@ The fault schedules found nothing. Directed probes found two wrong answers and a
 and that a client stayed connected to a paused server whose successor was serving. The wrong answers needed a worker whose calls do
 not depend on its results; in the workloads, the call hash would have hidden them behind a `Divergence`.
 
-Tried once by hand under `gfortran -Ofast`: `stop` restarts the worker, a partial line survives, `0.0` matches no subnormal, and a
+Tried once under `gfortran -Ofast`: `stop` restarts the worker, a partial line survives, `0.0` matches no subnormal, and a
 `transfer` with a nested allocatable array is refused. One with only an allocatable scalar and a `character(:)` is still accepted.
 
 ## Changed programs, branches and aging
@@ -178,7 +178,7 @@ Again the schedules found nothing, and directed variants of the known faults did
 The first four are fixed, and their probes pass. The last remains, and the docs now state it. The fix of the hold has a cost: a worker
 that opens a new handle before its replay ends stalled its job for 65 s at each resume. That timeout was then halved.
 
-Tried by hand without a finding: a worker whose agent directory is hidden or read-only; Fortran bounds of allocatable, pointer, component and dummy arrays; a forked child that checkpoints
+Tried without a finding: a worker whose agent directory is hidden or read-only; Fortran bounds of allocatable, pointer, component and dummy arrays; a forked child that checkpoints
 beside its parent; a branch that is killed, run twice, or raced by a take, a resume or a restart of every server; accepted divergences
 in each collective and across the chunk threshold; the loss of a machine during the hold; and a branch of a job of 7501a6a with a
 broadcast in flight.

@@ -19,7 +19,7 @@ Each half-broken machine had its own rule, and the rules had three gaps.
 | The age and the loss of real requests, as first designed | Not built. A take may block for hours and a chunk leader holds a flush for seconds, so the server would have to acknowledge each request. An idle machine, or an evicted server, has none. |
 | Retransmission counters of TCP | Not built. Calls travel in datagrams, congestion retransmits too, and a pause has none. |
 | Every worker probes | Not built: 6,400 x 9 KiB a second at one slow server. |
-| **Agents and servers probe in turn; a worker probes after a failed connection** | Chosen. 5 probes a second from each prober are 200 a second and 1.8 MB/s at each server, at the mission's size and at ten times that. |
+| **Agents and servers probe in turn; a worker probes after a failed connection** | Chosen. 5 probes a second from each prober are 200 a second and 1.8 MB/s at each server, at the target size and at ten times that. |
 
 Loss needs no measure of its own: on TCP it is a delay of 200 ms. Pauses do: a machine that is stopped for 450 ms of every 500 sends its probe
 when it runs, and gets the echo in 1 ms. So the lateness of the probe timer is added to every link.
@@ -27,7 +27,7 @@ when it runs, and gets the echo in 1 ms. So the lateness of the probe timer is a
 What went wrong, in order:
 
 1. **Probes saturated the server that they measured.** A slow link was probed again 20 times a second at full size. In the simulator, 59
-   probers then filled a link of 4 MiB/s, and the server stayed evicted after its fault. At the mission's size that is 147 MB/s. Of the first
+   probers then filled a link of 4 MiB/s, and the server stayed evicted after its fault. At the target size that is 147 MB/s. Of the first
    24 seeds with 20 servers, 14 failed; with the threshold of load scaled to the simulated links, 6 of about 30 did. Further probes of a slow link are
    now empty, and at most one per turn.
 2. **One wait in a queue was a slow link** for a whole window, and such links, each from another prober, added up against one server. That

@@ -92,7 +92,7 @@ with 500, against about 95 during the old repair. Uncapped they kept their rate,
 
 More shards did not slow a recovery: `bench rack-failure` with 1,600 processes took 21.6, 14.9 and 13.8 s with 40, 253 and 500 (one run each).
 Every heartbeat reply carries every route, so above 20 servers the default stops growing until it meets 2 per server. Ten GB per shard
-would have meant 5,000 shards at ten times the mission; that was not tried.
+would have meant 5,000 shards at ten times the target size; that was not tried.
 
 ## Followers that lag
 

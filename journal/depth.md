@@ -1,4 +1,4 @@
-# Storage at the depth of the mission
+# Storage at the target depth
 
 ## Problem
 
@@ -131,11 +131,11 @@ One verified run in each column. The first three had an idle machine with 32 cor
 | Puts that return early and overlap across shards | A model check found four ordinary programs whose results change. |
 | Ordered write-behind puts | Correct, and 1.35-1.58 times on `mixed`, but only because it reads the key that it has just put. `put_and_take_each` and `start_exchange` already offer that. |
 | A reply before the commit | The death of a leader would restart a survivor. |
-| Direct delivery between workers | P4 would depend on determinism, for 3% at the mission's rate. |
+| Direct delivery between workers | P4 would depend on determinism, for 3% at the target rate. |
 
 ## Open
 
 - The cleaner orders files by bytes alone. A segment of 35-byte tuples is half headers, so it looks worth cleaning, although each moved row costs more in increments than it frees.
 - The logs of a server replace their chains independently, and under even load at about the same time.
-- Chunk shards write their whole state into each increment: about 240 MB per server with the mission's sizes, by estimate.
+- Chunk shards write their whole state into each increment: about 240 MB per server with the target sizes, by estimate.
 - No run had 25,000 files; the quota of 24 GB gives about 1,000. A unit test has 2,300.

@@ -4,7 +4,7 @@ These are runs of 0.1.0 and of early builds of 0.2.0. [Performance](../docs/refe
 
 `tuplelog bench depth --tuples COUNT --disk-quota 24GB --seconds 5` on one idle virtual machine with 32 AMD EPYC cores. Its one disk writes
 1.1 GB/s and is mounted with `discard`. One server holds 6 tuple shards, with one replica each. The tuples that fill it have about 35 bytes, so it has
-the mission's number of tuples, but not its bytes or files. Each column is one verified run. Only the third has the present limit on how far the cleaner runs ahead of file removals.
+the target number of tuples, but not its bytes or files. Each column is one verified run. Only the third has the present limit on how far the cleaner runs ahead of file removals.
 
 | Tuples | 5 million | 16 million | 50 million | 50 million, `--threads 5` | 150 million, 48 GB |
 |---|---|---|---|---|---|

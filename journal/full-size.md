@@ -1,4 +1,4 @@
-# The run at the mission's size
+# The run at the target size
 
 800 worker machines of one core with 8 processes each, and 40 servers of 5 cores with one tuple shard each, in 20 racks. The rack that fails has 2 servers and
 320 workers, which get SIGSTOP. All three runs used the same machines, one after the other, each with empty disks. A rehearsal at a tenth of the size passed first:

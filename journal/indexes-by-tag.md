@@ -31,7 +31,7 @@ Old logs must give the same bytes as old snapshots, so a logged `PartitionIndexe
 
 ## Measurements
 
-`measure_tuple_state 8300000`, which is one shard of the mission, with every tuple under one tag: the worst case for the new set. One run of
+`measure_tuple_state 8300000`, which is one shard at the target size, with every tuple under one tag: the worst case for the new set. One run of
 each on a machine at load 25, so only large differences count.
 
 | | Before | After |

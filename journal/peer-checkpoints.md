@@ -4,7 +4,7 @@
 
 Every checkpoint was written to the disks of three servers, and a server has 320 workers. With 10 MB per process,
 `bench rack-failure --processes 960 --servers 3` recovered in 74 to 75 s, from checkpoints as old as the run. At 100 MB
-every 25 s, the mission would need 77 GB/s of server writes. The worker machines have 40 times the network cards, and
+every 25 s, the target workload would need 77 GB/s of server writes. The worker machines have 40 times the network cards, and
 the log makes any prefix of the history a valid starting point, so a checkpoint on them needs no durability.
 
 ## From the worker to its agent

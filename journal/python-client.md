@@ -2,8 +2,7 @@
 
 ## One wheel with a module and a command
 
-A Python user should need one `pip install`. Maturin builds an extension module or a binary, not both
-(PyO3/maturin issue 368).
+A Python user should need one `pip install`. Maturin builds an extension module or a binary, not both.
 
 | Option | Problem |
 |---|---|
@@ -17,7 +16,7 @@ Only the last was built. `pip install git+file://...` took 2 min 11 s and 18 CPU
 64 ms. A source distribution would lack the sources of the command, so install from git or from a wheel.
 
 CI does not build the wheel, which would be a second full build. It tests the module and the command of
-the workspace build. The wheel and the git install were each checked by hand, outside the checkout, with
+the workspace build. The wheel and the git install were each checked outside the checkout, with
 the example that kills a worker.
 
 ## Warnings without a deadlock

@@ -1,4 +1,4 @@
-# Recovery at the mission's size, on one machine
+# Recovery at the target size, on one machine
 
 ## Problem
 

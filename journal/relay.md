@@ -38,6 +38,6 @@ message; we did not count them. Waiting for more calls would add that wait to ev
 ## Decision
 
 No relay. It is 1 to 10% slower in the case that suits it best, with 20 servers it has almost nothing to combine, and its
-failure would stall 8 workers. It did lower the p99 by 4 to 7 ms, and it would save descriptors at ten times the mission.
+failure would stall 8 workers. It did lower the p99 by 4 to 7 ms, and it would save descriptors at ten times the target size.
 Shared memory instead of Unix sockets would remove most of the hop, which by these figures leaves a gain below 10%.
 `put_many` and `take_many` give 3x.

@@ -23,7 +23,7 @@ input. Every name, option, variable and JSON key of the interface was present.
 
 ### Suspension
 
-The lead was a harmless symptom: one extra checkpoint after a resume. A lease renewal returned a
+The first sign was a harmless symptom: one extra checkpoint after a resume. A lease renewal returned a
 boolean from the map of whichever server answered, and that map could predate the resume. The worker
 then believed that it had served the current suspension, until a renewal returned false about 2 s
 later. A real suspension in that interval got no checkpoint. Nothing was lost, but a batch job would

@@ -9,7 +9,7 @@ only whether the job finished.
 ## The model
 
 Twenty servers and 40 agents run a ring of 40 workers, with a step of 250 ms. Bytes are scaled down, to a quota of 8 MiB. The ratio
-of writes to quota is kept near the mission's 1% per second, and ballast tuples bring the disks to 40 to 70%.
+of writes to quota is kept near the target's 1% per second, and ballast tuples bring the disks to 40 to 70%.
 
 | Choice | Why |
 |---|---|

@@ -38,10 +38,10 @@ all the time with 100 puts. Before the fix it had blocked the cluster; now it ex
 an intended restore. So a replica now defers only if it has
 restarted since the restore: it opened with a marker. And a server that has had a map stays up when it
 is refused. An added server that runs through an intended restore thus retires the restored replicas as before, and the restore has to be repeated without it. If it was
-paused meanwhile, that loses the writes since the restore: a second tester lost a cluster with 100 puts so, in 3 of 3 runs.
+paused meanwhile, that loses the writes since the restore: a second model lost a cluster with 100 puts so, in 3 of 3 runs.
 The test that expected its exit was wrong, and now expects that.
 
-That correction at first also took a later boot number as proof of a restart, which covered reboots. The second tester showed that it counted a boot in which the
+That correction at first also took a later boot number as proof of a restart, which covered reboots. The second model showed that it counted a boot in which the
 old copies had only waited, and again read none of 100 puts. Only the marker counts now.
 
 **Cost.** A few bytes for each replica in a heartbeat. An old disk whose former peers are all down is retired only when a placement arrives.

@@ -1,6 +1,6 @@
 # A branch or an export failed while one follower lagged
 
-**Found by** a model that followed up a lead of the first testers, and reproduced it on three servers.
+**Found by** a model that investigated an observation of another model, and reproduced it on three servers.
 
 **How it showed.** One server was cut off from its peers, but not from the client. `tuple export` failed in 5 of 5 attempts with "a tuple is gone, or a replica
 lags; try again". `job branch` has the same code, and `tuple list` showed live tuples without their fields.

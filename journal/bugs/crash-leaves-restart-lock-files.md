@@ -40,4 +40,4 @@ workers have no writable rendezvous directory, as in a cluster with seeds. That 
 **Cost.** Two hidden files for a handle with several paths, and two appends for each new path; not measured. The first use of a path other than
 `restart_path` now waits while the file system of the rendezvous directory hangs.
 
-**Test.** `successor_removes_the_lock_files_of_a_crash`, in `restart_file::tests`. The job of the tester now finishes its 40 steps.
+**Test.** `successor_removes_the_lock_files_of_a_crash`, in `restart_file::tests`. The reported job now finishes its 40 steps.

@@ -26,7 +26,7 @@ further handles or shell commands must stop its daemons too, and fails if one th
 
 **A regression,** found by a model that tested this second fix. In `exec 2> >(grep -v warning)`, `grep` ends as an orphan with code 1 if no line is left. A shell
 worker then ran five times, and took five tasks. A failure now counts only for an orphan in another session, or for one that still ran at the exit of the worker
-and read a file or `/dev/null`, as a background command does. Counting only `/dev/null` missed `model < input &`, as another tester found. One that has failed before that exit goes unnoticed, as in a pipeline.
+and read a file or `/dev/null`, as a background command does. Counting only `/dev/null` missed `model < input &`, as another model found. One that has failed before that exit goes unnoticed, as in a pipeline.
 The test is `exit_code_of_an_output_filter_does_not_fail_its_worker`.
 
 **Failed attempt at one rule for all forms.** The shim counted every code 0 without any open as a failure. Both open cases then failed their jobs, as they

@@ -1,6 +1,6 @@
 # Initial servers with one name waited without a stated cause
 
-**Found by** a model that followed up a lead of the first testers, and reproduced it on three servers.
+**Found by** a model that investigated an observation of another model, and reproduced it on three servers.
 
 **How it showed.** Three servers had no `--name`, on machines with one host name. The cluster never served, while `status` said that "3 of its 3 initial servers have registered".
 
@@ -8,7 +8,7 @@
 
 **Fix.** `status` counts names, and says to restart the servers with distinct ones. The cluster then serves, with the same directories.
 
-**The rest of the lead** was that `run` outlived SIGTERM there. That is intended: a submission that has been sent may still commit, and `run` must then suspend its job. A second signal ends it.
+**The rest of the report** was that `run` outlived SIGTERM there. That is intended: a submission that has been sent may still commit, and `run` must then suspend its job. A second signal ends it.
 
 **Cost.** None.
 

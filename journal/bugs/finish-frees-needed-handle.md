@@ -9,6 +9,6 @@ without `--force`. The resumed job gets `AlreadyFinished`, and fails for good.
 
 **Fix.** The summary of a retained handle names its owner, so the command needs `--force`.
 
-**Test.** `summary_of_a_finished_handle_has_its_owner_while_the_log_is_kept`. The tester's scenario passes on real processes.
+**Test.** `summary_of_a_finished_handle_has_its_owner_while_the_log_is_kept`. The reported scenario passes on real processes.
 
 **Cost.** None.

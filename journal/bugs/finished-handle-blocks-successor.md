@@ -47,6 +47,6 @@ before the `finish` but was not yet durable then (`successor_opens_a_refused_nam
 A process that agents start is [freed at once](spawning-handle-blocks-successor.md), even if a worker has opened it as a further handle. A hold awaits a handle that finished before the last commit only once it is open again, so a changed
 program that [opens it late](late-handle-mixes-programs.md) can diverge after other processes have continued.
 
-**A cost that a tester found later.** The hold after a resume awaits a handle that finished after the last checkpoint. If its name contains the incarnation or
+**A cost that a model found later.** The hold after a resume awaits a handle that finished after the last checkpoint. If its name contains the incarnation or
 a random number, no worker opens it again, and a new command fails after 30 s, before any new call. 0.3.0 resumed that job. It stays so: the cluster cannot tell
 such a name from a changed program that omits the handle, and the manual allows `incarnation` only in messages. The changelog has the upgrade step.

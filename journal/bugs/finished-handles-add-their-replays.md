@@ -14,7 +14,7 @@ would reach 20 s, and the replay takes longer than the download. The elapsed tim
 A threshold of 5 s for each handle had filled the disks. So a flush of over 64 KiB now [reserves its space](pressure-drops-checkpoint-of-finished-handle.md).
 That workload, with 4 workers, 14 tasks of 7 s and 15 MB each, and a quota of 256 MiB, took 100 s with and without checkpoints of the own process.
 
-**Test.** `finish_flushes_a_checkpoint_once_the_replays_of_several_handles_are_long`. The tester's recovery takes 18 s.
+**Test.** `finish_flushes_a_checkpoint_once_the_replays_of_several_handles_are_long`. The reported recovery takes 18 s.
 
 **Cost.** A worker that saves no checkpoint of its own process keeps one for each further handle, until it finishes or the disk pressure would be `high`.
 

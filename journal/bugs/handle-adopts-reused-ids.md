@@ -17,7 +17,7 @@ which a worker of a deleted space got that refusal instead of `AlreadyFinished`.
 **A gap of the first fix,** found by a model that tested it: the request had only the id. Once the process that reused the id had finished, the answer was
 `Finished`, and the `finish` of the old handle returned success. The request now has the name and the space too.
 
-**A regression,** found by the same tester: a handle connects only to the servers that it uses, so the loss of the control majority took all connections
+**A regression,** found by the same model: a handle connects only to the servers that it uses, so the loss of the control majority took all connections
 of 1 to 7 of 40 handles. Their puts to healthy shards then waited, against P5. The server of the write is now also asked for its uptime. If it has run
 since before the last verification of the handle, no restore lies between. That trusts the monotonic clock of the client, which stops while its machine sleeps.
 

@@ -10,7 +10,7 @@ process due. The handles that were created before its second idle flush [stay un
 
 **Fix.** The OS processes of a worker share that count through a file in the directory of the agent, which removes it with the worker.
 
-**Test.** `finished_handles_of_a_child_make_checkpoints_of_its_worker_due`. The tester's 400 tasks take 17 s.
+**Test.** `finished_handles_of_a_child_make_checkpoints_of_its_worker_due`. The reported 400 tasks take 17 s.
 
 **Cost.** A few system calls for each `finish` and each checkpoint of the own process, and at most every 10 ms in `is_checkpoint_due`.
 

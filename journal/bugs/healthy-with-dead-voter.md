@@ -13,4 +13,4 @@ the members of a placement, not among the retiring ones. The next loss left two 
 
 **Cost.** `healthy` comes a fraction of a second later.
 
-**Test.** `replaced_store_is_a_problem_while_it_is_down_and_may_still_vote`. The tester's script lost shards in 3 of 3 runs before the fix, and in 0 of 4 after it.
+**Test.** `replaced_store_is_a_problem_while_it_is_down_and_may_still_vote`. The reproduction script lost shards in 3 of 3 runs before the fix, and in 0 of 4 after it.

@@ -4,7 +4,7 @@
 
 **How it shows.** A further handle runs a task on another handle, saves a durable checkpoint after it, and finishes. The job is suspended and resumed.
 The unchanged program does not open the handle of the task again, and the hold waits 30 s for it. That timeout restarts at each crash and each change
-of the control leader, so the tester's fault campaign stalled twice for over 70 s.
+of the control leader, so the fault campaign stalled twice for over 70 s.
 
 **Cause.** `list_replayed_handles` compares each `finish` with the commits of the own process and of the unfinished handles. It ignores the commits of
 retained handles.

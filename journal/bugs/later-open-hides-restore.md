@@ -26,7 +26,7 @@ cluster in a space and deleting that. The record now has the id of its space, wh
 (`deleted_process_with_the_id_of_a_lost_handle_does_not_hide_a_restore`).
 
 **Rejected.** A separate request before the open: a busy worker is often between the two when the servers stop. The token of the open instead of the name,
-as the tester suggested: a finished process does not keep its token.
+as the model that found it suggested: a finished process does not keep its token.
 
 **Cost.** A worker reads a local file in each open, and writes it in each `finish` too; not measured. Wire version 6 has one more request. After such a restore,
 a worker cannot recover by opening its process again, and must exit.

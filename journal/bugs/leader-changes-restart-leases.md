@@ -1,6 +1,6 @@
 # Changes of the control leader postponed a recovery without bound
 
-**Found by** the developers, who had documented it, and reproduced by a model that tested the recovery deadline.
+**Found by** the models that wrote the code, which had documented it, and reproduced by a model that tested the recovery deadline.
 
 **How it showed.** Each new control leader was paused after 6 s. The process of a dead machine resumed after 93 s, when
 the pauses ended.

@@ -1,6 +1,6 @@
 # `local start` kept server arguments that the servers had refused
 
-**Found by** a model that followed up a lead of the first testers.
+**Found by** a model that investigated an observation of another model.
 
 **How it showed.** After `local start -- --no-such-option`, every `local start` without server arguments failed with that option.
 

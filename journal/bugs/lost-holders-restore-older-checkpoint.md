@@ -1,6 +1,6 @@
 # A worker that is lost with both holders restores an older checkpoint
 
-**Found by** the developers, as the limit of peer checkpoints.
+**Found by** the models that wrote the code, as the limit of peer checkpoints.
 
 **How it shows.** The machine of a worker and its holders in two other racks are killed together. The successor restores the durable checkpoint, and replays the longer log. Nothing is lost.
 

@@ -12,7 +12,7 @@ returned after 60 s, and the job ran on. Under Slurm, the time limit would have 
 **Rejected.** Counting only a new minimum of the size: the flushes of new handles would still extend the suspension.
 
 **Cost.** A process that opens after the timeout may lose its flush, and replays more. Such a job still needed its whole timeout to suspend:
-the testers' jobs took 7.9 and 10.9 s with a timeout of 5 s, and 13 s with one of 10 s.
+the reported jobs took 7.9 and 10.9 s with a timeout of 5 s, and 13 s with one of 10 s.
 
 **Test.** `handles_that_open_and_finish_do_not_extend_a_suspension`.
 

@@ -15,6 +15,6 @@ that never opens its own process, exit code 0 does that too, if the worker has f
 Retaining the handle again at each restart was rejected: that voids its peer checkpoints, and a hold would no longer await it.
 
 **Tests.** `finish_of_the_owner_finishes_a_handle_that_only_an_earlier_worker_has_opened_again` and
-`exit_code_0_after_a_finish_ignores_a_handle_that_an_earlier_worker_has_opened_again`. The tester's scenario passes on real processes.
+`exit_code_0_after_a_finish_ignores_a_handle_that_an_earlier_worker_has_opened_again`. The reported scenario passes on real processes.
 
 **Cost.** One flag for each process in format 5. Until the owner finishes, the handle is listed as unfinished.

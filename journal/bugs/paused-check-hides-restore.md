@@ -8,7 +8,7 @@ them in two runs went on writing. None did if it was stopped before that put.
 **Cause.** The first write to a server waits for a ping on a verified connection. That answer had arrived before the restore, and was read after it. It verified
 a connection that was opened only then, and that one verified all later ones.
 
-**Wrong guess.** That the lead was false, because a local cluster never showed it. The servers must return on the same ports.
+**Wrong guess.** That the report was false, because a local cluster never showed it. The servers must return on the same ports.
 
 **Fix.** A check that took more than 2 s is repeated, at most twice, since every check is long on a slow link.
 

@@ -14,7 +14,7 @@ handle.
 every disk below `high`. The reservation also keeps simultaneous flushes from filling the disks, which the old test of the pressure allowed.
 
 **Tests.** `further_handle_flushes_a_checkpoint_that_saves_a_long_replay_before_its_finish`, which had asserted the bug, and
-`reservations_for_finishing_handles_together_cause_no_pressure`. The tester's recovery takes 1 s.
+`reservations_for_finishing_handles_together_cause_no_pressure`. The reported recovery takes 1 s.
 
 **Cost.** One request and one field in wire 6, and one round trip before such a flush.
 

@@ -1,6 +1,6 @@
 # A call of another thread came between the copy of a checkpoint and its position
 
-**Found by** a model that followed the leads of other testers, and did not write the client.
+**Found by** a model that investigated an observation of another model, and did not write the client.
 
 **How it showed.** One thread stored a transposed array of 128 MiB, and another took a tuple 20 ms later. Neither got the promised
 `RuntimeError`. The checkpoint had the state before the take and the position after it, so a recovery lost the tuple.

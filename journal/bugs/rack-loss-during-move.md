@@ -30,4 +30,4 @@ the old and the new five survive the rack.
 **Cost.** A stored membership has one more field, and the wire has one more list. When two replicas of a shard move at once, the first votes only when the second is current.
 
 **Test.** The tests of `tuplelog-replication/tests/cluster/racks.rs` lose each rack at every 25 ms of a move, a drain, a growth and a shrink. Each fails
-without its part of the fix. On real servers the tester's script failed in 3 of 3 runs before the fix, and in 0 of 5 after it.
+without its part of the fix. On real servers the reproduction script failed in 3 of 3 runs before the fix, and in 0 of 5 after it.

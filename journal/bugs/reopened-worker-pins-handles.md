@@ -15,7 +15,7 @@ later incarnation has created a new handle after two commits. The enclosing hand
 | Detach only at the open of another OS process | A program that opens its process again after an exception would again get `AlreadyFinished` in its replay. |
 | Three commits alone | The program can save those before it reaches the open of the handle. |
 
-**Test.** `two_opens_of_the_owner_by_one_worker_free_a_handle_that_both_have_skipped`. The tester's 30 batches take 31 s.
+**Test.** `two_opens_of_the_owner_by_one_worker_free_a_handle_that_both_have_skipped`. The reported 30 batches take 31 s.
 
 **Cost.** Two integers for each process in format 5.
 
@@ -25,4 +25,4 @@ if its task is still pending after both opens, and it reaches the handle only af
 **A regression of the first version**, found by a model that tested it and did not write it. Every restart detaches the handles, which the fix had
 overlooked. After one kill, a successor with a thread pool freed a log before its slow thread had replayed it, and restarted forever. Now a restart keeps the
 logs as before, and one further open, as after a reboot, does too.
-A second tester showed that a promotion still counted as such an open (`promotion_keeps_a_handle_that_an_open_of_the_owner_has_detached`).
+A second model showed that a promotion still counted as such an open (`promotion_keeps_a_handle_that_an_open_of_the_owner_has_detached`).

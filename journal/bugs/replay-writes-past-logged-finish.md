@@ -9,11 +9,11 @@ diverged only afterwards. Five tuples were lost, and the original program then g
 
 **Fix.** Any step or join past the frontier of a handle that has ever finished is a `Divergence`, before a request is sent.
 
-**Test.** `call_in_place_of_the_finish_of_a_further_handle_diverges`. The tester's scenario passes on real processes.
+**Test.** `call_in_place_of_the_finish_of_a_further_handle_diverges`. The reported scenario passes on real processes.
 
 **Cost.** A program that restores the last checkpoint of a handle must make the same calls before the `finish`. A loop that drains with
 `try_take` polls once more after that restore, which the first version refused. So up to 16 calls with a timeout find nothing there, without a request
-(`poll_after_the_last_checkpoint_of_a_finished_handle_finds_nothing`). At first that included reads, and another tester got a wrong total from a `try_read` that
+(`poll_after_the_last_checkpoint_of_a_finished_handle_finds_nothing`). At first that included reads, and another model got a wrong total from a `try_read` that
 denied an existing tuple. A read there is a `Divergence` again (`read_after_the_last_checkpoint_of_a_finished_handle_diverges`). So is
 [a take that had matched](repeated-poll-denies-a-tuple.md).
 

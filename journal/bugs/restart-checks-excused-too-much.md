@@ -1,6 +1,6 @@
 # The checks of restarts excused too much
 
-**Found by** a model that read the test tools and did not write them, after testers had seen live workers killed while every check passed.
+**Found by** a model that read the test tools and did not write them, after other models had seen live workers killed while every check passed.
 
 **How it showed.** It did not. These restarts passed:
 

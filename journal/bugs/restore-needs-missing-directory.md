@@ -1,6 +1,6 @@
 # `restore_file` failed where the directory of the file was missing
 
-**Found by** a model that followed up the leads of other testers.
+**Found by** a model that investigated an observation of another model.
 
 **How it showed.** A program called `restore_file("output/restart.bin")` first, and created `output/` at its first
 write. Its first start worked, and its recovery on another machine failed every time.

@@ -1,6 +1,6 @@
 # `run --resume` ran with a variable that it did not name
 
-Found by a model that followed the leads of other testers.
+Found by a model that investigated an observation of another model.
 
 **How it showed.** A job had `--env VISCOSITY=5`. The same command without it resumed the job with that value, and said nothing.
 

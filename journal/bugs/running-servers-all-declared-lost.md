@@ -20,5 +20,5 @@ running server that is lost (`replica_that_is_rebuilt_in_place_is_no_part_of_the
 
 **Test.** `servers_that_are_declared_lost_while_they_run_are_no_part_of_a_majority`.
 
-**A regression of the second fix,** found by another tester: it subtracted the declared server from the number of current voters even if that server was cut
+**A regression of the second fix,** found by another model: it subtracted the declared server from the number of current voters even if that server was cut
 off, and so not among them. The status now lists those voters, and the test has that case.

@@ -14,6 +14,6 @@ handle for a restart, and held the job. That hold awaited the own process, whose
 **The next standby brought that hold back.** A model that followed up a lead paused a promoted worker until it had a standby itself. The worker then promoted
 three further handles, which took 2.2 s instead of 0.02 s in one of three runs: its next lease renewal ended the hold. No answer was wrong.
 
-The lead blamed `has_promoted_worker`, which was a wrong guess. Every open or promotion counted as a restart while the process had a standby, whoever sent it. Now
+The report blamed `has_promoted_worker`, which was a wrong guess. Every open or promotion counted as a restart while the process had a standby, whoever sent it. Now
 only one of that standby does (`second_handle_of_a_promoted_standby_starts_no_hold_beside_the_next_standby`). The guess did apply to
 [two other rules](control-shard-misses-standby-handles.md).

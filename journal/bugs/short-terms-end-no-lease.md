@@ -1,6 +1,6 @@
 # Control leaders that each last under 2 s end no lease
 
-**Found by** the developers, as the limit of [the inherited leases](leader-changes-restart-leases.md).
+**Found by** the models that wrote the code, as the limit of [the inherited leases](leader-changes-restart-leases.md).
 
 **How it shows.** With a new leader every 1.5 s, the processes of a dead machine have not moved after 60 s. It was shown with the service alone.
 

@@ -15,4 +15,4 @@ in 1 of 6 further runs, and in 2 of 3 where `tee` was ended 50 ms earlier.
 **Tests.** `sigterm_suspends_the_job_although_it_also_ends_the_reader_of_the_output` gets 141 without the fix.
 `closed_pipe_without_a_signal_ends_run_and_the_job_continues` covers `head`.
 
-**Wrong guess.** The lead named Ctrl-C. It gave 130 and a running job in 5 of 5 runs, as documented.
+**Wrong guess.** The report named Ctrl-C. It gave 130 and a running job in 5 of 5 runs, as documented.

@@ -1,6 +1,6 @@
 # A slow link delays a call or a second recovery beyond 60 s
 
-**Found by** the developers, in benchmarks and in the fault harness.
+**Found by** the models that wrote the code, in benchmarks and in the fault harness.
 
 **How it shows.** A worker that reads 16 MiB at 1 Mbit/s has not completed the call after 60 s, and stays beside a free machine. With checkpoints of 16 MiB at 2 Mbit/s, a process
 that loses its machine after 35 s and again 20 s into its replay has made no new call 60 s after the first loss. Both pass without the limit.

@@ -8,5 +8,5 @@ s with 0.2.0.
 **Cause.** [An expired process now stays open and assigned](expired-worker-killed-without-successor.md), and
 `Suspensions::take_ended` did not treat it as pending.
 
-**Fix.** A suspension ends without an expired process that gets no slot (e737b76). The tester had used an earlier build, and its script
+**Fix.** A suspension ends without an expired process that gets no slot (e737b76). The model that found it had used an earlier build, and its script
 now passes.

@@ -9,7 +9,7 @@ and the job stays `running` without an event.
 worker, which here is the opener. Nothing supervises a worker that was started by hand.
 
 **Fix.** The client can tell the two apart: a worker descends from the shim of its process. Each shim has the cluster, the space and the name in its environment. An
-`open` without an assignment searches its ancestors for that entry, and fails with a configuration error before it sends anything. The job of the tester now fails,
+`open` without an assignment searches its ancestors for that entry, and fails with a configuration error before it sends anything. The reported job now fails,
 and the error names the variable. Taking the lost variables from the shim was not built: the wrapper may also hide the paths that they name.
 
 **Cost.** An `open` outside a worker reads two files of `/proc` for each ancestor; not measured.
