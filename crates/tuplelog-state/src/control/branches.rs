@@ -132,6 +132,9 @@ impl ControlState {
             copy.groups = original.as_ref().map(|it| it.groups.clone()).unwrap_or_default();
             let Some(original) = original else { continue };
             copy.is_cooperative = original.is_cooperative;
+            if self.format >= 7 {
+                copy.asking_incarnation = original.asking_incarnation.min(copy.incarnation);
+            }
             copy.has_only_own_handle = original.has_only_own_handle;
             copy.worker = worker;
             copy.sole_worker = worker.filter(|_| original.sole_worker.is_some());

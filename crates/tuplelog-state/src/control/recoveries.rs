@@ -104,9 +104,7 @@ impl ControlState {
         id: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<(), Refusal> {
-        if self.replace_checkpoint(id, manifest)?
-            && !self.tables.processes[&id].has_asked_for_suspension()
-        {
+        if self.replace_checkpoint(id, manifest)? && !self.is_expected_to_suspend(id) {
             self.stop_awaiting_checkpoint(self.get_supervising_job(id), id);
         }
         Ok(())

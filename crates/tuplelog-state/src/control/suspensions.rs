@@ -39,6 +39,27 @@ impl ControlState {
         self.tables.cluster.advance_map_version();
     }
 
+    /// Returns whether a suspension waits for the `suspend` of process `id`, and for no other checkpoint.
+    pub(super) fn is_expected_to_suspend(&self, id: ProcessId) -> bool {
+        let process = &self.tables.processes[&id];
+        match self.format {
+            ..7 => process.has_asked_for_suspension(),
+            7.. => process.asking_incarnation > Incarnation(0),
+        }
+    }
+
+    /// Stops expecting a `suspend` of the processes that `job` awaits and that have not asked
+    /// `is_suspend_requested` since its resume. Their program may have changed.
+    fn reset_asking_incarnations(&mut self, job: JobId) {
+        for id in self.get_awaited_processes(job).cloned().unwrap_or_default() {
+            if let Some(process) = self.tables.processes.get_mut(&id)
+                && !process.has_asked_for_suspension()
+            {
+                process.asking_incarnation = Incarnation(0);
+            }
+        }
+    }
+
     /// Shortens the suspension of `job`, if that has a longer timeout.
     pub(super) fn lower_suspension_timeout(&mut self, job: JobId, timeout: Duration) {
         let suspension = self.tables.jobs.suspensions.entry(job);
@@ -117,6 +138,10 @@ impl ControlState {
             return;
         }
         if self.list_unstoppable_handles(job).is_empty() {
+            let suspension = self.tables.jobs.suspensions.get(&job);
+            if self.format >= 7 && suspension.is_some_and(|it| !it.timeout.is_zero()) {
+                self.reset_asking_incarnations(job);
+            }
             return self.complete_suspension(job);
         }
         // Stopping such a handle would lose its work, so the job runs on.

@@ -241,6 +241,31 @@ fn checkpoint_of_a_successor_does_not_end_the_wait_for_the_suspend_of_its_progra
 }
 
 #[test]
+fn resumed_program_is_awaited_for_its_suspend_until_a_suspension_times_out() {
+    let (mut state, workers) = start_job(1);
+    let Opened { process, incarnation, .. } = state.open_worker(&workers[0]).unwrap();
+    let progress = RecoveryProgress::Cooperative;
+    state.run_command(ControlCommand::ReportRecovery { process, incarnation, progress }).unwrap();
+    state.change_first_job(SUSPEND).unwrap();
+    for expected_state in [JobState::Suspending, JobState::Suspended] {
+        let revision = state.get_job().revision;
+        state.run_command(ControlCommand::EndSuspension { job: JOB, revision }).unwrap();
+        state.change_first_job(JobChange::Resume).unwrap();
+        let worker = state.list_assignments(1).remove(0);
+        let incarnation = state.open_worker(&worker).unwrap().incarnation;
+        let progress = RecoveryProgress::Live;
+        state
+            .run_command(ControlCommand::ReportRecovery { process, incarnation, progress })
+            .unwrap();
+        state.change_first_job(SUSPEND).unwrap();
+
+        state.commit_manifest(process, build_manifest(incarnation.0, 1, 5)).unwrap();
+
+        assert_eq!(state.get_job().state, expected_state);
+    }
+}
+
+#[test]
 fn branch_keeps_the_groups_of_its_source() {
     let (mut state, workers) = start_job(2);
     let opened = workers.iter().map(|worker| state.open_worker(worker).unwrap());
