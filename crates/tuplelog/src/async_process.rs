@@ -87,6 +87,7 @@ impl AsyncProcess {
         dialer: Dialer,
         mut options: SessionOptions,
         WorkerEnvironment { group_position, agent_socket }: WorkerEnvironment,
+        has_shared_runtime: bool,
     ) -> Result<Self> {
         check_assignment(dialer.cluster().cluster_id(), &options)?;
         let shared_list_directory = (dialer.cluster().get_rendezvous_directory())
@@ -104,7 +105,7 @@ impl AsyncProcess {
         }
         crate::standby_handles::prepare_open();
         let session = Session::with_last_open_reader(options, Instant::now(), read_last_open)?;
-        let driver = SessionDriver::start(dialer, agent_socket, session);
+        let driver = SessionDriver::start(dialer, agent_socket, session, has_shared_runtime);
         let restored_checkpoint =
             driver.run(|_| Ok(()), |_, progress| progress.opened.take()).await?;
         let (id, incarnation) = {

@@ -140,13 +140,16 @@ impl OpenOptions {
         let (options, worker) = self.resolve_session(&read_environment)?;
         // A blocking handle is idle at times, so it must not hold the lock of a shared dialer.
         let dialer = self.create_dialer(self.get_shared_dialer()?.cluster().clone())?;
-        Process::open(AsyncProcess::open(dialer, options, worker), self.interrupt_hook.clone())
+        Process::open(
+            AsyncProcess::open(dialer, options, worker, false),
+            self.interrupt_hook.clone(),
+        )
     }
 
     /// Opens the process on the current tokio runtime. This fences its earlier incarnations.
     pub async fn open_async(&self) -> Result<AsyncProcess> {
         let (options, worker) = self.resolve_session(&read_environment)?;
-        AsyncProcess::open(self.get_shared_dialer()?, options, worker).await
+        AsyncProcess::open(self.get_shared_dialer()?, options, worker, true).await
     }
 
     fn get_shared_dialer(&self) -> Result<Dialer> {

@@ -149,11 +149,18 @@ pub(crate) struct SessionDriver {
     state: Arc<Mutex<State>>,
     pool: CheckpointPool,
     background_task: JoinHandle<()>,
+    /// Whether the runtime belongs to the program, so that nothing may run it between calls.
+    has_shared_runtime: bool,
 }
 
 impl SessionDriver {
     /// Must be called within a tokio runtime, which then runs the work between calls.
-    pub fn start(dialer: Dialer, agent_socket: Option<PathBuf>, session: Session) -> Self {
+    pub fn start(
+        dialer: Dialer,
+        agent_socket: Option<PathBuf>,
+        session: Session,
+        has_shared_runtime: bool,
+    ) -> Self {
         let pool = CheckpointPool::default();
         let state = Arc::new(Mutex::new(State {
             driver: Driver::new(dialer, session),
@@ -174,7 +181,7 @@ impl SessionDriver {
             }
             Poll::Pending
         }));
-        Self { state, pool, background_task }
+        Self { state, pool, background_task, has_shared_runtime }
     }
 
     pub fn create_checkpoint_buffer(&self) -> CheckpointBuffer {
@@ -219,7 +226,9 @@ impl SessionDriver {
             started
         };
         let mut guard = CallerGuard { state: &self.state, is_complete: false };
+        let mut poll_count = 0_u64;
         let result = poll_fn(|context| {
+            poll_count += 1;
             let mut state = self.lock();
             state.poll(context);
             match get_result(&started, &mut state.progress) {
@@ -230,6 +239,10 @@ impl SessionDriver {
             }
         })
         .await;
+        // A checkpoint or a replayed call completes at once, so a replay would starve the task of `AgentLink`.
+        if self.has_shared_runtime && poll_count == 1 && result.is_ok() {
+            tokio::task::yield_now().await;
+        }
         guard.is_complete = true;
         if matches!(result, Err(Error::ReplayComplete { .. })) {
             // The box keeps the future of every call small.

@@ -394,3 +394,44 @@ fn second_process_of_a_worker_resumes_from_a_holder() {
 
     assert_eq!(fixture.wait_for_restored_sum(2), 2);
 }
+
+/// The second incarnation saves a checkpoint in its replay, and then blocks its runtime.
+#[tokio::test]
+#[ignore = "this is the worker of another test"]
+async fn run_asynchronous_worker() {
+    let mut process = OpenOptions::new().open_async().await.unwrap();
+    let first_step = process.restored_checkpoint().map_or(0, |bytes| bytes[0]);
+    for step in first_step..40 {
+        match (process.incarnation().0, step) {
+            (2, 10) => process.checkpoint(vec![step]).await.unwrap(),
+            (2, 30) => {
+                std::fs::write("blocked", "").unwrap();
+                std::thread::sleep(Duration::from_secs(600));
+            }
+            _ => {}
+        }
+        process.put(tuple!["step", i64::from(step)]).await.unwrap();
+    }
+    process.take(&template!["stop"]).await.unwrap();
+    process.put(tuple!["restored", i64::from(first_step)]).await.unwrap();
+    process.finish().await.unwrap();
+}
+
+#[test]
+fn checkpoint_of_an_asynchronous_replay_reaches_the_agent_before_the_frontier() {
+    let cluster = TestCluster::start(1);
+    let directory = cluster.0.directory();
+    let mut command = cluster.build_command("run --space test --detach --");
+    command.arg(std::env::current_exe().unwrap()).current_dir(directory);
+    command.args(["--exact", "peer_checkpoints::run_asynchronous_worker", "--ignored"]);
+    Background::spawn(&mut command).expect_exit(0);
+    cluster.expect_exit("tuple read step 39", 0);
+    cluster.expect_exit("process restart worker-0", 0);
+    wait_until("the replay blocks", || directory.join("blocked").exists().then_some(()));
+
+    cluster.expect_exit("process restart worker-0", 0);
+
+    cluster.expect_exit("tuple put stop", 0);
+    let restored = cluster.open_process("observer").take(&template!["restored", FieldType::Int]);
+    assert_eq!(restored.unwrap().get_int(1).unwrap(), 10);
+}
