@@ -15,6 +15,8 @@ use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::replay_report::{ReplayReport, format_awaited_line};
 use tuplelog_protocol::space::Space;
 
+use crate::job_file::SEARCH_PATH_VARIABLES;
+use crate::report::print_notice;
 use crate::signals::StopSignals;
 
 /// Runs `arguments` with the variables that the agent gave to the worker, and with `open` read-only.
@@ -30,6 +32,7 @@ pub async fn replay_process(
     let mut command = Command::new(&arguments[0]);
     command
         .args(&arguments[1..])
+        .envs(list_job_variables(admin, process).await?)
         .env(environment::CLUSTER, cluster_path)
         .env(environment::SPACE, &process.space)
         .env(environment::PROCESS, &process.name)
@@ -72,6 +75,31 @@ pub async fn replay_process(
         );
     }
     Ok(())
+}
+
+/// Returns the variables that its job sets for the worker of `process`, and names those that the caller has with
+/// another value. Search paths come with the command, as in `job update`. A job may have copied the variables of
+/// the worker that submitted it, which name the files of an agent.
+async fn list_job_variables(
+    admin: &Admin,
+    process: &ProcessSummary,
+) -> anyhow::Result<Vec<(String, String)>> {
+    let Some((job, group_index)) = process.launch_group else { return Ok(Vec::new()) };
+    let group = admin.get_job_spec(job).await?.groups.into_iter().nth(group_index);
+    let mut variables = group.map(|group| group.launch.environment).unwrap_or_default();
+    variables.retain(|(name, _)| {
+        !SEARCH_PATH_VARIABLES.contains(&name.as_str()) && !name.starts_with("TUPLELOG_")
+    });
+    for (name, value) in &variables {
+        if std::env::var_os(name).is_some_and(|own_value| own_value != value.as_str()) {
+            print_notice!(
+                "tuplelog: the replay uses the job's value of {name}; for another, start its \
+                 command with `env {name}=VALUE`",
+                name = name.escape_debug()
+            );
+        }
+    }
+    Ok(variables)
 }
 
 /// Returns the lines that await the calls that the further handles of `owner` have made so far. Later calls of a

@@ -1,4 +1,4 @@
-//! `process replay` covers the further handles of other threads.
+//! `process replay` covers the further handles of other threads, and has the variables of the job.
 
 use std::process::{Command, Output};
 
@@ -57,9 +57,8 @@ fn replay_succeeds_only_if_a_detached_thread_repeats_the_log_of_its_handle() {
         let has_state = || cluster.get_json("process inspect model")["state"] == state;
         wait_until("the state of the handle", || has_state().then_some(()));
         let replay_with = |variable: &str, value: &str, expected_code: i32| {
-            let mut command = cluster.build_command("process replay worker-0");
-            command.envs((state == "finished").then_some(("FINISH", "1")));
-            expect_exit(run_with_worker(command.env(variable, value)), expected_code).1
+            let arguments = format!("process replay worker-0 -- env {variable}={value} env");
+            expect_exit(run_with_worker(&mut cluster.build_command(&arguments)), expected_code).1
         };
 
         assert!(replay_with("SAMPLE", "changed", 1).contains("the replay failed"));
@@ -96,8 +95,8 @@ fn replay_compares_the_puts_of_a_handle_whose_log_grows_past_the_own_log() {
     cluster.expect_exit("tuple take sample logged", 0);
 
     for (sample, expected_code) in [("logged", 0), ("changed", 1)] {
-        let mut command = cluster.build_command("process replay worker-0");
-        let output = run_with_test(command.env("SAMPLE", sample), test_name);
+        let arguments = format!("process replay worker-0 -- env SAMPLE={sample} env");
+        let output = run_with_test(&mut cluster.build_command(&arguments), test_name);
         let (_, error) = expect_exit(output, expected_code);
         assert_eq!(error.contains("the replay failed"), expected_code == 1, "{error}");
     }
@@ -129,5 +128,33 @@ fn replay_may_end_in_a_further_handle_after_the_last_call_of_the_own_log() {
     for (variable, expected_code) in [(None, 0), (Some(("SKIP", "1")), 1)] {
         let mut command = cluster.build_command("process replay worker-0");
         expect_exit(run_with_test(command.envs(variable), test_name), expected_code);
+    }
+}
+
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_environment_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let name = process.name().to_owned();
+    if name == "worker-0" {
+        process.spawn("child", std::env::args()).unwrap();
+    }
+    process.put(tuple![name.as_str(), std::env::var("SAMPLE").unwrap().as_str()]).unwrap();
+    let _ = process.take(&template!["stop"]);
+}
+
+#[test]
+fn replay_of_a_worker_or_its_child_has_the_variables_of_the_job() {
+    let cluster = TestCluster::start(1);
+    let run_program = |command: &mut Command| {
+        expect_exit(run_with_test(command, "replays::run_environment_worker"), 0).1
+    };
+    run_program(&mut cluster.build_command("run --space test --detach --env SAMPLE=logged"));
+    for name in ["worker-0", "child"] {
+        cluster.expect_exit(&format!("tuple read {name} logged"), 0);
+        let build_replay = || cluster.build_command(&format!("process replay {name}"));
+
+        assert!(!run_program(&mut build_replay()).contains("SAMPLE"));
+        assert!(run_program(build_replay().env("SAMPLE", "other")).contains("value of SAMPLE"));
     }
 }

@@ -133,6 +133,8 @@ pub struct JobSummary {
     /// The other jobs whose workers have spawned processes in it, directly or through further jobs. `None` for a
     /// submitted job, and for one from before control format 5.
     pub ancestor_jobs: Option<Vec<JobId>>,
+    /// The id and the space of its first direct or indirect child job that was deleted without having succeeded.
+    pub deleted_child: Option<(JobId, String)>,
 }
 
 /// Selects processes.
@@ -166,6 +168,8 @@ pub struct ProcessSummary {
     pub owner: Option<OwnerSummary>,
     /// The rank and the size that agents give it, until it has finished.
     pub group_position: Option<(u32, u32)>,
+    /// The job and the index of the group whose variables agents give its worker, until it is retired.
+    pub launch_group: Option<(JobId, usize)>,
     /// Its state.
     pub state: ProcessState,
     /// Its current incarnation.

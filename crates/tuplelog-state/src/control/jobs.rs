@@ -13,11 +13,13 @@ use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup};
 use tuplelog_protocol::message::Refusal;
+use tuplelog_protocol::space::Space;
 
 use super::ControlState;
 use super::events::EventLog;
 use super::feed::get_id_range;
 use super::groups::Groups;
+use super::spaces::iterate_ids;
 use super::verification::Verification;
 
 /// The `max_failure_count` of a job that `spawn` created.
@@ -78,6 +80,9 @@ pub(super) struct Job {
     /// See `JobSummary::ancestor_jobs`.
     #[serde(with = "AddedIn::<5>")]
     pub ancestor_jobs: Option<BTreeSet<JobId>>,
+    /// See `JobSummary::deleted_child`.
+    #[serde(with = "AddedIn::<7>")]
+    pub deleted_child: Option<(JobId, String)>,
 }
 
 /// The progress of a job in the state `Suspending`.
@@ -144,6 +149,7 @@ impl Job {
             started_groups: BTreeSet::new(),
             logged_commands: None,
             ancestor_jobs: None,
+            deleted_child: None,
         }
     }
 
@@ -169,6 +175,17 @@ impl Jobs {
     pub fn delete_jobs_of(&mut self, space: SpaceId) {
         self.records.retain(|_, job| job.space != space);
         self.suspensions.retain(|job, _| self.records.contains_key(job));
+    }
+
+    /// Returns the existing jobs of which `job` is a direct or indirect child.
+    fn collect_ancestors(&self, job: JobId) -> BTreeSet<JobId> {
+        let (mut ancestors, mut unvisited) = (BTreeSet::new(), vec![job]);
+        while let Some(id) = unvisited.pop() {
+            let ids = self.records[&id].ancestor_jobs.iter().flatten();
+            unvisited
+                .extend(ids.filter(|&id| self.records.contains_key(id) && ancestors.insert(*id)));
+        }
+        ancestors
     }
 
     pub fn insert(&mut self, job: Job) -> JobId {
@@ -255,6 +272,26 @@ impl ControlState {
         if let Some(known) = self.tables.jobs.get_mut(job).and_then(|it| it.ancestor_jobs.as_mut())
         {
             known.extend(ancestors);
+        }
+    }
+
+    /// Passes the outcome and the children of each job in `space`, which is about to be deleted, to its ancestors.
+    pub(super) fn transfer_jobs_to_ancestors(&mut self, space: &Space) {
+        let (jobs, finished) = (&mut self.tables.jobs, &self.tables.finished);
+        let ids = jobs.records.iter().filter(|(_, job)| job.space == space.id).map(|(id, _)| *id);
+        for id in Vec::from_iter(ids) {
+            let (job, ancestors) = (&jobs.records[&id], jobs.collect_ancestors(id));
+            let has_succeeded = job.state == JobState::Finished
+                && iterate_ids(&job.process_ids, ProcessId(0))
+                    .all(|id| finished.get(id).is_none_or(|it| it.late_failure.is_none()));
+            for (other_id, other) in &mut jobs.records {
+                if !has_succeeded && ancestors.contains(other_id) {
+                    other.deleted_child.get_or_insert_with(|| (id, space.name.clone()));
+                }
+                if let Some(known) = other.ancestor_jobs.as_mut().filter(|it| it.contains(&id)) {
+                    known.extend(ancestors.iter().filter(|&ancestor| ancestor != other_id));
+                }
+            }
         }
     }
 

@@ -184,6 +184,7 @@ impl ControlState {
                 .map(|process| process.name.to_string())
                 .collect(),
             ancestor_jobs: job.ancestor_jobs.clone().map(Vec::from_iter),
+            deleted_child: job.deleted_child.clone(),
         })
     }
 
@@ -226,6 +227,7 @@ impl ControlState {
     fn summarize_process(&self, id: ProcessId) -> Option<ProcessSummary> {
         let process = self.get_process(id)?;
         let last_failure = process.failures.last_failure.as_deref();
+        let get_launch_group = |it: &Process| it.job.zip(it.launch.as_ref()?.get_group_index());
         Some(ProcessSummary {
             id,
             space: self.tables.spaces.get(process.space).ok()?.space.name.clone(),
@@ -234,6 +236,7 @@ impl ControlState {
             origin_job: process.groups.job,
             owner: self.summarize_owner(id),
             group_position: self.get_group_position(id),
+            launch_group: self.get_process(process.worker.unwrap_or(id)).and_then(get_launch_group),
             state: process.state,
             incarnation: process.incarnation,
             agent: process.agent,
@@ -257,6 +260,7 @@ impl ControlState {
             origin_job: None,
             owner: self.summarize_owner(id),
             group_position: None,
+            launch_group: None,
             state: ProcessState::Finished,
             incarnation: process.incarnation,
             agent: None,

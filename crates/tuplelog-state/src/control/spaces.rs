@@ -145,6 +145,9 @@ impl ControlState {
             return if was_deleted { Ok(()) } else { Err(build_not_found(space)) };
         };
         spaces.ids.remove(&record.space.name);
+        if self.format >= 7 {
+            self.transfer_jobs_to_ancestors(&record.space);
+        }
         let mut unfinished = Vec::new();
         for id in iterate_ids(&record.process_ids, ProcessId(0)) {
             self.unassign_process(id);
