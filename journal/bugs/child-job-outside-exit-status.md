@@ -21,7 +21,7 @@ finished job at a shutdown. That needed a rule for each trigger, and had none fo
 
 **Missed at first.** A model that tested this fix found three more cases. The script did not requeue for the children of a parent whose last worker
 exited after the suspension, nor for children without a slot after the loss of a node.
-And `run` kept waiting for the children of a child that had failed after its `finish`.
+And `run` kept waiting for the children of a child that had failed after its `finish`. The fix of that [was undone](stopped-child-job-strands-others.md).
 
 **Cost.** `run` does not return while a child that never ends runs in another space, as it already did in the same space.
 A requeue resumes a child job that an operator has suspended while its parent ran. A child job from before 0.4.0 does not

@@ -15,9 +15,12 @@ and the error names the variable. Taking the lost variables from the shim was no
 **Cost.** An `open` outside a worker reads two files of `/proc` for each ancestor; not measured.
 
 **Still open** if the program cannot read the environment of its shim: in another PID namespace, as another user but root, or below a daemon, as with Docker.
+`run` and `job attach` then name the process, the variable and the remedy, after 10 s and 10 ms for each process. The job still waits.
 
 **Rejected.** The cluster cannot tell the two apart. Refusing such an `open` until the assigned worker has opened would refuse a start by hand at random
 during a crash loop, which is when it is used. A restart after a silence would fence a worker that is stopped in a debugger. Neither was built.
+Nor was a mark in one of the five values, such as `/./` in the path of the cluster file: a wrapper may map that path, and a program that a
+worker starts under another name inherits it.
 The manual now says that a wrapper must pass on every `TUPLELOG_*` variable.
 
-**Tests.** `test_worker_without_its_assignment_is_refused_before_the_open`. The PID namespace is in [clean_environment_wrapper_hangs_job](../../tools/known_issues/clean_environment_wrapper_hangs_job.py), expected to fail.
+**Tests.** `test_worker_without_its_assignment_is_refused_before_the_open`, `run_names_a_process_that_was_opened_without_its_assignment`. The PID namespace is in [clean_environment_wrapper_hangs_job](../../tools/known_issues/clean_environment_wrapper_hangs_job.py), expected to fail.

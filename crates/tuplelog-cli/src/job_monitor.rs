@@ -19,12 +19,13 @@ use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, Proces
 use tuplelog_protocol::job::{ExitCause, JobState};
 
 use crate::GlobalOptions;
-use crate::child_jobs::{list_child_jobs, wait_for_child_jobs};
+use crate::child_jobs::{list_child_jobs, wait_for_child_failure, wait_for_child_jobs};
 use crate::finished_peers::FinishedPeerCheck;
 use crate::job_events::{build_rows, summarize_rows};
 use crate::output_directory::find_job_directory;
 use crate::report::print_notice;
 use crate::report::{escape_lines, report_pending_shards};
+use crate::unsupervised_workers::report_unsupervised_workers;
 use crate::worker_output::{OutputReader, Progress, Sink};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -159,15 +160,22 @@ impl JobMonitor {
         }
     }
 
-    /// Follows the job and, if it has succeeded, waits for its child jobs, to which it applies
-    /// `suspension`. It is safe to cancel.
+    /// Follows the job and, if it has finished, waits for its child jobs, to which it applies
+    /// `suspension`. Returns a running job if a child job has failed. It is safe to cancel.
     pub async fn follow_job_and_children(
         &mut self,
         suspension: Option<JobChange>,
     ) -> anyhow::Result<JobSummary> {
-        let job = self.follow_job().await?;
-        let processes = self.admin.list_processes(ProcessFilter::Job(job.id)).await?;
-        if get_outcome(&job, &processes) == Outcome::Success {
+        let (admin, id) = (self.admin.clone(), self.job);
+        let job = tokio::select! {
+            job = self.follow_job() => job?,
+            job = wait_for_child_failure(&admin, id), if suspension.is_none() => {
+                self.copy_in_thread(Progress::Ended).await?;
+                job?
+            }
+            Err(error) = report_unsupervised_workers(&admin, id) => return Err(error),
+        };
+        if job.state == JobState::Finished {
             wait_for_child_jobs(&self.admin, job.id, suspension).await?;
         }
         Ok(job)
@@ -225,8 +233,8 @@ impl JobMonitor {
             format_variant(job.state)
         );
         let mut outcome = get_outcome(job, &processes);
-        if outcome == Outcome::Success {
-            outcome = self.report_child_jobs().await?;
+        if matches!(job.state, JobState::Finished | JobState::Running) {
+            outcome = outcome.max(self.report_child_jobs().await?);
         }
         if global.json {
             self.filter_write_error(global.print_record(&JobRow::from(job)))?;
@@ -234,7 +242,7 @@ impl JobMonitor {
         Ok(match outcome {
             Outcome::Success => ExitCode::SUCCESS,
             Outcome::Incomplete => ExitCode::from(SUSPENDED_EXIT_CODE),
-            Outcome::Failure => ExitCode::FAILURE,
+            Outcome::PermanentFailure | Outcome::Failure => ExitCode::FAILURE,
         })
     }
 
@@ -258,14 +266,23 @@ impl JobMonitor {
             }
             worst_outcome = worst_outcome.max(outcome);
         }
+        // This follows the list, so that a concurrent deletion shows in one of the two.
+        if let Some((id, space)) = self.admin.get_job(self.job).await?.deleted_child {
+            print_notice!(
+                "tuplelog: child job {id} had not succeeded when its space {space:?} was deleted"
+            );
+            worst_outcome = worst_outcome.max(Outcome::PermanentFailure);
+        }
         Ok(worst_outcome)
     }
 }
 
-/// Ordered from best to worst.
+/// The outcome of several jobs is the greatest of theirs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Outcome {
     Success,
+    /// No resume undoes it, so it must not hide a suspended job that a resume would complete.
+    PermanentFailure,
     Incomplete,
     Failure,
 }
@@ -276,7 +293,8 @@ fn get_outcome(job: &JobSummary, processes: &[ProcessSummary]) -> Outcome {
     match job.state {
         JobState::Finished if !processes.iter().any(has_failed) => Outcome::Success,
         JobState::Running | JobState::Suspending | JobState::Suspended => Outcome::Incomplete,
-        _ => Outcome::Failure,
+        JobState::Finished | JobState::Cancelled => Outcome::PermanentFailure,
+        JobState::Failed => Outcome::Failure,
     }
 }
 

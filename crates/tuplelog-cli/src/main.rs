@@ -22,6 +22,7 @@ mod report;
 mod setup;
 mod signals;
 mod space_options;
+mod unsupervised_workers;
 mod worker_output;
 
 use std::any::TypeId;

@@ -1,9 +1,9 @@
 //! A process that a worker spawns in another space is part of the outcome of its job.
 
 use rustix::process::Signal;
-use tuplelog::OpenOptions;
+use tuplelog::{OpenOptions, template, tuple};
 
-use crate::support::{Background, TestCluster, build_command};
+use crate::support::{Background, TestCluster, build_command, wait_until};
 
 #[test]
 #[ignore = "this is the worker of the other tests"]
@@ -14,6 +14,10 @@ fn run_parent_worker() {
     let mut launcher = OpenOptions::new().space("other").name("launcher").open().unwrap();
     launcher.spawn("child", ["sh", "-c", &script, executable.to_str().unwrap()]).unwrap();
     launcher.finish().unwrap();
+    if std::env::var_os("AWAITS_RESULT").is_some() {
+        process.put(tuple!["spawned"]).unwrap();
+        process.take(&template!["result"]).unwrap();
+    }
     process.finish().unwrap();
 }
 
@@ -97,15 +101,131 @@ fn child_of_a_finished_job_is_suspended_by_sigterm_and_resumed_by_run() {
     job.expect_exit(0);
 }
 
+#[track_caller]
+fn wait_for_notice(job: &mut Background, text: &str) {
+    let mut lines =
+        std::iter::repeat_with(|| job.read_error_line()).take_while(|it| !it.is_empty());
+    assert!(lines.any(|line| line.contains(text)), "`run` has ended without {text:?}");
+}
+
 #[test]
-fn failure_of_a_finished_child_ends_the_wait_for_its_own_child() {
+fn child_of_a_job_that_failed_after_its_finish_is_awaited_and_suspended() {
+    let cluster = TestCluster::start(1);
+    let spawn = FINISH.replace("run_child_worker", "run_spawning_child");
+    let (directory, script) = (cluster.0.directory(), format!("{spawn}; {FINISH}; {WAIT}; exit 3"));
+    let job = start_parent(cluster.build_command("run --space test"), directory, &script);
+    std::fs::write(directory.join("stop"), "").unwrap();
+    let has_finished = || cluster.get_json("job list")[1]["state"] == "finished";
+    wait_until("the end of the child", || has_finished().then_some(()));
+
+    job.send_signal(Signal::TERM);
+
+    let errors = job.expect_exit(75).1;
+    assert!(errors.contains(r#"child job 3 in space "third" suspended"#), "{errors}");
+    cluster.expect_exit("job cancel third", 0);
+    assert!(cluster.expect_exit("job attach test", 1).1.contains("child failed after"));
+}
+
+#[test]
+fn cancellation_of_a_child_ends_the_wait_for_its_own_child() {
+    for arguments in ["job cancel other", "space delete other --force"] {
+        let cluster = TestCluster::start(1);
+        let script =
+            format!("{}; {WAIT}", FINISH.replace("run_child_worker", "run_spawning_child"));
+        let mut job =
+            start_parent(cluster.build_command("run --space test"), cluster.0.directory(), &script);
+        wait_for_notice(&mut job, "waiting for child job 3");
+
+        cluster.expect_exit(arguments, 0);
+
+        job.expect_exit(1);
+    }
+}
+
+#[test]
+fn deletion_of_an_unfinished_or_failed_child_is_reported() {
+    for has_failed in [false, true] {
+        let cluster = TestCluster::start(1);
+        let (directory, script) = (cluster.0.directory(), format!("{WAIT}; {FINISH}; exit 3"));
+        let mut job =
+            Some(start_parent(cluster.build_command("run --space test"), directory, &script));
+        if let Some(job) = job.take_if(|_| has_failed) {
+            std::fs::write(directory.join("stop"), "").unwrap();
+            job.expect_exit(1);
+        }
+
+        cluster.expect_exit("space delete other --force", 0);
+
+        let expected = r#"child job 2 had not succeeded when its space "other" was deleted"#;
+        assert!(job.is_none_or(|job| job.expect_exit(1).1.contains(expected)));
+        assert!(cluster.expect_exit("job attach test", 1).1.contains(expected));
+    }
+}
+
+#[test]
+fn deletion_of_a_successful_child_leaves_its_own_child_in_the_outcome() {
     let cluster = TestCluster::start(1);
     let directory = cluster.0.directory();
     let spawn = FINISH.replace("run_child_worker", "run_spawning_child");
-    let script = format!("{spawn}; {FINISH}; {WAIT}; exit 3");
+    // The parent has finished before this `spawn`, so only the child links it to the grandchild.
+    let script = format!("{WAIT}; {spawn}; {FINISH}");
     let job = start_parent(cluster.build_command("run --space test"), directory, &script);
-
     std::fs::write(directory.join("stop"), "").unwrap();
+    let has_finished = || cluster.get_json("job list")[1]["state"] == "finished";
+    wait_until("the end of the child", || has_finished().then_some(()));
 
-    assert!(job.expect_exit(1).1.contains(r#"child job 3 in space "third" running"#));
+    cluster.expect_exit("space delete other", 0);
+    cluster.expect_exit("job cancel third", 0);
+
+    let errors = job.expect_exit(1).1;
+    assert!(errors.contains(r#"child job 3 in space "third" cancelled"#), "{errors}");
+    assert!(!errors.contains("was deleted"), "{errors}");
+    cluster.expect_exit("space delete third", 0);
+    assert!(cluster.expect_exit("job attach test", 1).1.contains("child job 3 had not succeeded"));
+}
+
+/// Starts a parent that takes the tuple `("result",)` after its `spawn`.
+fn start_waiting_parent(cluster: &TestCluster, child_script: &str) -> Background {
+    let mut command = cluster.build_command("run --space test --env AWAITS_RESULT=1");
+    command.args(["--env", &format!("CHILD_SCRIPT={child_script}"), "--"]);
+    command.arg(std::env::current_exe().unwrap());
+    Background::spawn(command.args(["--exact", "child_jobs::run_parent_worker", "--ignored"]))
+}
+
+#[test]
+fn stopped_child_is_reported_while_its_parent_waits() {
+    let cluster = TestCluster::start(1);
+    let mut job = start_waiting_parent(&cluster, "exec sleep 600");
+    wait_for_notice(&mut job, "submitted job 1");
+    cluster.expect_exit("tuple read spawned", 0);
+
+    cluster.expect_exit("job cancel other", 0);
+
+    wait_for_notice(&mut job, r#"may wait for child job 2 in space "other""#);
+    cluster.expect_exit("tuple put result", 0);
+    job.expect_exit(1);
+}
+
+#[test]
+fn failed_child_ends_run_while_its_parent_waits() {
+    let cluster = TestCluster::start(1);
+
+    let errors = start_waiting_parent(&cluster, "exit 3").expect_exit(1).1;
+
+    assert!(errors.contains(r#"child job 2 in space "other" failed"#), "{errors}");
+}
+
+#[test]
+fn run_resumes_a_child_whose_processes_have_all_finished() {
+    let cluster = TestCluster::start(1);
+    let (directory, script) = (cluster.0.directory(), format!("{FINISH}; touch finished; {WAIT}"));
+    let start_run =
+        || start_parent(cluster.build_command("run --space test --resume"), directory, &script);
+    let _first_run = start_run();
+    wait_until("the finish", || directory.join("finished").exists().then_some(()));
+    cluster.expect_exit("job suspend other", 0);
+
+    let _second_run = start_run();
+
+    assert_eq!(cluster.get_json("job list")[1]["state"], "running");
 }

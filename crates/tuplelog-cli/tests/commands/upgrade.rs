@@ -287,3 +287,13 @@ fn unfinished_job_of_release_0_1_recovers_on_new_agents_and_finishes() {
     // One restart is only in the entries after the snapshot of the control shard.
     assert_eq!(cluster.get_json("job list")[0]["restart_count"], 5);
 }
+
+#[test]
+fn child_job_of_format_4_is_part_of_the_outcome_of_its_parent() {
+    let cluster =
+        start_from_archive("format-4/child-job.tar.gz", ClusterSettings::new(1), "run_worker");
+
+    let (_, errors) = cluster.expect_exit("job attach test", 75);
+
+    assert!(errors.contains(r#"child job 2 in space "other" suspended"#), "{errors}");
+}
