@@ -20,7 +20,8 @@ value or ended, however long that took. The blocking clients have a thread that 
 **Wrong guess.** That a failure in the hold had voided these six. Other checkpoints of the same holds were restored, and in each of those
 the worker had waited for something before its end.
 
-**Fix.** A call of an `AsyncProcess` that completes at its first poll yields once.
+**Fix.** A call of an `AsyncProcess` that completes at its first poll yields once. The same load then restored the newest checkpoint in each
+of the 43 restarts that followed one without a suspension. The checker still counted 9 older restores, in a run with three suspensions.
 
 **Cost.** One turn of the runtime for each such call; not measured. Such a call can now be interrupted like any other. A program that blocks its
 runtime between calls still delays a transfer by a few of its steps.

@@ -7,7 +7,7 @@
 | After one child job was cancelled, or a worker was killed after its `finish`, no `sbatch` completed the other children. | The wait ended at the first failure, and such a one is permanent. This was a regression of [an earlier fix](child-job-outside-exit-status.md). | As within one job, the others run to their end. While one is suspended the exit status is 75, so Slurm requeues. |
 | A child job failed while its parent waited for its result, and `run` hung. | Children were listed only after the parent had succeeded. | They are listed every 5 s, and a failed one ends `run` with 1. |
 | `run --resume` hung on a suspended child whose finished worker opened a further handle. | The resume skipped a job without an unfinished process, to avoid a race with its end. | It resumes every one, and ignores the refusal of one that has ended. |
-| After an upgrade from 0.3.0, a suspended child was neither resumed nor awaited, and the Slurm job completed. | A child job from before control format 5 does not list its ancestors. | The origin of its unfinished processes stands in. |
+| After an upgrade from 0.2.0 or 0.3.0, a suspended child was neither resumed nor awaited, and the Slurm job completed. | A child job from before control format 5 does not list its ancestors. | The origin of its unfinished processes stands in. |
 
 **Rejected.** Waiting for the descendants of a cancelled job: they may wait for it for ever, and `run` does not wait for those of a cancelled
 parent either. Suspending the parent of a failed child: `job attach` changes no job, and the cluster can abandon a suspension.
