@@ -174,3 +174,16 @@ tests of withdrawals at a leader change. Those four were right for the earlier d
 
 Gaps that remain: the simulator only counts a promoted standby that fails on its second handle. And the scripts for a DNS outage, a failed sync, a slow
 download, a slow holder and a partitioned server ran real processes, while the tests that replaced them use models.
+
+# Tests that changed after e2ef1802
+
+A model read each change that another had made to an existing test.
+
+| Test | Verdict |
+|---|---|
+| `failure_of_a_finished_child_ends_the_wait_for_its_own_child` | Reversed, because [the behaviour changed](bugs/stopped-child-job-strands-others.md). Its replacement still requires exit status 1 and the cause. That `run` ends beside a grandchild that never does is now required only after a cancellation or a deletion. |
+| The two tests of `suspend` in `bindings/c/tests` | As strict. They require exit status 75 instead of 0. |
+| The two tests of `process replay` with other threads | As strict. The changed variable is an argument of `env`, because the command now sets those of the job. |
+| `retiring_voter_is_not_bypassed_while_its_shard_needs_it` | As strict. Its two cases are unchanged, on five servers in three racks. |
+| `long_batch_for_one_shard_is_split…`, `snapshot_of_another_format_version_is_refused` | As strict. |
+| The script `stale_take_fences_other_process` | Narrower. It ran real servers, and the tests that replace it script their responses. |

@@ -21,6 +21,7 @@ SCRIPTS = [
     "two_reads_per_checkpoint_deadlock",
     "finished_handles_add_their_replays",
     "throttled_worker_never_moves",
+    "server_partition_keeps_stalled_worker",
     "slow_copy_repeats_data",
     "listener_pins_finished_handles",
     "clean_environment_wrapper_hangs_job",
