@@ -117,7 +117,11 @@ impl<M: StateMachine, T> Replica<M, T> {
         {
             return self.abort_import(resources);
         }
-        match import.advance(resources, self.is_refusing_data(resources)) {
+        // An import frees disk space before it copies, but memory only when it installs a smaller state.
+        let is_refusing_data = self.is_refusing_data(resources)
+            && (resources.store.get_pressure() >= Pressure::Full
+                || import.leader_memory_bytes >= self.state.estimate_memory_bytes());
+        match import.advance(resources, is_refusing_data) {
             ImportStatus::Pending => self.import = Some(import),
             ImportStatus::Complete(header, state) => {
                 self.install_snapshot(resources, header, state)

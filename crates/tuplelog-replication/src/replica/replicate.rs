@@ -103,8 +103,11 @@ impl<M: StateMachine, T> Replica<M, T> {
                 && self.get_health(*voter, resources.tick) == Health::Current
                 && !self.is_evicted(voter.replica)
         });
-        let invitation =
-            Invitation { leader_term: self.node.get_term(), sources: sources.collect() };
+        let invitation = Invitation {
+            leader_term: self.node.get_term(),
+            sources: sources.collect(),
+            memory_bytes: self.state.estimate_memory_bytes(),
+        };
         resources.send_message(self.address, member, Body::Invitation(invitation));
     }
 

@@ -75,6 +75,8 @@ pub(crate) struct Import<M> {
     /// The end of the log of the replica when the import began.
     pub log_end: LogPosition,
     leader: Member,
+    /// As in the last invitation.
+    pub leader_memory_bytes: u64,
     /// The tick of the last invitation or offer.
     heard_tick: u64,
     /// After a failure, invitations and offers are ignored until this tick.
@@ -98,6 +100,7 @@ impl<M: StateMachine> Import<M> {
             follower,
             log_end,
             leader,
+            leader_memory_bytes: u64::MAX,
             heard_tick: tick,
             retry_tick: tick,
             offer: None,
@@ -135,6 +138,7 @@ impl<M: StateMachine> Import<M> {
         }
         (self.leader, self.heard_tick) = (leader, tick);
         self.requests.sources = invitation.sources;
+        self.leader_memory_bytes = invitation.memory_bytes;
         if self.phase == Phase::Waiting || self.offer.is_some() {
             self.end_pass(None);
         }

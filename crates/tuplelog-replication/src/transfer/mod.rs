@@ -59,6 +59,8 @@ pub(crate) struct Invitation {
     pub leader_term: u64,
     /// The current voters other than the leader.
     pub sources: Vec<Member>,
+    /// The memory that the state of the leader occupies.
+    pub memory_bytes: u64,
 }
 
 /// A state at one log index.

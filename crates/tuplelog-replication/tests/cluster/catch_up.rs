@@ -4,7 +4,7 @@ use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_replication::HostConfig;
 
-use crate::machine::{QUEUE_LENGTH, build_payload};
+use crate::machine::{MEMORY_ESTIMATOR, QUEUE_LENGTH, build_payload};
 use crate::simulation::Simulation;
 
 /// Returns four nodes. Nodes 0, 1 and 2 hold one shard, and 0 leads.
@@ -117,6 +117,24 @@ fn follower_that_drops_entries_as_full_still_frees_what_they_release() {
     simulation.get_host(2).set_eviction(Some(EvictionCause::Full));
     simulation.run_for(150_000);
     assert!(simulation.get_host(2).get_local_pressure() < Pressure::Depleted);
+}
+
+#[test]
+fn follower_that_drops_entries_for_lack_of_memory_installs_only_a_smaller_state() {
+    // A backlog grows for 10,000 commands, and is then consumed.
+    MEMORY_ESTIMATOR.set(|count| if count < 10_000 { count } else { 0 });
+    let mut simulation = start_shard(|_| {});
+    simulation.kill_node(2);
+    simulation.nodes[2].config.state_memory_limit_bytes = 2_000;
+    simulation.start_node(2);
+    simulation.get_host(2).set_eviction(Some(EvictionCause::Full));
+    simulation.run_until(100_000, |this| this.histories[0].len() > 9_900);
+    assert_eq!(simulation.get_host(2).get_local_pressure(), Pressure::Full);
+
+    simulation.run_for(30_000);
+
+    assert_eq!(simulation.get_host(2).get_local_pressure(), Pressure::Normal);
+    simulation.verify_convergence();
 }
 
 #[test]

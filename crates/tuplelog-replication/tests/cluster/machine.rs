@@ -15,6 +15,8 @@ thread_local! {
     pub static QUEUE_LENGTH: Cell<usize> = const { Cell::new(100) };
     /// How many more applications of [`Command::Panic`] do panic. Each test has its own thread.
     pub static REMAINING_PANIC_COUNT: Cell<u32> = const { Cell::new(0) };
+    /// Returns the memory of a state with the given number of commands.
+    pub static MEMORY_ESTIMATOR: Cell<fn(u64) -> u64> = const { Cell::new(|count| count) };
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,7 +92,7 @@ impl StateMachine for Recorder {
     }
 
     fn estimate_memory_bytes(&self) -> u64 {
-        self.history.len() as u64
+        MEMORY_ESTIMATOR.get()(self.history.len() as u64)
     }
 }
 
