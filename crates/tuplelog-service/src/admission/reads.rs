@@ -25,6 +25,8 @@ const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the reads by which the memory can exceed `Depleted`. If those holders block each other, one more
 /// permit is granted in each `PERMIT_TIMEOUT`, up to twice as many.
 const MAX_PERMIT_COUNT: usize = 3;
+/// Bounds the further calls to which all permits together are extended.
+const MAX_EXTENSION_COUNT: usize = 3;
 
 /// Lets a process read on an exhausted shard. It ends when a checkpoint covers call `sequence`.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +35,7 @@ struct Permit {
     incarnation: Incarnation,
     sequence: Sequence,
     expires_at: Instant,
+    extension_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -120,6 +123,7 @@ impl ReadAdmission {
                 && row.checkpoint.sequence < permit.sequence
         });
         if has_waited {
+            self.extend_permit(leader.now(), header.sequence, rank);
             self.request_permit(leader.now(), header, rank);
         }
         // A higher ticket is from after a checkpoint, of which the shard has yet to learn.
@@ -134,6 +138,22 @@ impl ReadAdmission {
             None => has_waited && position < READER_WINDOW_LENGTH && pressure < Pressure::Exhausted,
         };
         if is_admitted { Ok(()) } else { Err(self.refused_readers.create_refusal(rank)) }
+    }
+
+    /// Depleted memory keeps permits beyond their timeout. If that lasts, the holders may all need a further
+    /// read before their checkpoints, so the one with the lowest rank gets it.
+    fn extend_permit(&mut self, now: Instant, sequence: Sequence, rank: ReaderRank) {
+        let total_count: usize = self.permits.iter().map(|permit| permit.extension_count).sum();
+        if let Some(permit) = self.permits.iter_mut().min_by_key(|permit| permit.rank)
+            && permit.rank.process == rank.process
+            && rank <= permit.rank
+            && permit.sequence < sequence
+            && now >= permit.expires_at + PERMIT_TIMEOUT
+            && total_count < MAX_EXTENSION_COUNT
+        {
+            permit.sequence = sequence;
+            permit.extension_count += 1;
+        }
     }
 
     /// The first reader gets a further permit if its rank is below those of the holders. So if the
@@ -158,7 +178,13 @@ impl ReadAdmission {
                 == Some(process);
         if self.permits.len() < max_count && (is_first || may_overtake) {
             let expires_at = now + PERMIT_TIMEOUT;
-            self.permits.push(Permit { rank, incarnation, sequence, expires_at });
+            self.permits.push(Permit {
+                rank,
+                incarnation,
+                sequence,
+                expires_at,
+                extension_count: 0,
+            });
         }
     }
 }

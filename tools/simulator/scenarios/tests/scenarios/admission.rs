@@ -353,7 +353,6 @@ fn reader_with_a_higher_id_passes_a_blocked_holder_at_depleted_memory() {
 }
 
 #[test]
-#[should_panic(expected = "the second read waits for the checkpoint that follows it")]
 fn process_completes_two_large_reads_before_a_checkpoint_at_depleted_memory() {
     let mut cluster = create_full_cluster(Pressure::Normal);
     cluster.set_memory_pressure(Pressure::Depleted);
@@ -366,6 +365,22 @@ fn process_completes_two_large_reads_before_a_checkpoint_at_depleted_memory() {
         completes_within(&mut cluster, reader, 60),
         "the second read waits for the checkpoint that follows it"
     );
+}
+
+#[test]
+fn depleted_memory_admits_few_reads_of_a_process_that_never_checkpoints() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    let [coordinator, reader] = ["coordinator", "reader"].map(|name| cluster.open_process(name));
+    cluster.set_memory_pressure(Pressure::Depleted);
+
+    let admitted = (0..10).take_while(|_| {
+        cluster.start_call(reader, make_large_read());
+        completes_within(&mut cluster, reader, 60)
+    });
+
+    assert_eq!(admitted.count(), 4);
+    cluster.start_call(coordinator, make_large_read());
+    assert!(completes_within(&mut cluster, coordinator, 1));
 }
 
 /// Parts of calls that wait for other shards can deplete the memory, and only a complete call frees any.
