@@ -32,6 +32,8 @@ pub(crate) enum Purpose {
     },
     DeclineHint,
     DemandQuery,
+    /// Asks whether a refused put can ever fit.
+    QuotaCheck,
     Fetch(Fetch),
     /// Asks whether a payload that no replica has was trimmed by someone else.
     TrimCheck,

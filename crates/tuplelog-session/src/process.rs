@@ -485,6 +485,7 @@ impl Process {
             Purpose::DeclineHint
             | Purpose::FrontierReport
             | Purpose::LiveReport
+            | Purpose::QuotaCheck
             | Purpose::ReportStrings
             | Purpose::RenewFlush
             | Purpose::ReportSlowRecovery => {}

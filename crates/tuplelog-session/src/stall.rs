@@ -194,6 +194,7 @@ fn list_awaited_requests(
         let since = match purpose {
             Purpose::DeclineHint
             | Purpose::DemandQuery
+            | Purpose::QuotaCheck
             | Purpose::Lease
             | Purpose::ReportStrings
             | Purpose::RenewFlush

@@ -179,6 +179,14 @@ pub enum Request {
     /// Servers only: a request of a server that has this history. A server with a conflicting one
     /// refuses it with `NotLeader`.
     InHistory(Box<(ClusterHistory, RelayRequest)>),
+    /// The control shard: refuses a waiting put that can never fit. It is not logged, and reserves
+    /// nothing. The response is `Done`.
+    CheckPutQuota {
+        /// The bytes of the put that are not stored.
+        length: u64,
+        /// The bytes that only a checkpoint after the put can free.
+        pinned_bytes: u64,
+    },
 }
 
 /// The requests with which a server carries data between shards. Each stands for the request of its name.
@@ -266,6 +274,7 @@ impl Request {
             | Self::ProbePut(_)
             | Self::QueryDemand(_)
             | Self::PermitPut(_)
+            | Self::CheckPutQuota { .. }
             | Self::Watch(_)
             | Self::DeclineHint { .. }
             | Self::Probe(_)

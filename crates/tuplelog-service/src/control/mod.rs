@@ -141,6 +141,10 @@ impl Service for ControlService {
 
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {
         self.clock.advance_to(leader.now());
+        if let Request::CheckPutQuota { length, pinned_bytes } = request {
+            let result = self.flushes.check_put_quota(length, pinned_bytes);
+            return leader.reply(origin, result.map(|()| Response::Done));
+        }
         if let Request::PermitPut(request) = request {
             let result = self.flushes.permit_put(request, self.clock.now());
             return leader.reply(origin, result.map(|()| Response::Done));

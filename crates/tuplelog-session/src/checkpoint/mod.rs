@@ -288,6 +288,10 @@ impl Checkpointer {
         if let Some(newest) = &self.newest {
             self.flusher.renew_admission(context, newest);
         }
+        let has_checkpoint_to_flush =
+            !is_flushed || self.restored.is_some() || self.replayed.is_some();
+        let pinned_bytes = self.schedule.get_taken_bytes() + self.schedule.checkpoint_bytes();
+        context.check_put_quota(if has_checkpoint_to_flush { 0 } else { pinned_bytes });
     }
 
     /// A hold shares only the checkpoints of a replay, which its failure voids (R26).

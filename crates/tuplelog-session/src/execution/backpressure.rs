@@ -25,6 +25,8 @@ const SHRINK_FACTOR: usize = 4;
 /// take would otherwise wait for each other.
 const SPARE_TUPLE_COUNT: usize = 64;
 const PERMIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// Exceeds the time in which an overdue put gets the last room of the servers.
+const QUOTA_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 
 /// The put or `record` that is executing.
 #[derive(Default)]
@@ -69,6 +71,8 @@ pub(crate) struct Backpressure {
     /// How much more may be put as overdue without waiting again. One put for each wait would drain
     /// small tuples too slowly.
     overdue_budget_bytes: u64,
+    /// The time of the last [`Request::CheckPutQuota`] for a put that is still refused.
+    quota_checked_at: Option<Instant>,
     put: CurrentPut,
 }
 
@@ -180,6 +184,32 @@ impl Context {
         let could_gain = claim.credit != Credit::Full && claim.demand < Demand::Awaited;
         if could_gain && !uploading_tuples.is_empty() && !self.backpressure.put.is_querying {
             self.query_demand(uploading_tuples, claim.demand);
+        }
+    }
+
+    /// Asks whether a put that has long been refused can ever fit beside `pinned_bytes`, which only a
+    /// checkpoint after it can free. If not, the refusal of that request fails the session.
+    pub fn check_put_quota(&mut self, pinned_bytes: u64) {
+        let is_stalled = pinned_bytes >= PRESSURE_RETAINED_BYTES
+            && self.router.may_have_refusal()
+            && self.list_step_requests_without_space().into_iter().any(|(id, _)| {
+                let stall = self.router.get_stall(id);
+                stall.is_some_and(|stall| self.now >= stall.since + QUOTA_CHECK_INTERVAL)
+            });
+        let is_outdated =
+            |time: &mut Instant| !is_stalled || self.now >= *time + QUOTA_CHECK_INTERVAL;
+        if self.backpressure.quota_checked_at.take_if(is_outdated).is_some() {
+            self.cancel(|purpose| matches!(purpose, Purpose::QuotaCheck));
+        }
+        if is_stalled && self.backpressure.quota_checked_at.is_none() {
+            self.backpressure.quota_checked_at = Some(self.now);
+            let CurrentPut { length, stored_bytes, .. } = self.backpressure.put;
+            // A put whose chunks are stored still needs room for its tuples.
+            let request = Request::CheckPutQuota {
+                length: (length - stored_bytes).max(1),
+                pinned_bytes: pinned_bytes + stored_bytes,
+            };
+            self.send(ShardId::CONTROL, request, Purpose::QuotaCheck);
         }
     }
 

@@ -5,6 +5,7 @@ mod checkpoints;
 mod faults;
 mod payloads;
 mod peer_checkpoints;
+mod quota;
 mod replay;
 mod rollback;
 mod scatter;

@@ -163,6 +163,21 @@ impl Budget {
         Ok(())
     }
 
+    /// Refuses a put for which no room is left, if its own process pins what the quotas hold.
+    pub fn check_put_quota(&self, length: u64, pinned_bytes: u64) -> Result<(), Refusal> {
+        if length <= self.capacity.room.checkpoint_bytes {
+            return Ok(());
+        }
+        let step_bytes = length.saturating_add(pinned_bytes);
+        let reserve_bytes = step_bytes / PUT_BYTES_PER_RESERVE_BYTE;
+        self.check_quota(step_bytes.saturating_add(reserve_bytes), || {
+            format!(
+                "a put of {length} bytes, beside {reserve_bytes} bytes of reserve for the logs and \
+                 the {pinned_bytes} bytes that its process pins until its next checkpoint,"
+            )
+        })
+    }
+
     pub fn reserve_room(
         &mut self,
         process: ProcessId,

@@ -146,6 +146,10 @@ impl FlushAdmission {
         self.budget.permit_put(request, self.reserved_bytes, now)
     }
 
+    pub fn check_put_quota(&self, length: u64, pinned_bytes: u64) -> Result<(), Refusal> {
+        self.budget.check_put_quota(length, pinned_bytes)
+    }
+
     /// Reserves room for a flush of `length` bytes, unless `spare_bytes` more would cause disk pressure.
     pub fn reserve_room(
         &mut self,

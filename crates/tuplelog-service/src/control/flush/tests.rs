@@ -276,3 +276,18 @@ fn reservations_for_finishing_handles_together_cause_no_pressure() {
 
     assert_eq!(results, [true, true, false, true]);
 }
+
+#[test]
+fn put_fails_only_without_room_and_if_its_process_pins_the_quota() {
+    for (room_bytes, quota_bytes, pinned_bytes, is_refused) in [
+        (0, Some(256 * MIB), 224 * MIB, true),
+        (0, Some(256 * MIB), u64::MAX, true),
+        (0, Some(256 * MIB), 223 * MIB, false),
+        (MIB, Some(256 * MIB), 224 * MIB, false),
+        (0, None, 224 * MIB, false),
+    ] {
+        let mut admission = FlushAdmission::default();
+        admission.set_capacity(Capacity { quota_bytes, ..create_capacity(3, room_bytes) });
+        assert_eq!(admission.check_put_quota(MIB, pinned_bytes).is_err(), is_refused);
+    }
+}
