@@ -43,9 +43,8 @@ its successor has a new ticket. In one run of 40 readers under 12 MiB, at a load
 admitted the lower id. An existing test showed that change, and its setup was wrongly adapted without a replacement for the case. A model that tested the fix, and did not write it, found the
 deadlock on real processes. A lower id now passes after 5 s, and `later_reader_with_a_lower_id_passes_a_blocked_holder_at_depleted_memory` failed without that.
 
-**Still open,** as in 0.4.0. Depleted memory admits neither a higher id beside a blocked holder, nor a second read of a holder before its checkpoint. Both can deadlock; that model saw the second
-with 16 readers. To admit them would remove the bound on the memory. `reader_with_a_higher_id_passes_a_blocked_holder_at_depleted_memory` and
-`process_completes_two_large_reads_before_a_checkpoint_at_depleted_memory` are expected to fail.
+**Still open,** as in 0.4.0. Depleted memory admits no higher id beside a blocked holder, which can deadlock. To admit every such reader would remove the bound
+on the memory. `reader_with_a_higher_id_passes_a_blocked_holder_at_depleted_memory` is expected to fail.
 
 **A wrong guess** was that a fix must reserve the memory of a call on all its shards. A common order was enough.
 
@@ -55,3 +54,21 @@ with 16 readers. To admit them would remove the bound on the memory. `reader_wit
 `repeated_reads_of_all_tuples_complete_in_every_process` replaces the script that showed the waits on real servers. It runs only with `--ignored`.
 `readers_with_lower_ids_get_few_further_permits_and_end_no_earlier_one` now allows 6 s for each admission, instead of 1 s, and
 `delayed_readers_with_lower_ranks_get_few_further_permits_at_once` keeps that 1 s for equal tickets. A later ticket overtakes only after 5 s.
+
+## Two reads for one checkpoint
+
+**Found by** the model that tested the tickets, with 16 readers.
+
+**How it showed.** 30 processes each made two `read_all` of 30,000 tuples and then a checkpoint, under `--memory-limit 12MiB`. No read completed after the first few.
+
+**Cause.** At depleted memory a permit admitted one call, and ended only with a checkpoint, which no holder could reach.
+
+**Fix.** 20 s after its grant, the permit with the lowest rank is extended to the next call of its holder. The permits of a shard have three extensions together.
+The delay keeps the earlier bound for every job that drains without them.
+
+**Cost.** The memory can exceed `Depleted` by three more reads. The case above completed in 3 of 3 runs, but took 46, 64 and 85 s, most of it in those delays.
+
+**Still open.** A process that needs more than four reads waits. So does a holder with a higher rank than one that is blocked.
+
+**Tests.** `process_completes_two_large_reads_before_a_checkpoint_at_depleted_memory` failed before.
+`depleted_memory_admits_few_reads_of_a_process_that_never_checkpoints` limits the cost.

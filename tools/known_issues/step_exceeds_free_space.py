@@ -1,7 +1,7 @@
 """A step that pins more than the disks hold must complete or fail, and not wait forever.
 
-One process puts and takes 300 tuples of 1 MB without a checkpoint, as the members of a large
-collective do, under `--disk-quota 256MiB`. With `control` it checkpoints when that is due.
+Two processes put and take 300 tuples of 1 MB without a checkpoint, as the members of a large
+collective do, under `--disk-quota 256MiB`. With `control` they checkpoint when that is due.
 """
 
 import queue
@@ -17,12 +17,13 @@ TUPLE_COUNT, STALL_TIMEOUT_SECONDS = 300, 60
 
 def check_step(binary: str, directory: Path, mode: str = "") -> tuple[bool, str]:
     cluster = Cluster(binary, directory, 3, server_options=["--disk-quota", "256MiB"]).start_all()
-    process = tuplelog.open(cluster.client_file, "space", "worker")
+    processes = [tuplelog.open(cluster.client_file, "space", name) for name in ("left", "right")]
     outcomes: queue.Queue[Exception | None] = queue.Queue()
 
     def run_step() -> None:
         try:
             for index in range(TUPLE_COUNT):
+                process = processes[index % 2]
                 process.put(("message", index, bytes(1_000_000)))
                 process.take(("message", index, bytes))
                 if mode == "control" and process.is_checkpoint_due():

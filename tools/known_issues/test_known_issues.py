@@ -18,7 +18,6 @@ SCRIPTS = [
     "slow_link_delays_recovery",
     "step_exceeds_free_space",
     "open_simulator_seeds",
-    "two_reads_per_checkpoint_deadlock",
     "finished_handles_add_their_replays",
     "throttled_worker_never_moves",
     "server_partition_keeps_stalled_worker",
