@@ -4,6 +4,7 @@ use std::fs::DirBuilder;
 use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -25,12 +26,15 @@ const ANNOUNCEMENT_FANOUT: usize = 2;
 /// purge of a scratch file system, may have replaced or removed it.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 
+/// It is `None` after the withdrawal. The lock orders that with a repair, which an abort does not stop.
+type PublishedEntry = Arc<Mutex<Option<Entry>>>;
+
 /// The published address of a server. Dropping it withdraws the address.
 #[derive(Debug)]
 #[must_use = "dropping a publication withdraws the address"]
 pub struct Publication {
     dialer: Dialer,
-    entry: Entry,
+    entry: PublishedEntry,
     announcer: JoinHandle<()>,
     repairer: JoinHandle<()>,
 }
@@ -57,6 +61,7 @@ impl Publication {
         }
         dialer.book().set_address(store, address);
         let announcer = tokio::spawn(announce_address(dialer.clone(), store, address));
+        let entry = Arc::new(Mutex::new(Some(entry)));
         let repairer = tokio::spawn(repair_entry(dialer.clone(), entry.clone()));
         Ok(Self { dialer: dialer.clone(), entry, announcer, repairer })
     }
@@ -66,20 +71,25 @@ impl Drop for Publication {
     fn drop(&mut self) {
         self.announcer.abort();
         self.repairer.abort();
+        let entry = self.entry.lock().unwrap_or_else(PoisonError::into_inner).take();
         if let Some(directory) = self.dialer.cluster().get_rendezvous_directory()
-            && let Err(cause) = self.entry.remove(&directory)
+            && let Some(entry) = entry
+            && let Err(cause) = entry.remove(&directory)
         {
             tracing::debug!(?directory, %cause, "cannot withdraw the address");
         }
     }
 }
 
-async fn repair_entry(dialer: Dialer, entry: Entry) {
+async fn repair_entry(dialer: Dialer, entry: PublishedEntry) {
     while let Some(directory) = dialer.cluster().get_rendezvous_directory() {
         tokio::time::sleep(REPAIR_INTERVAL).await;
         let entry = entry.clone();
-        if let Ok(Err(cause)) = tokio::task::spawn_blocking(move || entry.repair(&directory)).await
-        {
+        let repair = move || {
+            let entry = entry.lock().unwrap_or_else(PoisonError::into_inner);
+            entry.as_ref().map_or(Ok(()), |entry| entry.repair(&directory))
+        };
+        if let Ok(Err(cause)) = tokio::task::spawn_blocking(repair).await {
             tracing::debug!(%cause, "cannot repair the rendezvous entry");
         }
     }

@@ -38,9 +38,15 @@ fn start_on_an_existing_directory_starts_only_stopped_and_new_nodes() {
     assert_eq!(keys, ["name", "role", "rack", "pid", "ip", "data_dir"]);
     assert_eq!(after[3]["role"], "agent");
     assert!(run_local("local start --replicas 1 --dir", 1).1.contains("new directory"));
+    // Only a server that has published its address withdraws it.
+    wait_until("server-1 serves again", || {
+        let log = std::fs::read_to_string(cluster.0.get_log_path("server-1")).unwrap();
+        log.matches(" serving ").nth(1).map(drop)
+    });
     run_local("local stop --dir", 0);
     assert!(after.iter().all(|node| !is_running(&node["pid"].to_string())));
-    assert!(cluster.expect_exit("status", 0).0.contains("no server was found through"));
+    let status = cluster.expect_exit("status", 0).0;
+    assert!(status.contains("no server was found through"), "{status}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
+use std::time::Duration;
 
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_transport::{Backoff, ConnectError, Dialer};
@@ -67,6 +68,30 @@ async fn withdrawal_keeps_the_entry_of_a_later_execution() {
     let dialer = cluster.create_dialer("client");
     assert_eq!(dialer.discover_stores().await.unwrap(), [STORE]);
     assert_eq!(dialer.get_address(STORE), Some(listener.local_address()));
+}
+
+#[test]
+fn pending_repair_does_not_restore_a_withdrawn_entry() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let cluster = Cluster::create();
+        let publication = cluster.listen(STORE);
+        // The repair is queued behind this task.
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        // The timer of the repair, which lasts 1 s, fires before the last of these.
+        for _ in 0..3 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+
+        drop(publication);
+        drop(sender);
+        tokio::task::spawn_blocking(|| ()).await.unwrap();
+
+        let dialer = cluster.create_dialer("client");
+        let directory = dialer.cluster().get_rendezvous_directory().unwrap();
+        assert!(!directory.join(STORE.to_string()).exists());
+    });
 }
 
 #[tokio::test]
