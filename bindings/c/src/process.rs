@@ -15,6 +15,11 @@ use crate::status::{Status, reject_argument, report_panic, run_guarded};
 use crate::stdio::{enable_line_buffering, flush_stdout};
 use crate::thread_state::{get_last_error, set_last_error};
 
+// It is in the module of `tuplelog_open`, so that a link with the static library includes it.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = crate::program_marker::create_marker;
+
 /// One incarnation of a logical process.
 pub struct Handle {
     pub(crate) process: Process,

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tuplelog_protocol::flush::{CRASHED_HANDLES_EXTENSION, FINISHED_HANDLES_EXTENSION};
+use tuplelog_protocol::flush::{
+    CRASHED_HANDLES_EXTENSION, FINISHED_HANDLES_EXTENSION, PROGRAM_MARKERS_EXTENSION,
+};
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, Launch};
 use tuplelog_transport::DirectoryLock;
@@ -211,6 +213,7 @@ impl DataDirectory {
         let path = self.get_last_open_path(process);
         let _ = fs::remove_file(path.with_extension(FINISHED_HANDLES_EXTENSION));
         let _ = fs::remove_dir_all(path.with_extension(CRASHED_HANDLES_EXTENSION));
+        let _ = fs::remove_dir_all(path.with_extension(PROGRAM_MARKERS_EXTENSION));
         let _ = fs::remove_file(path);
     }
 

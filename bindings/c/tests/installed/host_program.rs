@@ -107,6 +107,28 @@ fn suspend_deletes_the_restart_directory() {
     }
 }
 
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn program_that_is_killed_before_its_open_is_restarted_although_its_launcher_exits_with_0() {
+    let cluster = TestCluster::start();
+    for library in ["shared", "static"] {
+        let program = format!("programs/initialization-{library}");
+        for (case, script, is_opened) in [
+            ("killed", format!("{program} kill-once | cat"), true),
+            ("unopened", format!("{program} | cat"), false),
+        ] {
+            fs::write(BUILD_DIRECTORY.join("kill-once"), "").unwrap();
+            let mut command = cluster.create_command("../prefix/bin/tuplelog", "run");
+            command.args(["run", "--space", &format!("{case}-{library}")]);
+            command.args(["--", "sh", "-c", &script]).current_dir(&*BUILD_DIRECTORY);
+
+            let output = Program::start(&mut command).expect_success();
+
+            assert_eq!(output.contains("opened"), is_opened, "{script}: {output}");
+        }
+    }
+}
+
 /// It is expected to fail; see journal/bugs/native-checkpoint-of-addresses.md.
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]

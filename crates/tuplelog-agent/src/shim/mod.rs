@@ -25,11 +25,13 @@ use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, Seek, Write};
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use nix::sys::signal::SigSet;
 use rustix::process::{RawPid, getpid, getppid};
+use tuplelog_protocol::flush::PROGRAM_MARKERS_EXTENSION;
 use tuplelog_protocol::job::{ExitCause, OpenRecord, environment};
 
 use self::agent_monitor::AgentMonitor;
@@ -101,7 +103,9 @@ pub fn run_shim() -> io::Result<()> {
                 events.background_pids = pids.filter(|&pid| has_file_input(pid)).collect();
             }
             let has_killed = kill_descendants(&mut events, delay);
-            let is_incomplete = has_killed || events.descendant_failed_at.is_some();
+            let is_incomplete = has_killed
+                || events.descendant_failed_at.is_some()
+                || has_program_marker(&metadata);
             if is_unopened && is_incomplete { ExitCause::KilledDescendants } else { cause }
         }
         Ok(Err(cause)) => cause,
@@ -118,6 +122,13 @@ pub fn run_shim() -> io::Result<()> {
 fn read_last_open(metadata: &WorkerMetadata) -> Option<OpenRecord> {
     let path = renewals::get_variable(metadata, environment::LAST_OPEN_FILE)?;
     OpenRecord::from_bytes(&fs::read(path).ok()?)
+}
+
+/// Returns whether a program of the worker has loaded the C library, and has not called `exit`.
+fn has_program_marker(metadata: &WorkerMetadata) -> bool {
+    renewals::get_variable(metadata, environment::LAST_OPEN_FILE)
+        .and_then(|path| Path::new(&path).with_extension(PROGRAM_MARKERS_EXTENSION).read_dir().ok())
+        .is_some_and(|entries| entries.flatten().next().is_some())
 }
 
 fn record_exit(mut record: &File, cause: &ExitCause, tail: &OutputTail) -> io::Result<()> {

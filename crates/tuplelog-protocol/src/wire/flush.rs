@@ -21,6 +21,9 @@ pub const FLUSH_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 pub const FINISHED_HANDLES_EXTENSION: &str = "handles";
 /// With this extension, it names the directory in which they record their crashed handles.
 pub const CRASHED_HANDLES_EXTENSION: &str = "crashes";
+/// With this extension, it names the directory that has a file for each OS process that has loaded the C
+/// library, and has not called `exit`.
+pub const PROGRAM_MARKERS_EXTENSION: &str = "programs";
 
 /// Asks to start a flush, or renews the admission of one that has started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
