@@ -15,7 +15,8 @@ lets helpers end that only follow their parent, such as the resource tracker of 
 opens in the directory of its agent. Format 5 has one more exit cause.
 
 **Still open.** In `model | tee log`, the shell reaps a program that is killed before its open, and exits with 0. The shim sees what it sees of `true`.
-Failing every worker without an open would refuse jobs that work today. `set -o pipefail` avoids it.
+Failing every worker without an open would refuse jobs that work today. `set -o pipefail` avoids it. The kill of a program that links the C library
+[is now noticed](launcher-hides-kill-before-open.md).
 
 **Two more forms,** found by a model that tested the fix. The open of any handle, also by `tuplelog tuple put`, disabled the check. And the shim ignored the
 status of a detached program that failed within the 2 s. Now only an open of the worker's own process disables the check, and an orphan that fails from 2 s
