@@ -1,6 +1,7 @@
 //! Which servers a router avoids when another one will do, and whether it reaches any.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Instant;
 
 use tuplelog_protocol::ids::StoreId;
@@ -9,7 +10,8 @@ use crate::config::RouterConfig;
 
 #[derive(Debug, Default)]
 pub(crate) struct FailureDetector {
-    suspected_until: BTreeMap<StoreId, Instant>,
+    /// From the first failure of each server since its last message, to the end of its suspicion.
+    suspicions: BTreeMap<StoreId, Range<Instant>>,
     /// The servers that have completed no request as a leader since they failed.
     failed_stores: BTreeSet<StoreId>,
     /// The first failure since the last message of any server.
@@ -18,7 +20,14 @@ pub(crate) struct FailureDetector {
 
 impl FailureDetector {
     pub fn is_suspected(&self, now: Instant, store: StoreId) -> bool {
-        self.suspected_until.get(&store).is_some_and(|end| now < *end)
+        self.suspicions.get(&store).is_some_and(|period| now < period.end)
+    }
+
+    /// Returns whether `store` has kept failing for `suspicion_duration`.
+    pub fn is_unreachable(&self, config: &RouterConfig, now: Instant, store: StoreId) -> bool {
+        (self.suspicions.get(&store)).is_some_and(|period| {
+            (period.start + config.suspicion_duration..period.end).contains(&now)
+        })
     }
 
     pub fn has_unresolved_failure(&self, store: StoreId) -> bool {
@@ -32,14 +41,14 @@ impl FailureDetector {
     }
 
     pub fn record_message(&mut self, store: StoreId) {
-        self.suspected_until.remove(&store);
+        self.suspicions.remove(&store);
         self.first_failure_at = None;
     }
 
     pub fn suspect_server(&mut self, config: &RouterConfig, now: Instant, store: StoreId) {
         self.first_failure_at.get_or_insert(now);
         self.failed_stores.insert(store);
-        self.suspected_until.insert(store, now + config.suspicion_duration);
+        self.suspicions.entry(store).or_insert(now..now).end = now + config.suspicion_duration;
     }
 
     /// Returns whether no server has answered for a probe window since one failed.

@@ -445,3 +445,26 @@ fn blocked_take_connects_once_to_each_follower_so_that_a_successor_can_announce_
         assert_eq!(std::mem::take(&mut fixture.queried_stores), expected_stores);
     }
 }
+
+#[test]
+fn route_from_before_a_restore_yields_to_a_lower_term_once_its_leader_fails() {
+    for request in [Request::ListReleases, Request::FetchTuples(vec![TupleId(1)])] {
+        for is_silent in [true, false] {
+            let (mut fixture, added_store) = (Fixture::new(), StoreId(4));
+            let route =
+                ShardRoute { replicas: vec![added_store], ..create_route(9, Some(added_store)) };
+            fixture.router.handle_routes(fixture.now, added_store, vec![route]);
+            fixture.silent_store = is_silent.then_some(added_store);
+            let id = fixture.send(request.clone());
+            assert!(fixture.advance(9_000).iter().all(|store| *store == added_store));
+            if !is_silent {
+                fixture.reply(added_store, id, Err(Refusal::NotLeader(None)));
+            }
+            let receivers = fixture.advance(30_000);
+            assert!(
+                receivers.iter().any(|store| STORES.contains(store)),
+                "{request:?}, {is_silent}"
+            );
+        }
+    }
+}

@@ -204,6 +204,13 @@ impl Router {
         for route in routes {
             let (shard, reported_leader) = (route.shard, route.leader.zip(Some(route.term)));
             let previous_leader = self.routes.get_leader(shard);
+            // A restore of the servers lowers the terms, so a successor may never exceed the known one.
+            if let Some(((leader, _), successor)) = previous_leader.zip(route.leader)
+                && successor != leader
+                && self.detector.is_unreachable(&self.config, now, leader)
+            {
+                self.routes.forget_leader(shard, leader);
+            }
             self.routes.update(from, route);
             if reported_leader.is_some() && reported_leader == self.routes.get_leader(shard) {
                 led_shards.push((shard, previous_leader != reported_leader));
@@ -331,7 +338,7 @@ impl Router {
                 request.refused_by = request.target;
                 request.busy_cause = None;
                 request.back_off(&self.config, now, &mut self.random);
-                if let Some(shard) = request.get_shard().filter(|_| request.needs_leader()) {
+                if let Some(shard) = request.get_shard() {
                     self.routes.forget_leader(shard, leader);
                 }
                 route
