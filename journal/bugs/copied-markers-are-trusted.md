@@ -14,7 +14,12 @@ to one path. Restores without the markers, or to another path, blocked as they s
 
 **Cost.** A `chown` or a relabeling of that link counts as a reboot.
 
-**What remains.** Old contents that are written into the existing directory without replacing the link, as `rsync` does within one boot, look like a
-[resumed snapshot](undetectable-restores.md). A marker directory of an earlier release has no record until the next reboot.
+**Within one boot.** That fix missed old contents that are written into the existing directory, as `rsync` does, since the link stays. So a marker file now ends with its own inode number.
+Each start creates a new file, so a copy is in another inode even if it was written in place, and the server discards it. A separate record of that number was rejected: a kill
+between the two writes would have counted as a reboot.
 
-**Test.** `machine_restored_with_a_copy_of_its_markers_blocks_until_the_current_server_is_up`. The two tests that model a resumed snapshot now replace only the contents of the markers.
+**What remains.** A copy of a running server that is written back in place before its next start looks like a [resumed snapshot](undetectable-restores.md).
+So do overwritten markers from before 0.6.0. A marker directory from before 0.5.0 has no record until the next reboot.
+
+**Test.** `machine_restored_with_a_copy_of_its_markers_blocks_until_the_current_server_is_up` and `server_whose_markers_are_overwritten_in_one_boot_blocks_until_the_current_server_is_up`.
+The two tests that model a resumed snapshot now put the old marker files back through hard links, with unchanged checks.

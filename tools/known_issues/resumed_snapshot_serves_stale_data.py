@@ -16,20 +16,22 @@ def run_resume(binary: str, directory: Path, mode: str | None = None) -> tuple[b
     cluster = Cluster(binary, directory, 3, "--tuple-shards", 1, "--chunk-shards", 1).start_all()
     with tuplelog.open(cluster.client_file, "data", "producer") as producer:
         producer.put(("item",))
-    paths = {"disk": cluster.get_data_directory("s0"), "memory": cluster.get_marker_directory("s0")}
+    disk, markers = cluster.get_data_directory("s0"), cluster.get_marker_directory("s0")
     cluster.stop_servers("s2")
     cluster.stop_servers("s0")
-    for name, path in paths.items():
-        cluster.copy_directory(path, directory / name)
+    cluster.copy_directory(disk, directory / "disk")
+    # A snapshot keeps the inodes and the links, by which the server recognizes a copy. The next
+    # start replaces the marker files, so a hard link also keeps their contents.
+    links = {path: markers / path.name for path in markers.glob("*/*") if not path.is_symlink()}
+    for path, link in links.items():
+        link.hardlink_to(path)
     cluster.start_servers("s0")
     with tuplelog.open(cluster.client_file, "data", "taker") as taker:
         taker.take(("item",))
     cluster.stop_servers("s0", "s1")
-    cluster.copy_directory(directory / "disk", paths["disk"])
-    # A snapshot keeps the change times of the links, by which the server recognizes a copy.
-    for path in (directory / "memory").glob("*/*"):
-        if not path.is_symlink():
-            (paths["memory"] / path.parent.name / path.name).write_bytes(path.read_bytes())
+    cluster.copy_directory(directory / "disk", disk)
+    for path, link in links.items():
+        link.replace(path)
     if mode == "control":
         cluster.power_off("s0")
     cluster.start_servers("s0", "s2")

@@ -34,6 +34,19 @@ pub fn get_data_directory(cluster: &TestCluster, name: &str) -> PathBuf {
     cluster.0.get_node(name).unwrap().data_dir.clone()
 }
 
+/// Calls `transfer` with each regular file in `source`, and with the path of its name in `target`.
+pub fn transfer_files<T>(
+    source: &Path,
+    target: &Path,
+    transfer: fn(PathBuf, PathBuf) -> std::io::Result<T>,
+) {
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        if entry.file_type().unwrap().is_file() {
+            transfer(entry.path(), target.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
 /// Returns the directory with the rollback markers of `data_directory`.
 pub fn find_markers(data_directory: &Path) -> Option<PathBuf> {
     let mut directories = list_marker_directories(Path::new(MEMORY_PARENT)).unwrap().into_iter();
@@ -95,7 +108,10 @@ fn damage_each_server(loss: Loss, damage: impl Fn(&Path, &Path, i64)) {
         let old_store = find_store(&cluster);
         cluster.0.kill_node(name).unwrap();
         copy_directory(&directory, &copy);
-        copy_directory(&find_markers(&directory).unwrap(), &copy.with_extension("markers"));
+        // The next start replaces the marker files, so hard links keep their contents and their inodes.
+        let markers = tempfile::tempdir_in(MEMORY_PARENT).unwrap();
+        transfer_files(&find_markers(&directory).unwrap(), markers.path(), fs::hard_link);
+        std::os::unix::fs::symlink(&markers, copy.with_extension("markers")).unwrap();
         cluster.0.start_stopped_nodes().unwrap();
         put_items(&cluster, start..start + 100);
         assert_eq!(find_store(&cluster), old_store);
@@ -138,13 +154,12 @@ fn server_with_an_old_disk_and_its_old_rollback_marker_rebuilds_the_outdated_rep
     damage_each_server(Loss::Replicas, |directory, copy, _| {
         fs::remove_dir_all(directory).unwrap();
         fs::rename(copy, directory).unwrap();
-        // As after a snapshot of the memory, the links of the marker directory are unchanged.
-        let markers = find_markers(directory).unwrap();
-        for entry in fs::read_dir(copy.with_extension("markers")).unwrap().map(Result::unwrap) {
-            if entry.file_type().unwrap().is_file() {
-                fs::copy(entry.path(), markers.join(entry.file_name())).unwrap();
-            }
-        }
+        // As after a snapshot of the memory, the links and the inodes of the markers are unchanged.
+        transfer_files(
+            &copy.with_extension("markers"),
+            &find_markers(directory).unwrap(),
+            fs::rename,
+        );
     });
 }
 

@@ -14,7 +14,9 @@ use tuplelog_storage::marker_directory::is_on_memory_file_system;
 
 use crate::backlog::*;
 use crate::discovery::MovedCluster;
-use crate::disks::{copy_directory, find_markers, get_data_directory, get_item_length, put_items};
+use crate::disks::{
+    copy_directory, find_markers, get_data_directory, get_item_length, put_items, transfer_files,
+};
 use crate::network::run_in_private_network;
 use crate::support::{Background, EXECUTABLE, TestCluster, build_command, wait_until};
 
@@ -76,15 +78,27 @@ fn read_identities(cluster: &TestCluster) -> [Vec<u8>; 3] {
 
 #[test]
 fn machine_restored_with_its_whole_disk_blocks_until_the_current_server_is_up() {
-    verify_restored_machine_blocks(false);
+    verify_restored_machine_blocks(|cluster, _, _| cut_power(cluster));
 }
 
 #[test]
 fn machine_restored_with_a_copy_of_its_markers_blocks_until_the_current_server_is_up() {
-    verify_restored_machine_blocks(true);
+    verify_restored_machine_blocks(|cluster, backup, markers| {
+        cut_power(cluster);
+        copy_directory(backup, markers);
+    });
 }
 
-fn verify_restored_machine_blocks(restores_markers: bool) {
+#[test]
+fn server_whose_markers_are_overwritten_in_one_boot_blocks_until_the_current_server_is_up() {
+    verify_restored_machine_blocks(|cluster, backup, markers| {
+        SERVERS[..2].iter().for_each(|name| cluster.0.kill_node(name).unwrap());
+        transfer_files(backup, markers, fs::copy);
+    });
+}
+
+/// `stop_servers` also gets a backup of the marker directory of `server-0`, and that directory.
+fn verify_restored_machine_blocks(stop_servers: fn(&TestCluster, &Path, &Path)) {
     let mut cluster = start_with_items("");
     cluster.0.kill_node("server-2").unwrap();
     // Every shard has a leader without server-2 once this has found no match.
@@ -97,11 +111,8 @@ fn verify_restored_machine_blocks(restores_markers: bool) {
     spawn_servers(&mut cluster, &["server-0"]);
     take_items(&cluster, ITEM_COUNT, get_item_length);
 
-    cut_power(&cluster);
+    stop_servers(&cluster, &marker_backup, &markers);
     restore_server(&cluster, "server-0");
-    if restores_markers {
-        copy_directory(&marker_backup, &markers);
-    }
     spawn_servers(&mut cluster, &["server-0", "server-2"]);
     wait_for_log(&cluster, "server-0", "start its server");
     let status = wait_for_status(&cluster, "the status names the cause", |status| {

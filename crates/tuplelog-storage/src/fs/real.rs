@@ -19,6 +19,7 @@ use super::{
     Ballast, FenceDirectory, FenceFile, File, FileSystem, LogUsage, ROLLBACK_MARKER_BYTES,
     is_not_found,
 };
+use crate::marker_directory::is_on_memory_file_system;
 use crate::ownership_epoch::OwnershipEpoch;
 
 /// The blocks of a removed file are freed this many bytes at a time. That occupies a device for
@@ -122,11 +123,13 @@ impl RealFileSystem {
     ) -> io::Result<MmapMut> {
         assert_eq!(content.len(), ROLLBACK_MARKER_BYTES);
         let file = epoch.replace_file(&self.rollback_marker_path, content)?;
-        // SAFETY: the file is `ROLLBACK_MARKER_BYTES` long. No other server changes it: each writes
+        // SAFETY: the file has at least `ROLLBACK_MARKER_BYTES`. No other server changes it: each writes
         // only the copy that it has created.
         let mapping = unsafe { MmapOptions::new().len(ROLLBACK_MARKER_BYTES).map_mut(&file) };
         // A marker that receives no further mark would vouch for an old copy.
         let mapping = mapping.inspect_err(|_| drop(file.set_len(0)))?;
+        // Without this, the marker is only as easy to copy as one from before 0.6.0.
+        _ = record_inode_number(&file);
         *self.rollback_marker_file.lock() = Some(file);
         Ok(mapping)
     }
@@ -293,13 +296,28 @@ impl FileSystem for RealFileSystem {
     }
 }
 
-/// Returns the content of the rollback marker at `path`, or zeros if there is none.
+/// Appends the inode number of the rollback marker in `file`. A copy is in another inode, even if it
+/// overwrites a later marker, because each open of the log creates a new file.
+fn record_inode_number(file: &fs::File) -> io::Result<()> {
+    file.write_all_at(&file.metadata()?.ino().to_le_bytes(), ROLLBACK_MARKER_BYTES as u64)
+}
+
+/// Returns the content of the rollback marker at `path`, or zeros if there is none or it is a copy.
 fn read_marker_file(path: &Path, epoch: &OwnershipEpoch) -> io::Result<Vec<u8>> {
     epoch.cancel_replacements(path)?;
     let mut content = match fs::read(path) {
         Err(error) if is_not_found(&error) => Vec::new(),
         result => result?,
     };
+    // Markers on a disk vouch for nothing, and their inode numbers may change at a reboot.
+    if let Some(&inode_number) = content.get(ROLLBACK_MARKER_BYTES..).and_then(<[u8]>::first_chunk)
+        && fs::metadata(path)
+            .is_ok_and(|metadata| metadata.ino() != u64::from_le_bytes(inode_number))
+        && is_on_memory_file_system(path)?
+    {
+        tracing::warn!("the rollback marker {path:?} is a copy; discarding it");
+        content.clear();
+    }
     // The write allocates the block, so a store through the mapping cannot run out of space.
     content.resize(ROLLBACK_MARKER_BYTES, 0);
     Ok(content)
