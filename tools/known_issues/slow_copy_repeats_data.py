@@ -1,7 +1,7 @@
 """The copy of an idle shard over a slow link transfers its data several times.
 
 Arguments: the rate of the link (`control` for none), the number of tuples of 4 MiB, and the queue.
-At 40 Mbit/s, a copy of 80 MiB that needs 17 s has not ended after 90 s. 0.4.0 repeats data too.
+At 15 Mbit/s, a copy of 80 MiB that needs 45 s has not ended after 90 s.
 
 See journal/bugs/slow-copy-repeats-data.md.
 """
@@ -25,7 +25,7 @@ tc filter add dev lo parent 1: protocol ip u32 match ip dst 10.77.1.4 flowid 1:1
 def check_copy(
     binary: str,
     directory: Path,
-    rate: str = "40mbit",
+    rate: str = "15mbit",
     count: str = "20",
     queue: str = "pfifo limit 1000",
 ) -> tuple[bool, str]:
@@ -40,7 +40,8 @@ def check_copy(
     cluster.racks["s3"] = "r2"
     cluster.start_servers("s3")
     start_time = time.monotonic()
-    is_done = wait_until(lambda: cluster.get_status()["racks"][0]["meets_recovery_deadline"], 90, 1)
+    # The status has no value while the control shard does not answer.
+    is_done = wait_until(lambda: cluster.get_status().get("meets_recovery_deadline"), 90, 1)
     duration = time.monotonic() - start_time
     time.sleep(2)
     copied_bytes = sum(server["copied_bytes"] for server in cluster.get_status()["servers"])

@@ -27,6 +27,8 @@ pub(super) struct Requests {
     unreachable_sources: Vec<Member>,
     /// The longest recent response time.
     response_ticks: u64,
+    /// Whether `response_ticks` includes a response with payloads. A short list shows nothing about the link.
+    has_measured_payloads: bool,
 }
 
 impl Requests {
@@ -39,13 +41,21 @@ impl Requests {
     }
 
     pub fn push_request(&mut self, tick: u64, source: Option<Member>, request: PieceRequest) {
+        let timeout_ticks = match request {
+            PieceRequest::Payloads(_) if !self.has_measured_payloads => MAX_TIMEOUT_TICKS,
+            _ => self.compute_first_timeout(),
+        };
         self.outstanding.push(Outstanding {
             request,
             source,
             start_tick: tick,
             due_tick: tick,
-            timeout_ticks: (2 * self.response_ticks).clamp(MIN_TIMEOUT_TICKS, MAX_TIMEOUT_TICKS),
+            timeout_ticks,
         });
+    }
+
+    fn compute_first_timeout(&self) -> u64 {
+        (2 * self.response_ticks).clamp(MIN_TIMEOUT_TICKS, MAX_TIMEOUT_TICKS)
     }
 
     /// Returns the source with the fewest requests for payloads, unless every window is full. So
@@ -63,10 +73,22 @@ impl Requests {
     /// Removes the request that `piece` answers, and returns whether there was one.
     pub fn complete_request(&mut self, tick: u64, piece: &Piece) -> bool {
         let is_answered = |other: &Outstanding| piece.is_response_to(&other.request);
-        let Some(index) = self.outstanding.iter().position(is_answered) else { return false };
-        let elapsed_ticks = tick - self.outstanding.remove(index).start_tick;
-        self.response_ticks = elapsed_ticks.max(self.response_ticks * 7 / 8);
-        true
+        let index = self.outstanding.iter().position(is_answered);
+        if let Some(index) = index {
+            let elapsed_ticks = tick - self.outstanding.remove(index).start_tick;
+            self.response_ticks = elapsed_ticks.max(self.response_ticks * 7 / 8);
+            self.has_measured_payloads |= matches!(piece, Piece::Payloads(_));
+        }
+        // The responses to later requests may have waited behind `piece`, and any may have waited behind
+        // a duplicate. A repetition would only lengthen that queue.
+        let due_tick = tick + self.compute_first_timeout();
+        for later in &mut self.outstanding[index.unwrap_or(0)..] {
+            let is_sent = later.due_tick > later.start_tick;
+            if is_sent {
+                later.due_tick = later.due_tick.max(due_tick);
+            }
+        }
+        index.is_some()
     }
 
     /// Returns the requests to send now. A request is repeated at the same source, which recognizes
@@ -76,7 +98,9 @@ impl Requests {
         for own in self.outstanding.iter_mut().filter(|own| tick >= own.due_tick) {
             let is_overdue = tick - own.start_tick > 2 * self.response_ticks + PEER_TIMEOUT_TICKS;
             self.unreachable_sources.extend(own.source.take_if(|_| is_overdue));
-            own.source.take_if(|source| !self.sources.contains(source));
+            own.source.take_if(|source| {
+                !self.sources.contains(source) || self.unreachable_sources.contains(source)
+            });
             own.due_tick = tick + own.timeout_ticks;
             own.timeout_ticks = MAX_TIMEOUT_TICKS.min(2 * own.timeout_ticks);
             due.push((own.source, own.request.clone()));

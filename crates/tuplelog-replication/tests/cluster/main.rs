@@ -12,3 +12,4 @@ mod random;
 mod reboots;
 mod scenarios;
 mod simulation;
+mod slow_links;

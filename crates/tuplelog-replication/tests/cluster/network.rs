@@ -11,6 +11,9 @@ pub struct Network {
     pub has_constant_delay: bool,
     /// The pairs of sender and receiver between which nothing passes.
     pub blocked_links: BTreeSet<(usize, usize)>,
+    /// The rate of a link that all bulk messages share, if it is limited.
+    pub bulk_bytes_per_ms: Option<u64>,
+    bulk_idle_time_ms: u64,
 }
 
 impl Network {
@@ -26,6 +29,13 @@ impl Network {
             false => rng.u64(1..4),
         };
         (0..copy_count).map(draw_delay_ms).collect()
+    }
+
+    /// Queues a bulk message of `length` bytes at `time_ms`, and returns the milliseconds until it has passed.
+    pub fn queue_bulk_message(&mut self, time_ms: u64, length: u64) -> u64 {
+        let duration_ms = self.bulk_bytes_per_ms.map_or(0, |rate| length / rate);
+        self.bulk_idle_time_ms = self.bulk_idle_time_ms.max(time_ms) + duration_ms;
+        self.bulk_idle_time_ms - time_ms
     }
 
     pub fn isolate_node(&mut self, node: usize, node_count: usize) {

@@ -361,12 +361,15 @@ impl Simulation {
                 if self.nodes[receiver].store != to {
                     continue;
                 }
+                let mut sent_time_ms = self.time_ms;
                 if message.is_bulk() {
-                    self.nodes[index].sent_bulk_bytes += codec::encode(&message).len() as u64;
+                    let length = codec::encode(&message).len() as u64;
+                    self.nodes[index].sent_bulk_bytes += length;
+                    sent_time_ms += self.network.queue_bulk_message(self.time_ms, length);
                 }
                 for delay_ms in self.network.draw_delays_ms(&mut self.rng, index, receiver) {
                     let message = codec::encode(&message);
-                    let arrivals = self.messages.entry(self.time_ms + delay_ms.max(1)).or_default();
+                    let arrivals = self.messages.entry(sent_time_ms + delay_ms.max(1)).or_default();
                     arrivals.push((receiver, to, self.nodes[index].store, message));
                 }
             }
