@@ -89,7 +89,7 @@ of the new puts. A refused server now answers no request, and exits after 10 s.
 of the voters that have responded (`old_disk_whose_former_peers_are_all_lost_is_rebuilt`).
 
 **A refused server still gave routes,** with the higher terms of its history. A model that tested that fix, and did not write it, saw 13 of 60 large takes block after the server had exited.
-It now gives none (`refused_server_gives_no_routes`). From reading the code, a client that got such a route before the refusal can still block, because a failed fetch does not forget a leader.
+It now gives none (`refused_server_gives_no_routes`). A client that had got such a route earlier [blocked too](route-outlives-restore.md).
 
 **The stricter test had timed out** in 3 of 3 runs, and that was a real gap. It required that `server-0` and `server-1` retire all 25 replicas, and each retired 19. The other
 6 were those that had moved to the added server and come back under a new id with the drain. The added server addresses that id, so the restored replica never
@@ -105,6 +105,11 @@ down, they have the disks and the messages of a cluster with a minority down, wh
 first heartbeat is refused. If both histories have a control leader, a server is refused only when it reaches that of the other. So either side can be the one that exits. Of 6 runs with two or three
 resumed servers, those exited in 3, once after a stale read, and the restored servers in the other 3. A leader could yield when an active member shows it a map of another history; that was not built.
 [`added_majority_serves_abandoned_history.py`](../../tools/known_issues/added_majority_serves_abandoned_history.py) shows that, and is expected to fail.
+
+A second reader checked these arguments, and built nothing. The one for a start while the restored servers are down is a proof only without the rendezvous directory.
+With one, the restored control leader could record its history there, and a starting server could compare its own. That was not tried: a stale or restored record
+would stop a healthy cluster, and undoing a restore would take a further step. For paused servers there is no proof either. A lease from the control leader would stop them, but then
+every shard would stop with the control shard. Both are choices of cost.
 
 Two histories conflict only if each has a token after the backup. The abandoned one has none if it ended before 0.5.0, or if the backup was made while its control leader kept
 running, against the runbook. Nor are they compared once one is 128 tokens longer. An added server still deletes nothing while the restored history is the

@@ -57,6 +57,9 @@ the first would take a write to the shared directory for each commit. So this is
 that crashed at the time of the copy and was moved, as the Slurm script does after the loss of a node. Refusing both would end every such job until an operator acts, and neither way brings the writes back.
 [`sole_replica_serves_live_copy.py`](../../tools/known_issues/sole_replica_serves_live_copy.py) shows it, and is expected to fail.
 
+A second reader agreed that this is a choice, and that no fix of it was tried. There is a cheaper, partial one: recording the mark of each log in the rendezvous directory every
+few seconds would reveal every copy that is older than that. It was not built. It adds a continual writer to the shared file system, and a fault in it would refuse the only copy of the data.
+
 A copy of one *replicated* server that starts in place of its original has no marker. It is verified like a moved one, and so serves
 nothing stale. Copies of all servers are a restore of a backup.
 
