@@ -225,8 +225,8 @@ pub struct ServerHeartbeat {
     pub disk_capacity_bytes: u64,
     /// What may be written to the store.
     pub disk_room: DiskRoom,
-    /// The memory that each tuple engine of the sender has left below [`Pressure::High`].
-    pub spare_memory_bytes: u64,
+    /// The memory limit of each tuple engine, in bytes. Tuple shard `n` is in engine `n` modulo their count.
+    pub memory_limits: Vec<u64>,
     /// What the sender and its clients have measured.
     pub health: Box<HealthReport>,
     /// The highest pressure on the sender.

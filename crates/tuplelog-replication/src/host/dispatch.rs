@@ -17,7 +17,6 @@ use crate::message::{Body, CheckResponse, CheckStage, LogPosition, PeerMessage, 
 use crate::replica::{Replica, build_salvaged_tail, get_tail_end, is_removal_of_retired_replica};
 
 pub(super) const CRITICAL_MEMORY_FRACTION: f64 = 0.9;
-pub(super) const HIGH_MEMORY_FRACTION: f64 = 0.70;
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Calls `function` on the running replica of `shard`, if any, and stops it on a fault.
@@ -177,7 +176,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             1.10.. => Pressure::Exhausted,
             CRITICAL_MEMORY_FRACTION.. => Pressure::Critical,
             0.85.. => Pressure::Full,
-            HIGH_MEMORY_FRACTION.. => Pressure::High,
+            0.70.. => Pressure::High,
             _ => Pressure::Normal,
         }
     }

@@ -8,7 +8,7 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::DiskUsage;
 
 use super::ReplicaHost;
-use super::dispatch::{CRITICAL_MEMORY_FRACTION, HIGH_MEMORY_FRACTION};
+use super::dispatch::CRITICAL_MEMORY_FRACTION;
 use crate::replica::Replica;
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
@@ -130,17 +130,15 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Returns each replica's share of the memory that is left below [`Pressure::Critical`] now. The
     /// pressure itself is as old as the last tick.
     pub fn get_memory_room_bytes(&self) -> u64 {
-        self.compute_memory_room(CRITICAL_MEMORY_FRACTION) / self.replicas.len().max(1) as u64
-    }
-
-    /// Returns the memory that is left below [`Pressure::High`].
-    pub fn get_spare_memory_bytes(&self) -> u64 {
-        self.compute_memory_room(HIGH_MEMORY_FRACTION)
-    }
-
-    fn compute_memory_room(&self, limit_fraction: f64) -> u64 {
         let limit_bytes = self.context.resources.config.state_memory_limit_bytes;
-        ((limit_bytes as f64 * limit_fraction) as u64).saturating_sub(self.estimate_memory_bytes())
+        let critical_bytes = (limit_bytes as f64 * CRITICAL_MEMORY_FRACTION) as u64;
+        critical_bytes.saturating_sub(self.estimate_memory_bytes())
+            / self.replicas.len().max(1) as u64
+    }
+
+    /// Returns the memory that the states of all replicas may occupy.
+    pub fn get_memory_limit_bytes(&self) -> u64 {
+        self.context.resources.config.state_memory_limit_bytes
     }
 
     /// Estimates the memory that the states of all replicas occupy.

@@ -335,7 +335,6 @@ impl Coordinator {
         let chunk_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Chunk);
         let rooms = chunk_reports.map(|report| report.disk_room);
         let tuple_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Tuple);
-        let spare_memory_bytes = tuple_reports.map(|report| report.spare_memory_bytes).min();
         let heartbeat = ServerHeartbeat {
             server: self.server.clone(),
             settings: self.settings.clone(),
@@ -355,7 +354,7 @@ impl Coordinator {
             disk_room: rooms
                 .min_by_key(|room| room.checkpoint_bytes)
                 .unwrap_or(DiskRoom::UNLIMITED),
-            spare_memory_bytes: spare_memory_bytes.unwrap_or(0),
+            memory_limits: tuple_reports.map(|report| report.memory_limit_bytes).collect(),
             health: self.health.take_report(now, &self.router).into(),
             pressure: self.get_pressure(),
         };

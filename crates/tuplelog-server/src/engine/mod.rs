@@ -117,8 +117,8 @@ pub struct EngineReport {
     pub disk_available_bytes: u64,
     /// The parts of those bytes that may be written before each level of pressure.
     pub disk_room: DiskRoom,
-    /// The memory that is left below [`Pressure::High`].
-    pub spare_memory_bytes: u64,
+    /// The memory that the states of its replicas may occupy.
+    pub memory_limit_bytes: u64,
     /// The bytes that its log needs in order to free space.
     pub disk_reserve_bytes: u64,
     /// How close it is to the limit of its disk or memory.

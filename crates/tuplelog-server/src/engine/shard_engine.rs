@@ -284,7 +284,7 @@ impl<S: Service> ShardEngine<S> {
             disk_recyclable_bytes: usage.recyclable_bytes,
             disk_available_bytes: usage.available_bytes,
             disk_room: usage.room,
-            spare_memory_bytes: host.get_spare_memory_bytes(),
+            memory_limit_bytes: host.get_memory_limit_bytes(),
             disk_reserve_bytes: usage.reserve_bytes,
             pressure: host.get_local_pressure(),
         }

@@ -71,7 +71,7 @@ struct ServerReport {
     disk_used_bytes: u64,
     disk_capacity_bytes: u64,
     disk_room: DiskRoom,
-    spare_memory_bytes: u64,
+    memory_limits: Vec<u64>,
     pressure: Pressure,
     failed_replicas: Vec<(ShardId, ReplicaId)>,
 }
@@ -104,7 +104,7 @@ impl ServerMonitor {
             disk_used_bytes,
             disk_capacity_bytes,
             disk_room: heartbeat.disk_room,
-            spare_memory_bytes: heartbeat.spare_memory_bytes,
+            memory_limits: heartbeat.memory_limits.clone(),
             pressure,
             failed_replicas,
         };
@@ -340,10 +340,8 @@ impl ServerMonitor {
             is_evicted: self.get_eviction(health, *store).is_some(),
             pressure: self.servers.get(store).map_or(Pressure::Normal, |report| report.pressure),
             capacity_bytes: self.servers.get(store).map_or(0, |report| report.disk_capacity_bytes),
-            spare_memory_bytes: self
-                .servers
-                .get(store)
-                .map_or(0, |report| report.spare_memory_bytes),
+            memory_limits: (self.servers.get(store))
+                .map_or_else(Vec::new, |report| report.memory_limits.clone()),
             is_lastingly_uneven: (self.uneven_starts.get(store))
                 .is_some_and(|start| now - *start >= self.config.min_imbalance_duration),
             is_lastingly_full: self.full_servers.is_lastingly_full(&self.config, *store),
@@ -528,7 +526,7 @@ mod tests {
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
                 disk_room: DiskRoom::UNLIMITED,
-                spare_memory_bytes: 0,
+                memory_limits: Vec::new(),
                 pressure: Pressure::Normal,
                 failed_replicas: Vec::new(),
             };

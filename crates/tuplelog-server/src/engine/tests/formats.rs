@@ -171,7 +171,7 @@ impl TestStore {
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
                 disk_room: Default::default(),
-                spare_memory_bytes: 0,
+                memory_limits: Vec::new(),
                 pressure: Pressure::Normal,
             };
             let response = self.query_control(ControlRequest::ServerHeartbeat(heartbeat));

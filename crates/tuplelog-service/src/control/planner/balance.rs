@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::{ShardKind, StoreId};
+use tuplelog_protocol::ids::StoreId;
 
 use super::{Health, Plan, ServerIndex, ShardPlan};
 
@@ -118,8 +118,7 @@ impl Plan<'_> {
                 && !server.view.is_evicted
                 && server.joining_count < self.config.max_moves_per_server
                 && self.predict_fill(shard, target) <= self.config.high_fill
-                && (shard.id.kind != ShardKind::Tuple
-                    || shard.memory_bytes <= server.view.spare_memory_bytes)
+                && self.has_memory_for(shard, target, self.config.max_fill)
         })
     }
 

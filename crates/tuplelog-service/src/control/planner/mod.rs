@@ -45,8 +45,8 @@ pub(super) struct ServerView {
     pub is_evicted: bool,
     pub pressure: Pressure,
     pub capacity_bytes: u64,
-    /// The memory that a further replica of a tuple shard may occupy.
-    pub spare_memory_bytes: u64,
+    /// The memory limit of each tuple engine that has reported, in bytes.
+    pub memory_limits: Vec<u64>,
     /// Whether it has been among [`Outcome::uneven_stores`] for `min_imbalance_duration`.
     pub is_lastingly_uneven: bool,
     /// Whether its disk or its memory has been full for as long.
@@ -164,6 +164,8 @@ struct ServerPlan<'a> {
     /// The number and the size of the former members that it still stores.
     retiring_count: usize,
     retiring_bytes: u64,
+    /// The memory of its members and former members, in each tuple engine.
+    memory_bytes: Vec<u64>,
 }
 
 struct ShardPlan {
@@ -194,6 +196,18 @@ impl ServerPlan<'_> {
 
     fn compute_fill(&self, bytes: u64) -> f64 {
         bytes as f64 / self.view.capacity_bytes.max(1) as f64
+    }
+
+    fn get_tuple_engine_index(&self, shard: ShardId) -> Option<usize> {
+        (shard.number as usize)
+            .checked_rem(self.memory_bytes.len())
+            .filter(|_| shard.kind == ShardKind::Tuple)
+    }
+
+    fn reserve_memory(&mut self, shard: &ShardPlan) {
+        if let Some(index) = self.get_tuple_engine_index(shard.id) {
+            self.memory_bytes[index] += shard.memory_bytes;
+        }
     }
 
     fn can_lead(&self) -> bool {
@@ -236,6 +250,7 @@ impl<'a> Plan<'a> {
             member_bytes: 0,
             retiring_count: 0,
             retiring_bytes: 0,
+            memory_bytes: vec![0; view.memory_limits.len()],
         });
         let mut plan =
             Self { config, servers: servers.collect(), shards: Vec::new(), uneven_fill: 0.0 };
@@ -292,10 +307,12 @@ impl<'a> Plan<'a> {
             server.replica_counts[shard.id.kind as usize] += 1;
             server.joining_count += usize::from(shard.joining.contains(&member));
             server.member_bytes += shard.bytes;
+            server.reserve_memory(&shard);
         }
         for &former in &shard.retiring {
             self.servers[former].retiring_count += 1;
             self.servers[former].retiring_bytes += shard.bytes;
+            self.servers[former].reserve_memory(&shard);
         }
         self.shards.push(shard);
     }

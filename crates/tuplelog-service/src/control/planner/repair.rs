@@ -91,6 +91,12 @@ impl Plan<'_> {
                 .fold(self.config.max_fill, f64::max),
             false => self.config.high_fill,
         };
+        // A backlog can keep the members at their limit for ever, and the target has other shards too.
+        let max_memory_fill =
+            (working.iter().filter_map(|&member| self.predict_memory_fill(shard, member)))
+                .filter(|&fill| fill > self.config.max_fill)
+                .map(|fill| fill + self.config.fill_tolerance)
+                .fold(self.config.max_fill, f64::max);
         // Room is not worth a rack, unless an operator has asked for the drain.
         let max_rack_peer_count = (working.iter().filter(|member| !staying.contains(member)))
             .map(|&member| match self.servers[member].view.is_drained_as_full && !is_copy_missing {
@@ -100,8 +106,9 @@ impl Plan<'_> {
             .max();
         let is_candidate = |&server: &ServerIndex| {
             let view = self.servers[server].view;
-            let has_room =
-                view.pressure < Pressure::Full && self.predict_fill(shard, server) <= max_fill;
+            let has_room = view.pressure < Pressure::Full
+                && self.predict_fill(shard, server) <= max_fill
+                && self.has_memory_for(shard, server, max_memory_fill);
             (view.health == Health::Up || view.health == Health::Draining && is_copy_missing)
                 && (has_room || shard.current.contains(&server))
                 && shard.can_add_member(server)

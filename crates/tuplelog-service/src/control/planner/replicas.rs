@@ -1,6 +1,6 @@
 //! Creates the replicas of shards, and keeps account of what each server holds.
 
-use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::ids::{ShardId, ShardKind};
 use tuplelog_state::control::Cluster;
 
 use super::{Health, Plan, ServerIndex, ShardPlan};
@@ -60,6 +60,32 @@ impl Plan<'_> {
         server.compute_fill(server.member_bytes + server.retiring_bytes + new_bytes)
     }
 
+    /// Like [`Self::predict_fill`], for the memory of the tuple engine of `shard`, if `server` has reported it.
+    pub(super) fn predict_memory_fill(
+        &self,
+        shard: &ShardPlan,
+        server: ServerIndex,
+    ) -> Option<f64> {
+        let has_replica = shard.members.contains(&server) || shard.retiring.contains(&server);
+        let new_bytes = if has_replica { 0 } else { shard.memory_bytes };
+        let server = &self.servers[server];
+        let index = server.get_tuple_engine_index(shard.id)?;
+        Some(
+            (server.memory_bytes[index] + new_bytes) as f64
+                / server.view.memory_limits[index].max(1) as f64,
+        )
+    }
+
+    pub(super) fn has_memory_for(
+        &self,
+        shard: &ShardPlan,
+        server: ServerIndex,
+        max_fill: f64,
+    ) -> bool {
+        shard.id.kind != ShardKind::Tuple
+            || self.predict_memory_fill(shard, server).is_some_and(|fill| fill <= max_fill)
+    }
+
     /// Orders servers by load. Ties are broken differently for each shard, so that the shards of one
     /// server have many different peers, and its repair reads from all of them.
     pub(super) fn rank_load(&self, shard: &ShardPlan, server: ServerIndex) -> impl Ord + use<> {
@@ -82,6 +108,8 @@ impl Plan<'_> {
         if shard.retiring.extract_if(.., |former| *former == member).count() > 0 {
             server.retiring_count -= 1;
             server.retiring_bytes -= shard.bytes;
+        } else {
+            server.reserve_memory(shard);
         }
     }
 

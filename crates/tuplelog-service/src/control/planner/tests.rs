@@ -47,7 +47,7 @@ impl Model {
             is_evicted: false,
             pressure: Pressure::Normal,
             capacity_bytes: CAPACITY_BYTES,
-            spare_memory_bytes: CAPACITY_BYTES,
+            memory_limits: vec![CAPACITY_BYTES],
             is_lastingly_uneven: true,
             is_lastingly_full: false,
             is_freeing_space: false,
@@ -533,11 +533,32 @@ fn shard_moves_off_a_full_server_only_to_one_with_memory_for_it() {
     let source = model.cluster.placements()[&shard].stores().next().unwrap();
     let server = &mut model.servers[source.0 as usize];
     (server.pressure, server.is_lastingly_full) = (Pressure::Full, true);
-    for (memory_bytes, is_moved) in [(CAPACITY_BYTES + 1, false), (CAPACITY_BYTES, true)] {
+    for (memory_bytes, is_moved) in [(800_001, false), (800_000, true)] {
         model.memory_bytes.insert(shard, memory_bytes);
         model.run_until_stable();
         assert_eq!(!model.voters[&shard].contains(&source), is_moved);
     }
+}
+
+#[test]
+fn repair_fills_no_memory_that_had_room() {
+    let mut model = Model::new([0, 1, 2, 0, 1, 2]);
+    model.memory_bytes.extend((0..12).map(|number| (ShardId::tuple(number), 110_000)));
+    (model.servers[0].health, model.servers[3].health) = (Health::Dead, Health::Dead);
+    model.run_until_stable();
+    let counts = model.count_replicas(ShardKind::Tuple);
+    assert_eq!([1, 2, 4, 5].map(|index| counts[index]), [7; 4]);
+}
+
+#[test]
+fn shard_that_has_filled_the_memory_of_its_members_is_repaired() {
+    let (mut model, shard) = (Model::new(0..4), ShardId::tuple(0));
+    model.memory_bytes.extend((0..12).map(|number| (ShardId::tuple(number), 1_000)));
+    model.memory_bytes.insert(shard, 900_000);
+    let lost_store = model.voters[&shard][0];
+    model.servers[lost_store.0 as usize].health = Health::Dead;
+    model.run_until_stable();
+    assert_eq!(model.cluster.count_replicas(lost_store), 0);
 }
 
 #[test]
