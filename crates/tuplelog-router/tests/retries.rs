@@ -468,3 +468,14 @@ fn route_from_before_a_restore_yields_to_a_lower_term_once_its_leader_fails() {
         }
     }
 }
+
+#[test]
+fn fetch_that_the_leader_refuses_waits_for_its_backoff() {
+    let mut fixture = Fixture::new();
+    fixture.route.replicas = vec![STORES[0]];
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+    let id = fixture.send(Request::FetchTuples(vec![TupleId(1)]));
+    assert_eq!(fixture.advance(1), [STORES[0]]);
+    fixture.reply(STORES[0], id, Err(Refusal::NotLeader(Some(fixture.route.clone()))));
+    assert_eq!(fixture.advance(1), []);
+}

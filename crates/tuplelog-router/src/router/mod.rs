@@ -338,7 +338,10 @@ impl Router {
                 request.refused_by = request.target;
                 request.busy_cause = None;
                 request.back_off(&self.config, now, &mut self.random);
-                if let Some(shard) = request.get_shard() {
+                // A server that still leads can refuse a fetch. It must not count as a new leader, which ends the backoff.
+                let is_deposed = request.needs_leader()
+                    || route.as_ref().is_none_or(|route| route.leader != Some(leader));
+                if let Some(shard) = request.get_shard().filter(|_| is_deposed) {
                     self.routes.forget_leader(shard, leader);
                 }
                 route
