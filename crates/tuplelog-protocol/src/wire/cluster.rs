@@ -226,7 +226,7 @@ pub struct ServerHeartbeat {
     /// What may be written to the store.
     pub disk_room: DiskRoom,
     /// The memory limit of each tuple engine, in bytes. Tuple shard `n` is in engine `n` modulo their count.
-    pub memory_limits: Vec<u64>,
+    pub memory_limits: Box<[u64]>,
     /// What the sender and its clients have measured.
     pub health: Box<HealthReport>,
     /// The highest pressure on the sender.

@@ -104,7 +104,7 @@ impl ServerMonitor {
             disk_used_bytes,
             disk_capacity_bytes,
             disk_room: heartbeat.disk_room,
-            memory_limits: heartbeat.memory_limits.clone(),
+            memory_limits: heartbeat.memory_limits.to_vec(),
             pressure,
             failed_replicas,
         };

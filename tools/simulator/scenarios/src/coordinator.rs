@@ -153,7 +153,7 @@ impl Cluster {
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             disk_room: tuplelog_protocol::cluster::DiskRoom::UNLIMITED,
-            memory_limits: vec![u64::MAX],
+            memory_limits: [u64::MAX].into(),
             pressure: Pressure::Normal,
         }
     }

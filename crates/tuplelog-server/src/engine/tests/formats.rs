@@ -171,7 +171,7 @@ impl TestStore {
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
                 disk_room: Default::default(),
-                memory_limits: Vec::new(),
+                memory_limits: Default::default(),
                 pressure: Pressure::Normal,
             };
             let response = self.query_control(ControlRequest::ServerHeartbeat(heartbeat));
