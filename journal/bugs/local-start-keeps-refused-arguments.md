@@ -8,6 +8,9 @@
 
 **Fix.** If a node exits during the start, the previous server arguments are stored again.
 
+**The first version was incomplete,** as a model found that tested it and did not write it. On a running cluster no server starts, so `--no-such-option` was stored.
+The command now parses the arguments first. A value that only a starting server refuses is still stored there; the next start names it, and other arguments replace it.
+
 **Cost.** After such a failure, valid new arguments must be given again too.
 
 **Test.** `failed_start_keeps_the_previous_server_arguments`.

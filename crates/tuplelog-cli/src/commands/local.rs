@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
+use clap::Parser;
 use serde_json::json;
 use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::cluster::ClusterSettings;
@@ -93,6 +95,10 @@ pub fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<E
 impl StartArguments {
     /// Returns the remembered options, or the defaults, with the given ones replaced.
     fn build_options(&self) -> anyhow::Result<LocalOptions> {
+        // The arguments are stored even if no server starts and parses them.
+        let command = ["tuplelog", "server", "--data-dir", "DIR"].map(String::from);
+        crate::CommandLine::try_parse_from(command.iter().chain(&self.server_arguments))
+            .context("invalid server arguments")?;
         let previous = LocalOptions::load(&self.dir)?.unwrap_or_default();
         let server_count = self.servers.unwrap_or(previous.server_count);
         let settings = previous.settings.unwrap_or_else(|| ClusterSettings::new(server_count));

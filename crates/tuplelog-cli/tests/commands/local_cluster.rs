@@ -68,13 +68,17 @@ fn failed_start_keeps_the_previous_server_arguments() {
     let directory = cluster.0.directory();
     let load_arguments = || LocalOptions::load(directory).unwrap().unwrap().server_arguments;
     let previous_arguments = load_arguments();
-    cluster.0.stop().unwrap();
-
     let start = format!("local start --dir {}", directory.display());
+
     cluster.expect_exit(&format!("{start} -- --no-such-option"), 1);
+    cluster.0.stop().unwrap();
+    for arguments in ["--no-such-option", "--disk-quota 1MiB"] {
+        cluster.expect_exit(&format!("{start} -- {arguments}"), 1);
+    }
 
     assert_eq!(load_arguments(), previous_arguments);
     cluster.expect_exit(&start, 0);
+    cluster.expect_exit(&format!("{start} -- --threads 1 --log-format json --disk-quota 1GiB"), 0);
 }
 
 #[test]
