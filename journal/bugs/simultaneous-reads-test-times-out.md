@@ -46,3 +46,19 @@ That test is now ignored by default. How much that gains was not measured.
 | One core: readers that still waited after 95 s | 0, 21, 29, 32, 33 | 29, 29, 34, 38, 42 |
 
 So both orders miss the deadline without enough processor time, and the tickets may be somewhat slower then. The test can still fail on an overloaded machine.
+
+## Where the processor time goes
+
+No function outside the kernel has more than about 2%. The need grows as the test slows down: 23 s of processor time in 17 s on all cores, and 40 s in 72 s
+with about half a core. So periodic work, such as the repetitions of refused reads, takes a growing share.
+
+| One core for each run, at a load of 130 to 230; the second row ran after the first | Duration | Processor time |
+|---|---|---|
+| A backoff of 50 ms for each earlier reader, up to 1 s | 25, 27, 29 s | 18, 19, 20 s |
+| 200 ms, up to 4 s | 15, 21, 24 s | 11, 14, 15 s |
+
+**The longer backoff was not adopted.** A shard can take a reader for silent after 2 s, and shards that disagree on the order have deadlocked before.
+It would need a longer silence timeout, which delays every read behind a crashed one. The first profile had wrongly suggested that the repetitions cost little.
+
+Unchanged, the test passed 20 runs in a row at a load of 130 to 230 on 32 cores, in 11 to 24 s. `hundreds_of_producers_wait_at_the_disk_quota` passed 10 beside them,
+in 33 to 77 s, and all tests of `draining` passed 5 times. Both can still fail with a small fraction of one core.
