@@ -10,7 +10,11 @@
 **Fix.** Neither adds a pair of members that share a rack. A server without which only two racks remain is not drained automatically, because the control shard
 would shrink and leave it. A drain by an operator and the repair of a missing copy still use any rack.
 
+**A model that tested this fix found three gaps,** with the only server of a rack full. The drain or the repair of another server gave its shards a surplus member, so the full one counted as being
+replaced, and that drain lifted its limit too. And an outage of a second rack let the automatic drain start. Each leaving member now has its own limit, and one that the shard needs for its racks stays.
+From reading the code, a shrinking control shard can still leave a rack that has a depleted server and otherwise only full ones.
+
 **Cost.** If no other server of its rack has room, and there is no fourth rack, a full server keeps its replicas. New data then has one copy fewer, or producers
 wait, until there is room.
 
-**Test.** `full_server_gives_no_replica_to_a_rack_that_has_one` and `depleted_server_is_drained_only_if_three_racks_remain`.
+**Test.** `full_server_gives_no_replica_to_a_rack_that_has_one`, `full_server_keeps_its_rack_in_each_shard_while_another_server_leaves` and `depleted_server_is_drained_only_if_three_racks_remain`.

@@ -380,7 +380,7 @@ impl ServerMonitor {
         }
     }
 
-    /// Returns whether the usable servers are in three racks only with `server`.
+    /// Returns whether the usable servers are in fewer than three racks, and none is in that of `server`.
     fn is_needed_for_racks(
         &self,
         cluster: &Cluster,
@@ -394,7 +394,7 @@ impl ServerMonitor {
                 && !self.full_servers.is_unusable(store)
         });
         let racks = BTreeSet::from_iter(others.map(|(_, other)| &other.descriptor.rack));
-        cluster.replica_count() >= 3 && racks.len() == 2 && !racks.contains(&server.rack)
+        cluster.replica_count() >= 3 && racks.len() < 3 && !racks.contains(&server.rack)
     }
 
     /// Adds the time that the repair of `store` would take, so that a reboot does not recopy a
@@ -583,11 +583,15 @@ mod tests {
 
     #[test]
     fn depleted_server_is_drained_only_if_three_racks_remain() {
-        for (store, expected) in [(StoreId(1), Health::Draining), (StoreId(3), Health::Up)] {
+        for (store, up_ids, expected) in [
+            (StoreId(1), 1..=5, Health::Draining),
+            (StoreId(3), 1..=5, Health::Up),
+            (StoreId(3), 3..=4, Health::Up),
+        ] {
             let (cluster, mut monitor) = start_move([2, 3, 4]);
             let (config, mut health) = (MovementConfig::DEFAULT, HealthTable::default());
             let now = config.min_imbalance_duration;
-            (1..=5).for_each(|id| health.handle_heartbeat(StoreId(id), &Default::default(), now));
+            up_ids.for_each(|id| health.handle_heartbeat(StoreId(id), &Default::default(), now));
             for time in [Uptime::ZERO, now / 2, now] {
                 let majority_pressure = Some(Pressure::Normal);
                 monitor.full_servers.record_pressure(

@@ -39,12 +39,20 @@ impl Plan<'_> {
             && !shard.current.contains(&member);
         let is_being_replaced = view.pressure >= Pressure::Exhausted
             && shard.members.len() > shard.target_count
-            && !shard.joining.contains(&member);
+            && !shard.joining.contains(&member)
+            && !self.is_needed_for_racks(shard, member);
         match (is_stuck, is_being_replaced) {
             (true, _) => Health::Dead,
             (false, true) => view.health.max(Health::Draining),
             (false, false) => view.health,
         }
+    }
+
+    /// Returns whether `member` is the only one of its rack, and the others that stay are in too few racks.
+    fn is_needed_for_racks(&self, shard: &ShardPlan, member: ServerIndex) -> bool {
+        let mut others = shard.members.clone();
+        others.retain(|&other| other != member && self.get_health(other) <= Health::Silent);
+        self.count_rack_peers(&others, member) == 0 && self.lacks_racks(shard, &others)
     }
 
     fn list_members(&self, shard: &ShardPlan, worst_health: Health) -> Vec<ServerIndex> {
@@ -53,7 +61,7 @@ impl Plan<'_> {
     }
 
     /// Returns whether `members` are in too few racks for `shard` to survive the loss of one.
-    fn lacks_racks(&self, shard: &ShardPlan, members: &[ServerIndex]) -> bool {
+    pub(super) fn lacks_racks(&self, shard: &ShardPlan, members: &[ServerIndex]) -> bool {
         let racks =
             BTreeSet::from_iter(members.iter().map(|&member| self.servers[member].rack_index));
         racks.len() < shard.target_count.min(3)
@@ -69,6 +77,19 @@ impl Plan<'_> {
                 self.remove_member(shard_index, server);
             }
         }
+    }
+
+    /// Returns the memory fill up to which a copy that `shard` needs for its safety may take a server. A
+    /// backlog can keep `members` at their limit for ever, and the target has other shards too.
+    pub(super) fn compute_max_memory_fill(
+        &self,
+        shard: &ShardPlan,
+        members: &[ServerIndex],
+    ) -> f64 {
+        (members.iter().filter_map(|&member| self.predict_memory_fill(shard, member)))
+            .filter(|&fill| fill > self.config.max_fill)
+            .map(|fill| fill + self.config.fill_tolerance)
+            .fold(self.config.max_fill, f64::max)
     }
 
     /// Returns the server for the next replica, if `shard` needs one and it fits anywhere.
@@ -91,19 +112,20 @@ impl Plan<'_> {
                 .fold(self.config.max_fill, f64::max),
             false => self.config.high_fill,
         };
-        // A backlog can keep the members at their limit for ever, and the target has other shards too.
-        let max_memory_fill =
-            (working.iter().filter_map(|&member| self.predict_memory_fill(shard, member)))
-                .filter(|&fill| fill > self.config.max_fill)
-                .map(|fill| fill + self.config.fill_tolerance)
-                .fold(self.config.max_fill, f64::max);
-        // Room is not worth a rack, unless an operator has asked for the drain.
-        let max_rack_peer_count = (working.iter().filter(|member| !staying.contains(member)))
-            .map(|&member| match self.servers[member].view.is_drained_as_full && !is_copy_missing {
-                true => self.count_rack_peers(&staying, member),
-                false => usize::MAX,
-            })
-            .max();
+        let max_memory_fill = self.compute_max_memory_fill(shard, &working);
+        // Room is not worth a rack, unless an operator has asked for the drain. The last
+        // replacement has the lowest limit.
+        let mut rack_peer_limits: Vec<_> = (working
+            .iter()
+            .filter(|member| !staying.contains(member)))
+        .map(|&member| match self.servers[member].view.is_drained_as_full && !is_copy_missing {
+            true => self.count_rack_peers(&staying, member),
+            false => usize::MAX,
+        })
+        .collect();
+        rack_peer_limits.sort_unstable();
+        let max_rack_peer_count = (shard.target_count.checked_sub(staying.len() + 1))
+            .and_then(|index| rack_peer_limits.get(index).copied());
         let is_candidate = |&server: &ServerIndex| {
             let view = self.servers[server].view;
             let has_room = view.pressure < Pressure::Full

@@ -540,6 +540,54 @@ fn shard_moves_off_a_full_server_only_to_one_with_memory_for_it() {
     }
 }
 
+fn assert_three_racks(model: &Model) {
+    for (shard, record) in model.cluster.placements() {
+        assert_eq!(model.count_racks(record.stores()), 3, "{shard} lacks a rack");
+    }
+}
+
+/// The only server of a rack returns with `pressure` after its repair, while a shard has a backlog.
+fn verify_return_of_rack(pressure: Pressure) {
+    let mut model = Model::new([0, 1, 2, 0]);
+    model.servers[2].health = Health::Dead;
+    model.run_until_stable();
+    model.memory_bytes.insert(ShardId::tuple(0), 820_000);
+    (model.servers[2].health, model.servers[2].pressure) = (Health::Up, pressure);
+    model.run_until_stable();
+    assert_three_racks(&model);
+}
+
+#[test]
+fn returned_rack_gets_its_replicas_at_high_pressure() {
+    verify_return_of_rack(Pressure::High);
+}
+
+/// It is expected to fail; see journal/bugs/returned-rack-gets-no-replica.md.
+#[test]
+#[should_panic(expected = "lacks a rack")]
+fn returned_rack_gets_its_replicas_at_full_pressure() {
+    verify_return_of_rack(Pressure::Full);
+}
+
+#[test]
+fn full_server_keeps_its_rack_in_each_shard_while_another_server_leaves() {
+    use Health::{Dead, Draining, Up};
+    for (own_health, other_health) in [(Up, Draining), (Up, Dead), (Draining, Draining)] {
+        let mut model = Model::new([0, 1, 2, 0, 1]);
+        let server = &mut model.servers[2];
+        (server.pressure, server.is_lastingly_full) = (Pressure::Depleted, true);
+        (server.health, server.is_drained_as_full) = (own_health, true);
+        model.servers[0].health = other_health;
+        model.run_until_stable();
+        assert_eq!(model.cluster.count_replicas(StoreId(0)), 0);
+        let tuple_shard_count = model.list_records(ShardKind::Tuple).count();
+        assert_eq!(model.count_replicas(ShardKind::Tuple)[2], tuple_shard_count);
+        if own_health == Up {
+            assert_three_racks(&model);
+        }
+    }
+}
+
 #[test]
 fn repair_fills_no_memory_that_had_room() {
     let mut model = Model::new([0, 1, 2, 0, 1, 2]);
