@@ -98,7 +98,7 @@ fn explain_slow_recovery(cluster: &ClusterStatus, agents: &[&AgentSummary]) -> O
     .map(round_up_to_seconds);
     Some(format!(
         "{} processes would need up to {total} s: {detection} s of lease, {start} s to start the \
-         program, {download} s to download, and {replay} s to replay, twice after a second crash",
+         program, {download} s to download, and {replay} s to replay, and a second crash",
         1 + estimates.count()
     ))
 }

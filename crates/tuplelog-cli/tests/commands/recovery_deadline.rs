@@ -48,7 +48,17 @@ fn rack_with_more_processes_than_the_others_have_free_slots_misses_the_deadline(
 #[test]
 fn program_that_starts_too_slowly_misses_the_deadline() {
     // This lease leaves 5 s of the deadline.
-    let cluster = start_racks(1, 1, Duration::from_secs(52));
+    check_slow_start_misses_the_deadline(Duration::from_secs(52));
+}
+
+#[test]
+fn program_that_starts_too_slowly_for_a_second_crash_misses_the_deadline() {
+    // Two of these leases leave 9 s of the deadline.
+    check_slow_start_misses_the_deadline(Duration::from_secs(24));
+}
+
+fn check_slow_start_misses_the_deadline(lease: Duration) {
+    let cluster = start_racks(1, 1, lease);
     let mut command = cluster.build_command("run --space test -n 1 -- sh -c");
     let job = Background::spawn(
         command.arg("sleep 6; exec \"$0\" \"$@\"").args(&get_worker_arguments()[1..]),

@@ -26,18 +26,50 @@ pub struct RecoveryEstimate {
     pub download_time: Duration,
     /// The time to replay from the newest checkpoint that another machine has.
     pub replay_time: Duration,
+    /// The longest part of that replay whose state no holder has, and which the loss of a second machine repeats.
+    pub unreplicated_replay_time: Duration,
     /// The limit of its space on the download and the replay together.
     pub replay_budget: Duration,
 }
 
 impl RecoveryEstimate {
-    /// Returns the time until the process resumes, despite a second crash. That crash repeats the
-    /// replay, or loses a holder and so doubles the age of the checkpoint.
-    pub fn get_total_time(&self) -> Duration {
+    /// Returns the time from the loss of a machine until the replay begins.
+    fn get_restart_time(&self) -> Duration {
         let detection_time = self.detection_time.unwrap_or_default();
-        [detection_time, self.start_time, self.download_time, self.replay_time, self.replay_time]
+        detection_time.saturating_add(self.start_time).saturating_add(self.download_time)
+    }
+
+    /// Returns the time until the process resumes, despite a second crash at the end of the replay.
+    /// A failure of the worker repeats the start and the whole replay, and a lost holder costs no
+    /// more. The loss of the machine repeats the restart and `unreplicated_replay_time`.
+    pub fn get_total_time(&self) -> Duration {
+        let second_crash_time = (self.start_time.saturating_add(self.replay_time))
+            .max(self.get_restart_time().saturating_add(self.unreplicated_replay_time));
+        [self.get_restart_time(), self.replay_time, second_crash_time]
             .into_iter()
             .fold(RECOVERY_SLACK, Duration::saturating_add)
+    }
+
+    /// Returns the longest replay with a total time within `deadline`, if `unreplicated_replay_time`
+    /// never exceeds `max_unreplicated_time`. Returns `None` if even one restart misses `deadline`.
+    ///
+    /// It omits the second restart if that would more than halve the result. Checkpoints would then
+    /// dominate the program, so its estimate misses the deadline instead, and `status` reports that.
+    pub fn get_max_replay_time(
+        &self,
+        deadline: Duration,
+        max_unreplicated_time: Duration,
+    ) -> Option<Duration> {
+        if self.detection_time.is_none() {
+            return Some(Duration::MAX);
+        }
+        let after_restart =
+            deadline.checked_sub(RECOVERY_SLACK.saturating_add(self.get_restart_time()))?;
+        let after_two_restarts = after_restart.saturating_sub(self.get_restart_time());
+        let machine_loss_limit =
+            (after_two_restarts / 2).max(after_two_restarts.saturating_sub(max_unreplicated_time));
+        let limit = machine_loss_limit.min(after_restart.saturating_sub(self.start_time) / 2);
+        Some(if limit >= after_restart / 4 { limit } else { after_restart / 2 })
     }
 
     /// Returns by how much the replay may grow within `deadline`, or `None` if it misses that.
@@ -68,4 +100,48 @@ pub struct SlowRecovery {
     pub incarnation: Incarnation,
     /// One that has headroom withdraws the previous report.
     pub estimate: RecoveryEstimate,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_estimate([start, replay, unreplicated]: [f64; 3]) -> RecoveryEstimate {
+        RecoveryEstimate {
+            detection_time: Some(Duration::from_secs(10)),
+            start_time: Duration::from_secs_f64(start),
+            download_time: Duration::ZERO,
+            replay_time: Duration::from_secs_f64(replay),
+            unreplicated_replay_time: Duration::from_secs_f64(unreplicated),
+            replay_budget: Duration::from_secs(30),
+        }
+    }
+
+    #[test]
+    fn second_crash_repeats_the_start_and_the_lease() {
+        for (seconds, expected) in
+            [([22.0, 2.0, 2.0], 71), ([0.0, 20.0, 20.0], 63), ([3.0, 20.0, 5.0], 59)]
+        {
+            assert_eq!(create_estimate(seconds).get_total_time(), Duration::from_secs(expected));
+        }
+    }
+
+    #[test]
+    fn max_replay_time_meets_the_deadline_unless_that_more_than_halves_it() {
+        for (start, unreplicated, expected, meets_deadline) in [
+            (0.0, 10.0, 23.5, true),
+            (3.0, 10.0, 20.5, true),
+            (0.0, 50.0, 18.5, true),
+            (9.0, 50.0, 9.5, true),
+            (12.0, 2.0, 11.0, true),
+            (12.0, 50.0, 17.5, false),
+            (22.0, 2.0, 12.5, false),
+        ] {
+            let limit = create_estimate([start, 0.0, 0.0])
+                .get_max_replay_time(RECOVERY_DEADLINE, Duration::from_secs_f64(unreplicated));
+            assert_eq!(limit, Some(Duration::from_secs_f64(expected)));
+            let estimate = create_estimate([start, expected, expected.min(unreplicated)]);
+            assert_eq!(estimate.get_headroom().is_some(), meets_deadline, "{estimate:?}");
+        }
+    }
 }

@@ -90,8 +90,11 @@ impl CheckpointPeriod {
     /// Returns the end of that period during a replay. A second crash repeats the rest of the replay,
     /// so only the pause limits how often it saves.
     pub fn get_replay_end(&self) -> Instant {
-        let duration = self.estimate_pause() * self.config.period_per_cost;
-        self.last_checkpoint_at + duration.max(self.config.min_period)
+        self.last_checkpoint_at + self.get_replay_duration()
+    }
+
+    pub fn get_replay_duration(&self) -> Duration {
+        (self.estimate_pause() * self.config.period_per_cost).max(self.config.min_period)
     }
 
     /// Returns the longest recent delay until a holder had a checkpoint. The deadline must hold for each.

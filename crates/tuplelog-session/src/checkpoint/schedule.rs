@@ -367,11 +367,19 @@ impl CheckpointSchedule {
     /// Estimates a recovery from the checkpoint that covers `saved_usage`, or from the oldest one that
     /// the period leaves on a holder.
     pub fn estimate_recovery(&self, now: Instant, saved_usage: Usage) -> RecoveryEstimate {
-        let max_age = self.period.as_ref().map_or(Duration::ZERO, |period| {
-            period.get_duration().min(self.get_max_unsaved_time()) + period.get_max_transfer_time()
-        });
+        let (max_age, period_excess) =
+            self.period.as_ref().map_or_else(Default::default, |period| {
+                let duration = period.get_duration().min(self.get_max_unsaved_time());
+                // A replay has a shorter period, but the same steps and transfers.
+                let excess = duration.saturating_sub(period.get_replay_duration());
+                (duration + period.get_max_transfer_time(), excess)
+            });
         let replay_time = self.estimate_replay_time(now, saved_usage).max(max_age);
-        RecoveryEstimate { replay_time, ..self.estimate_recovery_without_replay() }
+        RecoveryEstimate {
+            replay_time,
+            unreplicated_replay_time: replay_time - period_excess,
+            ..self.estimate_recovery_without_replay()
+        }
     }
 
     fn estimate_recovery_without_replay(&self) -> RecoveryEstimate {
@@ -380,6 +388,7 @@ impl CheckpointSchedule {
             start_time: self.start_time.get_total(),
             download_time: self.estimate_download_time(),
             replay_time: Duration::ZERO,
+            unreplicated_replay_time: Duration::ZERO,
             replay_budget: self.limits.replay_budget,
         }
     }
@@ -392,8 +401,11 @@ impl CheckpointSchedule {
     pub fn get_replay_limit(&self) -> Duration {
         let (estimate, budget) =
             (self.estimate_recovery_without_replay(), self.limits.replay_budget);
-        let headroom = estimate.get_deadline_headroom(RECOVERY_DEADLINE.max(2 * budget));
-        headroom.map_or(budget, |time| {
+        let max_unreplicated_time = self.period.as_ref().map_or(Duration::MAX, |period| {
+            period.get_replay_duration() + period.get_max_transfer_time()
+        });
+        let deadline = RECOVERY_DEADLINE.max(2 * budget);
+        estimate.get_max_replay_time(deadline, max_unreplicated_time).map_or(budget, |time| {
             time.max(MIN_REPLAY_LIMIT).saturating_add(estimate.download_time).min(budget)
         })
     }
