@@ -64,6 +64,9 @@ pending_count=0 total_finished_count=0
 slot_wait_start_time=0 slot_wait_finished_count=-1 idle_count=0 is_progress_sampled=false
 suspension_cause='' has_suspension_begun=false is_client_signaled=false next_suspension_time=0
 suspension_retry_interval=$SUSPENSION_RETRY_INTERVAL_SECONDS is_job_finishing=false
+# The implicit jobs that the client has run, and those of them that are in each state now.
+seen_child_ids=() running_child_ids=() suspended_child_ids=() stopped_child_id=''
+is_child_suspension_abandoned=false blocked_job_ids='' earliest_suspension_time=0
 
 log_message() {
     echo "slurm.sh: $(date +%FT%T) $*" >&2 || true
@@ -601,7 +604,7 @@ query_cluster_status() {
 parse_jobs() {
     awk -F '[":, ]+' '{ field[$2] = $3 } /^ *}/ {
         print field["id"], field["state"], field["process_count"], field["finished_count"],
-            field["finishing_count"], field["pending_count"],
+            field["finishing_count"], field["pending_count"], field["has_blocked_open"],
             field["output_directory"] == "null" ? "implicit" : "submitted" }'
 }
 
@@ -620,6 +623,21 @@ read_job() {
         read -r job_id job_state process_count finished_count finishing_count _ < <(echo "$1")
 }
 
+# Updates the ids of the child jobs from the lines $1 of `parse_jobs`.
+read_child_jobs() {
+    local id state unfinished_count
+    running_child_ids=() suspended_child_ids=() stopped_child_id=''
+    while read -r id state unfinished_count; do
+        if [[ $state == running ]]; then
+            seen_child_ids[id]=$id running_child_ids+=("$id")
+        elif [[ ${seen_child_ids[id]:-} ]]; then
+            # `run` continues beside a stopped child whose processes have all finished.
+            ((unfinished_count == 0)) || stopped_child_id=$id
+            [[ $state != suspended ]] || suspended_child_ids+=("$id")
+        fi
+    done < <(echo "$1" | awk '$NF == "implicit" && $2 !~ /^(finished|cancelled)$/ { print $1, $2, $3 - $4 }')
+}
+
 # The job of `run` is the first submitted one to be active, because all jobs were suspended before it
 # started. If only an implicit one runs, that is a child of the job, which has already finished.
 query_job() {
@@ -628,6 +646,7 @@ query_job() {
     read_job "$(echo "$jobs" |
         awk -v id="$job_id" '(id ? $1 == id : $2 ~ /^(running|suspending)$/ && $NF == "submitted") && !n++')"
     [[ $job_id || $jobs != *" running "* ]] || job_state=finished
+    read_child_jobs "$jobs"
     read -r pending_count total_finished_count < <(echo "$jobs" | awk -v id="$job_id" '
         $1 == id || $NF == "implicit" { pending += ($2 == "running") * $6; finished += $4 }
         END { print pending + 0, finished + 0 }') || true
@@ -638,14 +657,21 @@ query_job() {
 record_foreign_stop() {
     if [[ $job_state == suspend* || $job_state == failed ]]; then
         echo "$job_id" >"$stopped_job_file" || true
+    elif [[ $job_state == finished && $stopped_child_id ]]; then
+        echo "$stopped_child_id" >"$stopped_job_file" || true
     else
         rm -f "$stopped_job_file" || true
     fi
 }
 
 # A lost batch host records no stop. So this file exists while neither the script nor a signal has
-# told `run` to suspend the job: if the next allocation finds it, any stop was foreign.
+# told `run` to suspend the job: if the next allocation finds it, any stop was foreign. Once the job
+# has finished, each child job has such a file too.
 record_running_job() {
+    local id
+    for id in "${running_child_ids[@]}"; do
+        [[ $job_state != finished || -e $running_job_prefix$id ]] || touch "$running_job_prefix$id" || break
+    done
     [[ $job_id ]] || return 0
     [[ $(read_record "$last_job_file") == "$job_id" ]] || write_record "$last_job_file" "$job_id" || true
     [[ -e $running_job_prefix$job_id ]] || touch "$running_job_prefix$job_id" || true
@@ -701,7 +727,7 @@ kill_client() {
 handle_exit() {
     trap '' TERM
     kill_client
-    if [[ $job_id ]] && has_lock; then forget_running_job || true; fi
+    if [[ $job_id || ${seen_child_ids[*]} ]] && has_lock; then forget_running_job || true; fi
 }
 
 # Succeeds if the SIGTERM of this script also reaches its children within 5 s, as in a shutdown.
@@ -741,17 +767,18 @@ run_before_job() {
 
 # Exits if the job stopped, but not by this script, and Slurm requeued before the script could exit.
 check_last_allocation() {
-    local jobs state id path
+    local jobs state ids path
     until jobs=$(list_jobs); do sleep 1; done
-    id=$(read_record "$stopped_job_file")
+    ids=$(read_record "$stopped_job_file")
     for path in "$running_job_prefix"*; do
-        [[ ! -e $path ]] || id=${path##*-}
+        [[ ! -e $path ]] || ids+=" ${path##*-}"
     done
-    [[ $id ]] || return 0
-    state=$(get_job_state "$jobs" "$id")
+    [[ $ids ]] || return 0
+    state=$(echo "$jobs" |
+        awk -v ids=" $ids " 'index(ids, " " $1 " ") && $2 ~ /^(suspend|failed)/ && !n++ { print $2 }')
     retry_file_operation rm -f "$stopped_job_file"
     retry_file_operation forget_running_job
-    [[ $state == suspend* || $state == failed ]] || return 0
+    [[ $state ]] || return 0
     log_message "the job was $state when the last allocation ended; submit the script again to resume it"
     [[ $state == failed ]] && exit 1 || exit "$SUSPENDED_STATUS"
 }
@@ -881,12 +908,14 @@ request_suspension() {
 }
 
 # Suspends the running implicit jobs, so that none of their processes finishes just before the end of
-# the allocation. Updates `finishing_count`, to which it adds theirs, and `active_child_ids`.
+# the allocation. Updates `finishing_count`, to which it adds theirs, `active_child_ids` and `blocked_job_ids`.
 stop_child_jobs() {
     local jobs
     jobs=$(list_jobs) || return
     finishing_count=$(echo "$jobs" |
         awk -v id="$job_id" '$1 == id || $NF == "implicit" { n += $5 } END { print n + 0 }')
+    blocked_job_ids=$(echo "$jobs" |
+        awk -v id="$job_id" '($1 == id || $NF == "implicit") && $7 == "true" { print $1 }')
     active_child_ids=$(echo "$jobs" | awk '$NF == "implicit" && $2 ~ /^(running|suspending)$/ { print $1 }')
     # Without its record, a suspended child may never be resumed. The next allocation records a running one.
     if ! record_child_jobs "$jobs"; then
@@ -899,13 +928,14 @@ stop_child_jobs() {
 
 # The worker of a finished process may be writing its results, and is never started again. Waits for
 # all such workers of the job and its children, or until $1 seconds before the time limit. After three
-# failed queries it relies on the last counts.
+# failed queries it relies on the last counts. It fails as soon as the optional command $2 succeeds.
 wait_for_finishing_workers() {
     local active_child_ids='' failure_count=0 logged_count=0
     [[ $job_id ]] || return 0
     while ((remaining_seconds > $1)); do
         if stop_child_jobs || ((++failure_count >= 3)); then
             ((finishing_count > 0)) || [[ $active_child_ids ]] || return 0
+            if [[ ! $active_child_ids ]] && "${2:-false}"; then return 1; fi
         fi
         if ((finishing_count > logged_count)); then
             log_message "waiting for $finishing_count finished workers to exit"
@@ -913,6 +943,11 @@ wait_for_finishing_workers() {
         fi
         supervise_cluster
     done
+}
+
+# Succeeds if the `open` of a finished worker waits for a resume, and the time suffices for another suspension.
+needs_resume() {
+    [[ $blocked_job_ids ]] && ((remaining_seconds > 3 * REQUEUE_MARGIN_SECONDS))
 }
 
 # Prints a text that changes with each call, finish or checkpoint of another state.
@@ -937,6 +972,7 @@ count_idle_allocations() {
 
 # Requests a suspension of the running job if one is due, and then sets `suspension_cause`.
 start_due_suspension() {
+    ((SECONDS >= earliest_suspension_time)) || return 0
     # Only the child jobs are left to suspend, once the last worker of the job has exited.
     if $is_job_finishing && [[ $job_state == running ]] && ((finished_count == process_count)); then return; fi
     if needs_lost_nodes; then
@@ -954,6 +990,31 @@ start_due_suspension() {
     [[ $suspension_cause != "time limit" ]] || count_idle_allocations
 }
 
+schedule_suspension_retry() {
+    log_message "the suspension was abandoned; retrying within $suspension_retry_interval s"
+    next_suspension_time=$((SECONDS + suspension_retry_interval))
+    suspension_retry_interval=$((2 * suspension_retry_interval))
+}
+
+# `run` requests the suspension of each child of a finished job once, so this repeats an abandoned one.
+# The other children run until then, because the further handle may wait for them.
+supervise_child_suspensions() {
+    ((${#running_child_ids[@]} > 0)) || return 0
+    ((SECONDS >= next_suspension_time)) || is_time_limit_near || return 0
+    if $is_child_suspension_abandoned || is_time_limit_near; then
+        # Each command waits for its suspension, which continues without it.
+        echo "${running_child_ids[@]}" | timeout 5 xargs -n 1 -P 0 \
+            "${client[@]}" job suspend --timeout "$suspend_timeout_seconds" --by id >/dev/null || true
+        is_child_suspension_abandoned=false
+        next_suspension_time=$((SECONDS + suspend_timeout_seconds))
+    else
+        echo "${suspended_child_ids[@]}" |
+            timeout 5 xargs -r -n 1 -P 8 "${client[@]}" job resume --by id >/dev/null || true
+        is_child_suspension_abandoned=true
+        schedule_suspension_retry
+    fi
+}
+
 # The cluster abandons a suspension while the worker of a finished process uses a further handle.
 # This then clears `suspension_cause`. A job that was not seen suspending may not have received the
 # request yet, so the cause stays, and the request is repeated.
@@ -961,14 +1022,14 @@ supervise_suspension() {
     forget_running_job || true
     job_state=''
     query_job
-    if [[ $job_state == finished ]] && $is_client_attached; then stop_child_jobs || true; fi
+    if [[ $job_state == finished ]]; then
+        if $is_client_attached; then stop_child_jobs || true; else supervise_child_suspensions; fi
+    fi
     [[ $job_state != suspending ]] || has_suspension_begun=true
     if [[ $job_state != running ]] || is_running "$suspension_pid"; then return; fi
     if $has_suspension_begun; then
-        log_message "the suspension was abandoned; retrying within $suspension_retry_interval s"
         suspension_cause='' has_suspension_begun=false
-        next_suspension_time=$((SECONDS + suspension_retry_interval))
-        suspension_retry_interval=$((2 * suspension_retry_interval))
+        schedule_suspension_retry
     elif ((SECONDS >= next_suspension_time)); then
         request_suspension
     fi
@@ -976,6 +1037,8 @@ supervise_suspension() {
 
 # Runs the job, and supervises the cluster. Returns only if the job needs another allocation.
 run_job() {
+    suspension_cause='' has_suspension_begun=false is_client_signaled=false
+    seen_child_ids=() is_child_suspension_abandoned=false blocked_job_ids=''
     write_record "$last_job_file" '' || true
     start_client "$@"
     supervise_cluster
@@ -987,7 +1050,7 @@ run_job() {
             record_foreign_stop
             # A job that an operator suspends stays suspended, and one that fails is not resumed.
             # The client of a finished job waits for its child jobs.
-            if [[ $job_state == running || $job_state == finished ]]; then
+            if [[ $job_state == running || ($job_state == finished && ! $stopped_child_id) ]]; then
                 start_due_suspension
                 [[ $suspension_cause ]] || resume_child_jobs
             fi
@@ -1011,11 +1074,17 @@ run_job() {
     elif [[ $job_state != finished ]] && ((finished_count == process_count)); then
         log_message "every process has finished; waiting for the workers to exit"
         kill_client
-        is_job_finishing=true suspension_cause='' has_suspension_begun=false is_client_signaled=false
+        is_job_finishing=true
         run_job "$@"
         return
     fi
-    wait_for_finishing_workers "$REQUEUE_MARGIN_SECONDS"
+    if ! wait_for_finishing_workers "$REQUEUE_MARGIN_SECONDS" needs_resume; then
+        log_message "resuming the job, so that a finished worker can open a further handle"
+        kill_client
+        earliest_suspension_time=$((SECONDS + SUSPENSION_RETRY_INTERVAL_SECONDS))
+        run_job "$@"
+        return
+    fi
     # The last workers of the child jobs may have exited meanwhile.
     if [[ $job_state == finished ]] && timeout 5 "${client[@]}" job attach --by id "$job_id"; then exit 0; fi
 }

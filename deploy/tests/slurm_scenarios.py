@@ -129,6 +129,31 @@ else:
     wait_for_file("stop")
     process.finish()
 """
+# Rank 0 opens a further handle after its `finish`, when the file "write" exists.
+LATE_HANDLE_PROGRAM = WRITING_PROGRAM.replace(
+    'Path("result")', 'tuplelog.open(name="writer").finish(); Path("result")'
+)
+# One child prevents its suspension until its sibling in another space has started after "write" exists.
+SIBLING_PROGRAM = f"""{PROLOGUE}
+import sys
+if sys.argv[1:] == ["writer"]:
+    with tuplelog.open(name="output") as handle:
+        process.finish()
+        Path("finished").touch()
+        wait_for_file("input")
+    sys.exit()
+if sys.argv[1:]:
+    if sys.argv[1] == "producer" and Path("write").exists():
+        Path("input").touch()
+    Path(sys.argv[1]).touch()
+    wait_for_file("stop")
+else:
+    for space, names in ("first", ["writer", "consumer"]), ("second", ["producer"]):
+        with tuplelog.open(space=space, name="parent") as handle:
+            for name in names:
+                handle.spawn(name, [sys.executable, os.path.abspath(__file__), name])
+process.finish()
+"""
 ENVIRONMENT_PROGRAM = f"""{PROLOGUE}
 import json
 Path(f"environment-{{socket.gethostname()}}").write_text(json.dumps(dict(os.environ)))
@@ -510,12 +535,12 @@ def requeue_outlasts_controller_outage() -> None:
     complete_job(job_id)
 
 
-def start_operator_suspension() -> subprocess.Popen[bytes]:
+def start_operator_suspension(space: str = "ocean") -> subprocess.Popen[bytes]:
     """Start a suspension of COOPERATIVE_PROGRAM."""
     wait_until(Path("cooperative").exists)
-    command = "tuplelog --cluster cluster/client.toml job suspend ocean --timeout 1h"
+    command = f"tuplelog --cluster cluster/client.toml job suspend {space} --timeout 1h"
     suspension = subprocess.Popen(command.split())
-    wait_until(lambda: query_cluster("job", "list")[0]["state"] == "suspending")
+    wait_until(lambda: query_cluster("job", "list")[-1]["state"] == "suspending")
     return suspension
 
 
@@ -965,6 +990,93 @@ def operator_suspension_after_abandoned_one_is_kept() -> None:
     Path("suspended").touch()
     job = wait_for_end(job_id)
     assert (job["ExitCode"], job["Restarts"]) == ("75:0", "0"), job
+
+
+@register_scenario
+def abandoned_suspension_of_child_is_retried() -> None:
+    SlurmCluster(1)
+    job_id = start_job(SIBLING_PROGRAM, 1, TUPLELOG_SLOT_COUNT="4")
+    wait_until(lambda: Path("finished").exists() and Path("producer").exists())
+    wait_for_output("waiting for child job", 2)
+    Path("write").touch()
+    request_requeue(job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def finished_worker_opens_handle_after_suspension() -> None:
+    SlurmCluster(1)
+    job_id = start_job(LATE_HANDLE_PROGRAM, 2)
+    wait_until(Path("finished").exists)
+    request_requeue(job_id)
+    write_result_after_suspension(job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def finished_child_opens_handle_after_suspension() -> None:
+    SlurmCluster(1)
+    late_open = 'tuplelog.open(name="writer").finish(); Path("result")'
+    job_id = start_job(WRITING_CHILD_PROGRAM.replace('Path("result")', late_open), 1)
+    wait_until(Path("finished").exists)
+    request_requeue(job_id)
+    wait_until(lambda: query_cluster("job", "list")[1]["state"] == "suspended")
+    write_result_after_suspension(job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+def wait_for_job_queries() -> None:
+    """Wait until the script of `start_cooperative_child` has handled the current state of the jobs."""
+    query_count = len(Path("queries").read_text())
+    wait_until(lambda: len(Path("queries").read_text()) >= query_count + 2)
+
+
+def start_cooperative_child() -> str:
+    """Return once the script follows only a child job, whose suspension lasts until "stop" exists."""
+    wrap_command("tuplelog", "[[ $4 != list || ! $SLURM_JOB_ID ]] || echo >>queries")
+    request = 'process.is_suspend_requested(); Path("cooperative").touch(); wait_for_file("stop")'
+    job_id = start_job(UNAWAITED_CHILD_PROGRAM.replace('wait_for_file("stop")', request), 1)
+    wait_for_output("waiting for child job")
+    wait_until(Path("cooperative").exists)
+    wait_for_job_queries()
+    return job_id
+
+
+def check_suspension_of_child_is_kept(end_allocation: Callable[[str], object]) -> None:
+    job_id = start_cooperative_child()
+    start_operator_suspension("side").kill()
+    wait_for_job_queries()
+    end_allocation(job_id)
+    wait_until(lambda: "left active" in read_output() or "the job was suspend" in read_output())
+    assert "left active" not in read_output()
+    assert wait_for_end(job_id)["ExitCode"] == "75:0"
+
+
+@register_scenario
+def operator_suspension_of_child_is_kept_after_batch_host_loss() -> None:
+    cluster = SlurmCluster(2)
+    check_suspension_of_child_is_kept(lambda _: cluster.lose_node("node1"))
+
+
+@register_scenario
+def operator_suspension_of_child_is_kept_after_preemption() -> None:
+    SlurmCluster(1)
+    check_suspension_of_child_is_kept(lambda job_id: run_command("scontrol", "requeue", job_id))
+
+
+@register_scenario
+def child_of_finished_job_continues_after_preemption() -> None:
+    SlurmCluster(1)
+    job_id = start_cooperative_child()
+    # The second allocation never learns the id of the parent.
+    for count in (1, 2):
+        run_command("scontrol", "requeue", job_id)
+        wait_for_output("resumed child job", count)
+        wait_for_job_queries()
+    complete_job(job_id)
 
 
 def start_job_that_ends_before_its_child() -> str:
