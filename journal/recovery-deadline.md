@@ -10,6 +10,8 @@ never did. `status` had no warning for either.
 
     3 s of slack + lease + start + download + 2 x replay <= 60 s
 
+From 0.6.0 on it also [counts the second start and lease](bugs/second-start-misses-deadline.md). The rest of this section is the earlier reasoning.
+
 The process chooses its period by it, and `status` reports by it. "A second crash" has several readings:
 
 | Reading | Time | Covered |

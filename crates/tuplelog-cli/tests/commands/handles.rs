@@ -163,6 +163,39 @@ fn suspension_fails_while_a_finished_worker_uses_a_further_handle() {
     job.expect_exit(0);
 }
 
+/// Finishes its own process, and opens further handles until the tuple "task" exists.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_with_late_handles() {
+    tuplelog::open().unwrap().finish().unwrap();
+    for index in 0.. {
+        let mut handle = OpenOptions::new().name(format!("late-{index}")).open().unwrap();
+        let task = handle.try_take(&template!["task"]).unwrap();
+        handle.finish().unwrap();
+        if task.is_some() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn job_list_shows_that_a_finished_worker_waits_for_the_resume() {
+    let cluster = TestCluster::start(1);
+    let job = start_worker(&cluster, "", "run_worker_with_late_handles");
+    let get_row = || cluster.get_json("job list")[0].clone();
+    wait_until("the process finishes", || (get_row()["finishing_count"] == 1).then_some(()));
+    assert_eq!(get_row()["has_blocked_open"], false);
+
+    cluster.get_json("job suspend test");
+    job.expect_exit(75);
+    wait_until("the open blocks", || (get_row()["has_blocked_open"] == true).then_some(()));
+
+    cluster.get_json("job resume test");
+    assert_eq!(get_row()["has_blocked_open"], false);
+    cluster.open_process("observer").put(tuple!["task"]).unwrap();
+    cluster.expect_exit("job attach test", 0);
+}
+
 /// Polls through the further handle `monitor` beyond its log, and then crashes.
 #[test]
 #[ignore = "this is the worker of the other tests"]

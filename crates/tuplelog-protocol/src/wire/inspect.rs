@@ -119,6 +119,8 @@ pub struct JobSummary {
     pub finished_count: u64,
     /// The number of finished processes whose worker still runs, and may be writing its results.
     pub finishing_count: u64,
+    /// Whether one of those workers waits in an open for the resume. Only `ListJobs` sets it.
+    pub has_blocked_open: bool,
     /// The number of processes that wait for a free slot.
     pub pending_count: u64,
     /// The number of incarnations after the first, over all its processes.

@@ -4,6 +4,7 @@
 //! silent, and so which replicas and processes must move. None of that knowledge is logged. A new
 //! leader starts without it, and learns from the servers which leases were running out.
 
+mod blocked_opens;
 mod clock;
 mod flush;
 mod formations;
@@ -44,6 +45,7 @@ use tuplelog_state::control::{
     ClusterCommand, ControlCommand, ControlEvent, ControlOutput, ControlState,
 };
 
+use self::blocked_opens::BlockedOpens;
 use self::clock::{Clock, Uptime};
 use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
 use self::formations::Formations;
@@ -95,6 +97,7 @@ pub struct ControlService {
     flushes: FlushAdmission,
     flush_monitor: FlushMonitor,
     suspensions: Suspensions,
+    blocked_opens: BlockedOpens,
     verifications: Verifications,
     formations: Formations,
     /// Planning waits for these, so that it never works from an outdated placement.
@@ -128,6 +131,7 @@ impl Service for ControlService {
             flushes: FlushAdmission::default(),
             flush_monitor: FlushMonitor::default(),
             suspensions: Suspensions::default(),
+            blocked_opens: BlockedOpens::default(),
             verifications: Verifications::default(),
             formations: Formations::default(),
             unapplied_cluster_command_count: 0,
@@ -244,9 +248,11 @@ impl Service for ControlService {
                     self.expired_processes.mark_as_pending(state, &mut processes);
                     ControlResponse::Processes(processes)
                 }),
-            ControlRequest::ListJobs(after) => Ok(ControlResponse::Jobs(
-                self.expired_processes.add_to_jobs(state, state.list_job_page(after)),
-            )),
+            ControlRequest::ListJobs(after) => {
+                Ok(ControlResponse::Jobs(self.blocked_opens.add_to_jobs(
+                    self.expired_processes.add_to_jobs(state, state.list_job_page(after)),
+                )))
+            }
             ControlRequest::GetJobSpec { job } => {
                 state.get_job_spec(job).map(ControlResponse::JobSpec)
             }
@@ -339,6 +345,7 @@ impl ControlService {
                         self.clock.now(),
                     );
                 }
+                self.blocked_opens.record_open(leader.state(), &open);
                 Command::Open(open, guard)
             }
             Request::Promote(promotion) if !self.may_promote(leader.state(), promotion.standby) => {

@@ -133,6 +133,15 @@ impl ControlState {
         Ok(())
     }
 
+    /// Returns the job and its revision, if `open` is from a finished worker and waits for a resume.
+    pub fn find_blocking_suspension(&self, open: &Open) -> Option<(JobId, u64)> {
+        self.check_job_is_not_suspended(open).err()?;
+        let owner =
+            open.worker.filter(|&id| self.get_process(id).is_none_or(|it| it.is_finished()))?;
+        let job = self.get_owner_job(owner)?;
+        Some((job, self.tables.jobs.get(job).ok()?.revision))
+    }
+
     /// Refuses the open of a further handle after the `suspend` of the worker's own process. The next stage
     /// of a job script would otherwise publish an incomplete result.
     pub(super) fn check_owner_is_not_suspended(&self, open: &Open) -> Result<(), Refusal> {

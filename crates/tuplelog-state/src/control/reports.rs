@@ -176,6 +176,7 @@ impl ControlState {
             process_count: job.process_count,
             finished_count: job.finished_count,
             finishing_count: job.remaining.len() as u64 + job.finished_count - job.process_count,
+            has_blocked_open: false,
             pending_count: job.pending_count,
             restart_count: job.restart_count,
             event_count: job.events.count_events(),
