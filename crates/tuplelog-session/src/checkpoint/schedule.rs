@@ -378,6 +378,7 @@ impl CheckpointSchedule {
         RecoveryEstimate {
             replay_time,
             unreplicated_replay_time: replay_time - period_excess,
+            start_time: self.start_time.get_total_at(self.get_usage(now).compute_time),
             ..self.estimate_recovery_without_replay()
         }
     }

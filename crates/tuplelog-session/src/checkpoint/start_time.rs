@@ -4,6 +4,7 @@ use std::time::Duration;
 
 /// The time before the open, plus the set-up after it. The set-up is the time by which the first
 /// step exceeds every later one, where a step ends at a call or a checkpoint.
+#[derive(Clone, Copy)]
 pub(crate) struct StartTime {
     before_open: Duration,
     first_step: Option<Duration>,
@@ -30,6 +31,14 @@ impl StartTime {
             None => self.first_step = Some(step),
             Some(_) => self.longest_later_step = self.longest_later_step.max(Some(step)),
         }
+    }
+
+    /// Like [`Self::get_total`], with the current step, which lasts at least until `compute_time`.
+    pub fn get_total_at(mut self, compute_time: Duration) -> Duration {
+        if self.longest_later_step.is_some() {
+            self.record_step(compute_time);
+        }
+        self.get_total()
     }
 
     pub fn get_total(&self) -> Duration {

@@ -63,6 +63,16 @@ fn commit_flush(script: &mut Script) -> ControlRequest {
     commit.get_control_request().clone()
 }
 
+/// Returns their number.
+fn discard_slow_recovery_reports(script: &mut Script) -> usize {
+    script
+        .take_matching(|request| {
+            let Request::Control(request) = request else { return false };
+            matches!(**request, ControlRequest::ReportSlowRecovery(_))
+        })
+        .len()
+}
+
 /// What each checkpoint costs, in milliseconds.
 #[derive(Clone, Copy)]
 struct Costs {
@@ -200,8 +210,8 @@ fn one_slow_transfer_shortens_the_period_and_the_longer_period_has_the_earlier_d
         report_held(&mut script, label.id, TransferCost::default());
         deadline.as_millis()
     });
-    // The replay limit is 23.5 s, and the periods are 16 s less the pause, and then 14.1 s.
-    assert_eq!(deadlines_ms, [987, 987, 987, 1162]);
+    // The replay limit is 18.5 s, and the periods are 16 s less the pause, and then 6.2 s.
+    assert_eq!(deadlines_ms, [362, 362, 362, 1537]);
 }
 
 #[test]
@@ -224,6 +234,18 @@ fn no_checkpoint_is_due_during_a_transfer_until_the_holders_are_lost() {
 }
 
 #[test]
+fn long_first_step_is_not_reported_as_a_slow_start_during_the_second() {
+    let mut script = open_with_agent();
+    for _ in 0..2 {
+        (0..15).for_each(|_| script.advance_time(Duration::from_secs(1)));
+        assert_eq!(discard_slow_recovery_reports(&mut script), 0);
+        run_put(&mut script, 0);
+        let (id, _) = lend_checkpoint(&mut script);
+        report_held(&mut script, id, TransferCost::default());
+    }
+}
+
+#[test]
 fn checkpoint_that_no_holder_takes_is_flushed() {
     let mut script = open_with_agent();
     start_checkpoint(&mut script);
@@ -239,10 +261,7 @@ fn wait_for_a_checkpoint_does_not_make_the_next_one_due() {
     for (mut script, step_seconds) in [(open_with_agent(), 3), (Script::open(), 29)] {
         script.session.start_checkpoint(script.now, "state".into(), Durability::Immediate).unwrap();
         script.advance_time(Duration::from_secs(25));
-        script.take_matching(|request| {
-            let Request::Control(request) = request else { return false };
-            matches!(**request, ControlRequest::ReportSlowRecovery(_))
-        });
+        discard_slow_recovery_reports(&mut script);
         commit_flush(&mut script);
         script.advance_time(Duration::from_secs(1));
         assert!(!script.session.is_checkpoint_due(script.now));
@@ -511,6 +530,7 @@ fn further_handle_flushes_a_checkpoint_that_saves_a_long_replay_before_its_finis
         let options = SessionOptions { worker, ..create_peer_options(Duration::ZERO) };
         let mut script = Script::open_with(options, create_opened(1));
         script.advance_time(Duration::from_secs(compute_seconds));
+        discard_slow_recovery_reports(&mut script);
         script.pressure = pressure;
         script.start_call(Call::Put(vec![tuple!["step"]]));
         let put = script.take_request();
@@ -519,6 +539,7 @@ fn further_handle_flushes_a_checkpoint_that_saves_a_long_replay_before_its_finis
         start_checkpoint(&mut script);
         let id = accept_save(&mut script);
         report_held(&mut script, id, TransferCost::default());
+        discard_slow_recovery_reports(&mut script);
         script.assert_no_request();
 
         script.session.set_earlier_replay_time(Duration::from_secs(earlier_seconds));
