@@ -556,6 +556,7 @@ fn further_handle_flushes_a_checkpoint_that_saves_a_long_replay_before_its_finis
         if is_flushed {
             commit_flush(&mut script);
         }
+        discard_slow_recovery_reports(&mut script);
         let finish = script.take_request();
         assert!(matches!(finish.get_control_request(), ControlRequest::Finish { .. }));
     }
