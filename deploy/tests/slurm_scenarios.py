@@ -133,7 +133,7 @@ else:
 LATE_HANDLE_PROGRAM = WRITING_PROGRAM.replace(
     'Path("result")', 'tuplelog.open(name="writer").finish(); Path("result")'
 )
-# One child prevents its suspension until its sibling in another space has started after "write" exists.
+# One child prevents its suspension until its sibling has started with the file "write".
 SIBLING_PROGRAM = f"""{PROLOGUE}
 import sys
 if sys.argv[1:] == ["writer"]:
@@ -1029,13 +1029,13 @@ def finished_child_opens_handle_after_suspension() -> None:
 
 
 def wait_for_job_queries() -> None:
-    """Wait until the script of `start_cooperative_child` has handled the current state of the jobs."""
+    """Wait until the script of `start_cooperative_child` has handled the current job states."""
     query_count = len(Path("queries").read_text())
     wait_until(lambda: len(Path("queries").read_text()) >= query_count + 2)
 
 
 def start_cooperative_child() -> str:
-    """Return once the script follows only a child job, whose suspension lasts until "stop" exists."""
+    """Return once the script follows only a child job, whose suspension awaits "stop"."""
     wrap_command("tuplelog", "[[ $4 != list || ! $SLURM_JOB_ID ]] || echo >>queries")
     request = 'process.is_suspend_requested(); Path("cooperative").touch(); wait_for_file("stop")'
     job_id = start_job(UNAWAITED_CHILD_PROGRAM.replace('wait_for_file("stop")', request), 1)

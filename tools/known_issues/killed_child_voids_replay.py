@@ -1,7 +1,7 @@
 """A program gets SIGKILL late in its replay, and its launcher reports that as an exit code.
 
 The successor repeats the whole replay, although that had saved checkpoints. The launcher here is a
-shell; `mpiexec` does the same for a rank. With `control`, the shell replaces itself with the program.
+shell that exits with the signal number, as `mpiexec` does. `control` has no launcher.
 """
 
 import sys
@@ -27,7 +27,7 @@ PROGRAM = """
 def run_scenario(binary: str, is_control: bool) -> tuple[bool, str]:
     with LocalCluster(binary, "--servers", "3", "--agents", "3") as cluster:
         program = cluster.write_program("model.py", PROGRAM)
-        script = 'exec "$@"' if is_control else '"$@"; exit $?'
+        script = 'exec "$@"' if is_control else '"$@"; exit $(($? % 128))'
         command = ["sh", "-c", script, "sh", sys.executable, program]
         cluster.run_command("run", "--space", "job", "-n", 1, "--", *command)
         steps = cluster.read_lines("starts")
