@@ -44,6 +44,7 @@ SCRIPTS = [
     "equal_ranks_form_arbitrary_groups",
     "mismatch_in_several_groups_not_resumable",
     "copies_of_different_ages",
+    "killed_child_voids_replay",
     "output_goes_to_other_user",
     "cooperative_stop_skips_further_handle",
     "retried_suspension_splits_group",
