@@ -19,6 +19,8 @@ enum Fault {
     DelaysEveryTenthMessage,
     DropsLargeMessages,
     DropsBulkMessages,
+    /// The bulk connection waits for its backoff, so each of its messages fails at once.
+    FailsBulkMessages,
     Disconnects,
     RefusesConnections,
 }
@@ -93,6 +95,10 @@ impl Fixture {
                 }
                 Some(Fault::DropsLargeMessages) if is_probe => continue,
                 Some(Fault::DropsBulkMessages) if transmit.channel == Channel::Bulk => continue,
+                Some(Fault::FailsBulkMessages) if transmit.channel == Channel::Bulk => {
+                    self.router.handle_disconnect(self.now, store, Channel::Bulk);
+                    continue;
+                }
                 Some(Fault::Disconnects | Fault::RefusesConnections) => {
                     self.fail_connection(store);
                     continue;
@@ -318,14 +324,30 @@ fn saturated_machine_is_not_cut_off_by_the_loss_of_one_server() {
     assert!(fixture.router.is_cut_off(fixture.now));
 }
 
-#[test]
-fn worker_reports_a_link_that_passes_probes_while_an_upload_keeps_failing() {
+/// Returns a worker with a request that the returned leader never answers.
+fn start_unanswered_upload() -> (Fixture, StoreId) {
     let mut fixture = Fixture::start_worker(3);
     let (shard, leader) = (ShardId::chunk(0), StoreId(1));
     let route = ShardRoute { shard, term: Term(1), leader: Some(leader), replicas: vec![leader] };
     fixture.router.handle_routes(fixture.now, leader, vec![route]);
     fixture.faults.insert(leader, Fault::DropsBulkMessages);
     fixture.router.send(fixture.now, shard, Request::ReleaseChunks(Vec::new()));
+    (fixture, leader)
+}
+
+#[test]
+fn upload_that_meets_the_backoff_after_a_restart_of_its_server_is_not_reported() {
+    let (mut fixture, leader) = start_unanswered_upload();
+    fixture.faults.insert(leader, Fault::FailsBulkMessages);
+    fixture.run_for(3_000);
+    fixture.faults.clear();
+    fixture.run_for(10_000);
+    assert_eq!(fixture.reports, []);
+}
+
+#[test]
+fn worker_reports_a_link_that_passes_probes_while_an_upload_keeps_failing() {
+    let (mut fixture, leader) = start_unanswered_upload();
     let fail_upload = |fixture: &mut Fixture| {
         fixture.router.handle_disconnect(fixture.now, leader, Channel::Bulk);
         fixture.run_for(1_500);

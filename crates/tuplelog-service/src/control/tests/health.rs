@@ -318,6 +318,34 @@ fn word_of_one_machine_evicts_at_most_one_server() {
     assert_eq!(harness.run_and_list_blamed(6.0), [get_agent(1)]);
 }
 
+/// Returns a cluster in which agent 1 is blamed, and no agent has reached server 4 for 2 s.
+fn start_with_pending_eviction() -> Harness {
+    let mut harness = Harness::start_with_network(20, 10, 10);
+    harness.break_links(1, [5, 6]);
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_agent(1)]);
+    (0..10).for_each(|agent| harness.break_links(agent, [4]));
+    harness.run_for_seconds(2.0);
+    harness
+}
+
+#[test]
+fn stalled_worker_stays_while_the_eviction_of_a_server_may_end_its_stall() {
+    let mut harness = start_with_pending_eviction();
+    harness.stall_workers(1, 13);
+    assert_eq!(harness.run_and_list_blamed(5.0), [get_server(4), get_agent(1)]);
+    assert_eq!(harness.list_moved_processes(), []);
+    harness.run_for_seconds(4.0);
+    assert_eq!(harness.list_moved_processes().len(), 1);
+}
+
+#[test]
+fn pending_eviction_does_not_keep_a_worker_that_is_stalled_for_two_leases() {
+    let mut harness = start_with_pending_eviction();
+    harness.stall_workers(1, 20);
+    harness.run_for_seconds(3.0);
+    assert_eq!(harness.list_moved_processes().len(), 1);
+}
+
 #[test]
 fn idle_machine_with_one_bad_link_is_blamed_itself() {
     let mut harness = Harness::start_with_network(5, 3, 1);
