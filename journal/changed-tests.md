@@ -187,3 +187,9 @@ A model read each change that another had made to an existing test.
 | `retiring_voter_is_not_bypassed_while_its_shard_needs_it` | As strict. Its two cases are unchanged, on five servers in three racks. |
 | `long_batch_for_one_shard_is_split…`, `snapshot_of_another_format_version_is_refused` | As strict. |
 | The script `stale_take_fences_other_process` | Narrower. It ran real servers, and the tests that replace it script their responses. |
+| The script `two_reads_per_checkpoint_deadlock` | Narrower. Its replacement sets the memory pressure in a model. |
+| `server_with_an_old_disk_and_its_old_rollback_marker…`, the script `resumed_snapshot_serves_stale_data` | As strict. Hard links keep the inodes, as a snapshot does. The test still requires the same store, so it would fail if the server discarded those markers. The overwrite that it used before has a test of its own. |
+| `start_on_an_existing_directory_starts_only_stopped_and_new_nodes` | Narrower, because the test was wrong. It waits until the restarted server serves; before that, the published address is that of its killed predecessor. The assertions are unchanged. |
+| `one_slow_transfer_shortens_the_period…` | As strict. Its exact values follow the replay limit, which fell from 23.5 s to 18.5 s. |
+| `failed_start_keeps_the_previous_server_arguments`, `shard_moves_off_a_full_server…`, `depleted_server_is_drained…` | Stricter. |
+| The scripts `slow_copy_repeats_data` and `step_exceeds_free_space` | They now show what remains of their bugs: at 15 instead of 40 Mbit/s, and with two processes instead of one. |
