@@ -22,7 +22,6 @@ SCRIPTS = [
     "throttled_worker_never_moves",
     "server_partition_keeps_stalled_worker",
     "slow_copy_repeats_data",
-    "large_rack_is_never_repaired",
     "status_denies_majority_in_joint_change",
     "listener_pins_finished_handles",
     "clean_environment_wrapper_hangs_job",

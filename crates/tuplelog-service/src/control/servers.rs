@@ -362,7 +362,12 @@ impl ServerMonitor {
         now: Uptime,
     ) -> Health {
         let store = server.descriptor.store;
-        let silence = health.measure_server_silence(store, now);
+        let silence = match !health.is_up(store, now)
+            && is_rack_lost(cluster, health, &server.descriptor.rack, now)
+        {
+            true => health.measure_total_silence(store, now),
+            false => health.measure_server_silence(store, now),
+        };
         match server.state {
             ServerState::Lost => Health::Dead,
             ServerState::Active if health.is_up(store, now) => {
@@ -485,6 +490,17 @@ impl ServerMonitor {
         };
         cluster.placements().iter().map(summarize).collect()
     }
+}
+
+/// Returns whether all servers of `rack` are silent, and most others are up. That is one fault, even if
+/// `rack` has most servers.
+fn is_rack_lost(cluster: &Cluster, health: &HealthTable, rack: &str, now: Uptime) -> bool {
+    let descriptors = cluster.servers().values().map(|server| &server.descriptor);
+    let (own, others): (Vec<_>, Vec<_>) = descriptors.partition(|server| server.rack == rack);
+    let count_up_servers = |servers: &[&ServerDescriptor]| {
+        servers.iter().filter(|server| health.is_up(server.store, now)).count()
+    };
+    count_up_servers(&own) == 0 && 2 * count_up_servers(&others) > others.len()
 }
 
 /// Returns whether `server` is silent while another store is up under its name. A new leader cannot

@@ -211,7 +211,7 @@ impl HealthTable {
 
     /// While servers keep arriving, the cluster is starting, and one that was never heard is presumed
     /// to be on its way.
-    fn measure_total_silence(&self, store: StoreId, now: Uptime) -> Duration {
+    pub fn measure_total_silence(&self, store: StoreId, now: Uptime) -> Duration {
         let silence = self.evidence.servers.get_silence(store, now);
         silence.unwrap_or(now - self.evidence.last_server_arrival)
     }

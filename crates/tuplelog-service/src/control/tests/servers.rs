@@ -94,6 +94,21 @@ fn nothing_is_repaired_while_most_servers_are_silent() {
 }
 
 #[test]
+fn lost_rack_with_most_servers_is_repaired_after_the_delay() {
+    let mut harness = Harness::start(3);
+    for store in (3..7).map(StoreId) {
+        let descriptor = ServerDescriptor { store, name: store.to_string(), rack: "large".into() };
+        harness.live_servers.insert(store, descriptor);
+    }
+    harness.run_for_seconds(30.0);
+    harness.live_servers.retain(|_, server| server.rack != "large");
+    harness.run_for_seconds(29.0);
+    assert!(!is_fully_replicated(&mut harness));
+    harness.run_for_seconds(10.0);
+    assert!(is_fully_replicated(&mut harness));
+}
+
+#[test]
 fn nothing_is_repaired_while_servers_of_cold_start_keep_arriving() {
     let mut harness = Harness::start(9);
     let map = harness.leader.state.build_map();
