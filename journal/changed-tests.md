@@ -191,5 +191,6 @@ A model read each change that another had made to an existing test.
 | `server_with_an_old_disk_and_its_old_rollback_marker…`, the script `resumed_snapshot_serves_stale_data` | As strict. Hard links keep the inodes, as a snapshot does. The test still requires the same store, so it would fail if the server discarded those markers. The overwrite that it used before has a test of its own. |
 | `start_on_an_existing_directory_starts_only_stopped_and_new_nodes` | Narrower, because the test was wrong. It waits until the restarted server serves; before that, the published address is that of its killed predecessor. The assertions are unchanged. |
 | `one_slow_transfer_shortens_the_period…` | As strict. Its exact values follow the replay limit, which fell from 23.5 s to 18.5 s. |
+| `further_handle_flushes_a_checkpoint_that_saves_a_long_replay…` | As strict about the flush and the `finish`. It discards only the reports of a slow recovery, which the lower limit now causes. |
 | `failed_start_keeps_the_previous_server_arguments`, `shard_moves_off_a_full_server…`, `depleted_server_is_drained…` | Stricter. |
 | The scripts `slow_copy_repeats_data` and `step_exceeds_free_space` | They now show what remains of their bugs: at 15 instead of 40 Mbit/s, and with two processes instead of one. |

@@ -11,6 +11,11 @@ Rank 0 had by then put a value of the new version, so the old program diverged t
 
 **A fault of the first version,** found by reading: `lend_slots` took every member with a slot for verified, so it would have evicted the slow worker every 30 s. It now skips awaited members.
 
+**A regression,** found by a model that tested this fix. A worker that had opened a further handle, and then only computed and saved checkpoints when due, held the whole job until its `finish`:
+`try_postpone_checkpoint` makes no checkpoint due in a hold. The author had seen that path, and wrongly dismissed it as finite. A worker that may have a further handle now keeps the 30 s
+(`r26_worker_that_postpones_its_checkpoints_is_awaited_only_until_the_timeout`), and so keeps the bug. Reporting the postponement as a wait was rejected, by reasoning: it would
+start the timeout of the handles that the same thread has yet to replay.
+
 **Cost.** After `job update`, the job waits for the slowest first step. A program whose first call depends on another worker's new call, through a file for example, needs `--accept-divergence`.
 
 **Limit.** A file that is edited under the same command [still escapes](late-handle-mixes-programs.md).

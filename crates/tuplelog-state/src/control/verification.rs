@@ -490,6 +490,13 @@ impl ControlState {
                 .is_some_and(|(member, job)| member != id && self.must_verify_all_logs(job))
     }
 
+    /// Returns whether the worker of `member` may have opened a further handle. No checkpoint is then due during a
+    /// hold, so a worker that only computes would never reach a call or a checkpoint.
+    fn may_postpone_checkpoints(&self, member: ProcessId) -> bool {
+        !self.tables.processes[&member].has_only_own_handle
+            || self.iter_further_handles(member).next().is_some()
+    }
+
     /// Ends a stall of the hold. Only the program knows whether it will reach a call or open a child
     /// again, so a worker that has a slot is awaited no longer, and gives that slot to one that has none.
     /// A worker with a [required child](Self::is_required_child) stays awaited, and fails its job if it waits itself.
@@ -524,7 +531,10 @@ impl ControlState {
                         return self.fail_held_job(member, ExitCause::UnverifiedHandle(name));
                     }
                     Some(_) => {}
-                    None if requires_calls && worker.needs_call && !worker.has_waited => {}
+                    None if requires_calls
+                        && worker.needs_call
+                        && !worker.has_waited
+                        && !self.may_postpone_checkpoints(member) => {}
                     None => stalled_members.push(member),
                 }
             }

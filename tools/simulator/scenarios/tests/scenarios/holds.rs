@@ -208,6 +208,29 @@ fn update_job_with_empty_logs() -> Cluster {
     cluster
 }
 
+/// Returns whether a new command is held for over 30 s by a worker that has a further handle and makes no call.
+fn is_held_by_worker_with_further_handle() -> bool {
+    let mut cluster = update_job_with_empty_logs();
+    change_job(&mut cluster, JobChange::Resume);
+    let [_, second] = start_workers(&mut cluster);
+    open_child(&mut cluster, "logger");
+    start_held_put(&mut cluster, second);
+    wait_for_seconds(&mut cluster, 32, 2);
+    cluster.poll_output(second).is_none()
+}
+
+#[test]
+fn r26_worker_that_postpones_its_checkpoints_is_awaited_only_until_the_timeout() {
+    assert!(!is_held_by_worker_with_further_handle());
+}
+
+/// A known issue: such a worker cannot be told from one that postpones its checkpoints.
+#[test]
+#[should_panic(expected = "the hold has ended")]
+fn r26_new_command_with_a_further_handle_stays_held_during_a_slow_start() {
+    assert!(is_held_by_worker_with_further_handle(), "the hold has ended");
+}
+
 #[test]
 fn r26_new_command_lends_no_slot_before_its_first_call() {
     let mut cluster = update_job_with_empty_logs();
