@@ -20,3 +20,7 @@ from a new leader, and the old leader withdraws it when it sees the connection c
 `fences_of_a_successor_are_repeated_only_if_the_servers_still_have_its_open` and `join_of_a_group_is_not_sent_to_restored_servers` failed before.
 `take_is_revoked_after_a_restart_that_lost_nothing` and `take_is_revoked_on_a_new_leader_although_the_old_one_is_silent` limit the cost.
 The take and the successor each passed 3 of 3 runs on real servers afterwards. In two of the latter, the open had waited for the control shard instead.
+
+**A further omission** was found by a model that read the fix: the report of a frontier, which changes the lineage of the process with that id and incarnation.
+It waits for the check too; see `frontier_is_not_reported_to_restored_servers`. The reports that a process is live, waits or is cooperative do not, because the check
+would then count toward the deadline of a program that is in no call. They can still reach another process with the same id and incarnation, which was not reproduced.

@@ -21,3 +21,7 @@ in takes report nothing, and a timeout or a new process may yet wake them. `tool
 **Tests.** `put_fails_once_the_control_shard_finds_that_it_can_never_fit` failed before. `put_fails_only_without_room_and_if_its_process_pins_the_quota`,
 `admitted_put_ignores_the_late_answer_to_its_quota_check` and `put_waits_for_a_flush_that_frees_the_pinned_tuples` limit the cost.
 On real servers the step failed with its cause in all of five runs, with tuples of 30 kB to 10 MB and 2 to 32 threads.
+
+**A regression of the first version.** It compared the pinned tuples with the quotas of the servers of chunk shards alone. With six servers and one chunk shard, a put
+that would have fitted failed. A model that tested the fix, and did not write it, found that on real processes. The limit now counts all servers, and that case completes.
+If the shards are placed unevenly, a step can therefore still wait.

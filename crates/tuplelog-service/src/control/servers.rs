@@ -466,6 +466,7 @@ impl ServerMonitor {
             server_count: up_stores.count().max(1) as u64,
             room: shares.combine_rooms(limiting_rooms, max_checkpoint_bytes),
             quota_bytes: shares.combine_quotas(get_room),
+            total_quota_bytes: shares.sum_quotas(get_room),
             max_checkpoint_bytes,
         }
     }

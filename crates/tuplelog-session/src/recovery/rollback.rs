@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::DeterminantPosition;
 use tuplelog_protocol::claim::PutPart;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, RecoveryProgress};
 use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, StoreId};
 use tuplelog_protocol::message::{
     Channel, ClientMessageBody, Request, RequestId, Response, ServerMessage, ServerRequest,
@@ -398,6 +398,10 @@ fn is_write(body: &ClientMessageBody) -> bool {
                 | ControlRequest::CommitFinalCheckpoint { .. }
                 | ControlRequest::JoinGroup(_)
                 | ControlRequest::Promote(_)
+                | ControlRequest::ReportRecovery {
+                    progress: RecoveryProgress::Replaying { .. },
+                    ..
+                }
                 | ControlRequest::Spawn { .. }
                 | ControlRequest::Finish { .. }
                 | ControlRequest::FinishAfterPolls { .. }

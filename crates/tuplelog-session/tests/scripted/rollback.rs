@@ -15,7 +15,7 @@ use tuplelog_protocol::{template, tuple};
 use tuplelog_session::{Call, Durability, Endpoint, Error, Event};
 
 use crate::payloads::accept_chunks;
-use crate::script::{Script, Sent, create_opened, create_options, create_take, inline};
+use crate::script::{Script, Sent, create_opened, create_options, create_take, inline, is_report};
 
 pub fn create_lock_take() -> Call {
     create_take(template!["lock", ANY], None)
@@ -355,4 +355,21 @@ fn join_of_a_group_is_not_sent_to_restored_servers() {
     script.reply(&check, ControlResponse::Opened(other).into());
     script.assert_restore_detected();
     script.assert_no_request();
+}
+
+#[test]
+fn frontier_is_not_reported_to_restored_servers() {
+    let mut script = Script::start(create_options(), create_opened(2));
+    for fence in script.take_requests() {
+        let page = Gathered { incarnation: Incarnation(2), ..Gathered::default() };
+        script.reply(&fence, Response::Gathered(page));
+    }
+    script.break_connection();
+    script.advance_time(Duration::from_millis(100));
+    assert!(script.take_matching(is_report).is_empty());
+
+    script.confirm_open();
+
+    script.assert_restore_detected();
+    assert!(script.take_matching(is_report).is_empty());
 }

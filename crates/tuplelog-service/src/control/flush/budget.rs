@@ -76,6 +76,8 @@ pub(in crate::control) struct Capacity {
     pub majority_room: ClusterRoom,
     /// More than the quotas of the servers can ever hold, if all have one.
     pub quota_bytes: Option<u64>,
+    /// The same with the servers that have no chunk shard.
+    pub total_quota_bytes: Option<u64>,
     pub max_checkpoint_bytes: u64,
 }
 
@@ -133,7 +135,7 @@ impl Budget {
             return Err(Refusal::Invalid(message));
         }
         let reserve_bytes = length / PUT_BYTES_PER_RESERVE_BYTE;
-        self.check_quota(length + reserve_bytes, || {
+        Self::check_quota(self.capacity.quota_bytes, length + reserve_bytes, || {
             format!(
                 "a put of {length} bytes, beside {reserve_bytes} bytes of reserve for the logs,"
             )
@@ -170,12 +172,16 @@ impl Budget {
         }
         let step_bytes = length.saturating_add(pinned_bytes);
         let reserve_bytes = step_bytes / PUT_BYTES_PER_RESERVE_BYTE;
-        self.check_quota(step_bytes.saturating_add(reserve_bytes), || {
-            format!(
-                "a put of {length} bytes, beside {reserve_bytes} bytes of reserve for the logs and \
+        Self::check_quota(
+            self.capacity.total_quota_bytes,
+            step_bytes.saturating_add(reserve_bytes),
+            || {
+                format!(
+                    "a put of {length} bytes, beside {reserve_bytes} bytes of reserve for the logs and \
                  the {pinned_bytes} bytes that its process pins until its next checkpoint,"
-            )
-        })
+                )
+            },
+        )
     }
 
     pub fn reserve_room(
@@ -250,7 +256,7 @@ impl Budget {
             return Ok(());
         }
         let Some(blocked_bytes) = blocked_bytes else { return Err(Refusal::Busy(BusyCause::Full)) };
-        self.check_quota(length.saturating_add(blocked_bytes), || {
+        Self::check_quota(self.capacity.quota_bytes, length.saturating_add(blocked_bytes), || {
             format!(
                 "a checkpoint of {length} bytes, beside the {blocked_bytes} bytes of taken tuples \
                  and of the previous checkpoint that only its commit can free,"
@@ -281,8 +287,12 @@ impl Budget {
     }
 
     /// Refuses what no amount of waiting could admit.
-    fn check_quota(&self, length: u64, describe: impl FnOnce() -> String) -> Result<(), Refusal> {
-        match self.capacity.quota_bytes {
+    fn check_quota(
+        quota_bytes: Option<u64>,
+        length: u64,
+        describe: impl FnOnce() -> String,
+    ) -> Result<(), Refusal> {
+        match quota_bytes {
             Some(quota_bytes) if length > quota_bytes => Err(Refusal::Invalid(format!(
                 "{} can never fit: the disk quotas of the servers hold at most {quota_bytes} bytes; \
                  raise --disk-quota or add servers, and resume the process",

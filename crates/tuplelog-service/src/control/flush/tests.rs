@@ -16,7 +16,14 @@ fn create_capacity(server_count: u64, room_bytes: u64) -> Capacity {
         has_checkpoint_reserve: true,
         ..ClusterRoom::default()
     };
-    Capacity { server_count, room, majority_room: room, quota_bytes: None, max_checkpoint_bytes: 0 }
+    Capacity {
+        server_count,
+        room,
+        majority_room: room,
+        quota_bytes: None,
+        total_quota_bytes: None,
+        max_checkpoint_bytes: 0,
+    }
 }
 
 struct Fixture {
@@ -279,7 +286,8 @@ fn reservations_for_finishing_handles_together_cause_no_pressure() {
 
 #[test]
 fn put_fails_only_without_room_and_if_its_process_pins_the_quota() {
-    for (room_bytes, quota_bytes, pinned_bytes, is_refused) in [
+    for (room_bytes, total_quota_bytes, pinned_bytes, is_refused) in [
+        (0, Some(512 * MIB), 224 * MIB, false),
         (0, Some(256 * MIB), 224 * MIB, true),
         (0, Some(256 * MIB), u64::MAX, true),
         (0, Some(256 * MIB), 223 * MIB, false),
@@ -287,7 +295,12 @@ fn put_fails_only_without_room_and_if_its_process_pins_the_quota() {
         (0, None, 224 * MIB, false),
     ] {
         let mut admission = FlushAdmission::default();
-        admission.set_capacity(Capacity { quota_bytes, ..create_capacity(3, room_bytes) });
+        let quota_bytes = Some(256 * MIB);
+        admission.set_capacity(Capacity {
+            quota_bytes,
+            total_quota_bytes,
+            ..create_capacity(3, room_bytes)
+        });
         assert_eq!(admission.check_put_quota(MIB, pinned_bytes).is_err(), is_refused);
     }
 }
