@@ -19,8 +19,11 @@ cannot tell a vanished child that had succeeded. Refusing the deletion: a failed
 waits for a tuple of that child does wait for ever, as for any tuple that nobody puts. It is live, and may not need the child, so it is not stopped.
 `run` was silent about it, and now names a cancelled, suspended or deleted child within 5 s.
 
+**A first version hung.** `run` omitted the descendants of the deleted child, but only the first deletion is recorded. After a second, it waited for that one's orphans.
+A model that tested the fix, and did not write it, found that. The deletion itself now detaches them.
+
 **Cost.** Control format 7. `run` lists the jobs every 5 s. A deletion before the upgrade has left no record. A parent that spawns
 the work again in a new space still exits with 1.
 
 **Tests.** `deletion_of_an_unfinished_or_failed_child_is_reported`, `deletion_of_a_successful_child_leaves_its_own_child_in_the_outcome`,
-`stopped_child_is_reported_while_its_parent_waits`.
+`stopped_child_is_reported_while_its_parent_waits`, `children_of_a_second_deleted_child_are_not_awaited`.

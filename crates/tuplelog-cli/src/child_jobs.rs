@@ -27,13 +27,10 @@ pub async fn list_child_jobs(admin: &Admin, parent: JobId) -> Result<Vec<JobSumm
     for job in &mut jobs {
         infer_missing_ancestors(admin, job).await;
     }
-    let deleted_child =
-        jobs.iter().find(|job| job.id == parent).and_then(|job| job.deleted_child.clone());
     let ids = add_descendants(&jobs, BTreeSet::from([parent]));
     jobs.retain(|job| job.id != parent && ids.contains(&job.id));
     let cancelled_ids = jobs.iter().filter(|job| job.state == Cancelled).map(|job| job.id);
-    let omitted_ids =
-        add_descendants(&jobs, cancelled_ids.chain(deleted_child.map(|(id, _)| id)).collect());
+    let omitted_ids = add_descendants(&jobs, cancelled_ids.collect());
     jobs.retain(|job| job.state == Cancelled || !omitted_ids.contains(&job.id));
     Ok(jobs)
 }

@@ -14,6 +14,9 @@ fn run_parent_worker() {
     let mut launcher = OpenOptions::new().space("other").name("launcher").open().unwrap();
     launcher.spawn("child", ["sh", "-c", &script, executable.to_str().unwrap()]).unwrap();
     launcher.finish().unwrap();
+    if let Ok(space) = std::env::var("SIBLING_SPACE") {
+        spawn_sleeping_process(&space, "sibling");
+    }
     if std::env::var_os("AWAITS_RESULT").is_some() {
         process.put(tuple!["spawned"]).unwrap();
         process.take(&template!["result"]).unwrap();
@@ -30,8 +33,12 @@ fn run_child_worker() {
 #[test]
 #[ignore = "this is the child of another test"]
 fn run_spawning_child() {
-    let mut launcher = OpenOptions::new().space("third").name("launcher").open().unwrap();
-    launcher.spawn("grandchild", ["sleep", "600"]).unwrap();
+    spawn_sleeping_process("third", "grandchild");
+}
+
+fn spawn_sleeping_process(space: &str, name: &str) {
+    let mut launcher = OpenOptions::new().space(space).name("launcher").open().unwrap();
+    launcher.spawn(name, ["sleep", "600"]).unwrap();
     launcher.finish().unwrap();
 }
 
@@ -182,6 +189,20 @@ fn deletion_of_a_successful_child_leaves_its_own_child_in_the_outcome() {
     assert!(!errors.contains("was deleted"), "{errors}");
     cluster.expect_exit("space delete third", 0);
     assert!(cluster.expect_exit("job attach test", 1).1.contains("child job 3 had not succeeded"));
+}
+
+#[test]
+fn children_of_a_second_deleted_child_are_not_awaited() {
+    let cluster = TestCluster::start(1);
+    let spawn = FINISH.replace("run_child_worker", "run_spawning_child");
+    let command = cluster.build_command("run --space test --env SIBLING_SPACE=sibling");
+    let job = start_parent(command, cluster.0.directory(), &format!("{spawn}; exec sleep 600"));
+    wait_until("the grandchild exists", || cluster.get_json("job list").get(3).map(drop));
+
+    cluster.expect_exit("space delete sibling --force", 0);
+    cluster.expect_exit("space delete other --force", 0);
+
+    job.expect_exit(1);
 }
 
 /// Starts a parent that takes the tuple `("result",)` after its `spawn`.

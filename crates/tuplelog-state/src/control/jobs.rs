@@ -275,7 +275,8 @@ impl ControlState {
         }
     }
 
-    /// Passes the outcome and the children of each job in `space`, which is about to be deleted, to its ancestors.
+    /// Passes the outcome of each job in `space`, which is about to be deleted, to its ancestors. They keep its
+    /// descendants only if it has succeeded: otherwise those may wait for it for ever.
     pub(super) fn transfer_jobs_to_ancestors(&mut self, space: &Space) {
         let (jobs, finished) = (&mut self.tables.jobs, &self.tables.finished);
         let ids = jobs.records.iter().filter(|(_, job)| job.space == space.id).map(|(id, _)| *id);
@@ -284,11 +285,16 @@ impl ControlState {
             let has_succeeded = job.state == JobState::Finished
                 && iterate_ids(&job.process_ids, ProcessId(0))
                     .all(|id| finished.get(id).is_none_or(|it| it.late_failure.is_none()));
+            let mut orphans = BTreeSet::from_iter(jobs.records.keys().copied());
+            orphans.retain(|&other| !has_succeeded && jobs.collect_ancestors(other).contains(&id));
             for (other_id, other) in &mut jobs.records {
                 if !has_succeeded && ancestors.contains(other_id) {
                     other.deleted_child.get_or_insert_with(|| (id, space.name.clone()));
                 }
-                if let Some(known) = other.ancestor_jobs.as_mut().filter(|it| it.contains(&id)) {
+                let Some(known) = &mut other.ancestor_jobs else { continue };
+                if orphans.contains(other_id) {
+                    known.retain(|ancestor| !ancestors.contains(ancestor));
+                } else if known.contains(&id) {
                     known.extend(ancestors.iter().filter(|&ancestor| ancestor != other_id));
                 }
             }
