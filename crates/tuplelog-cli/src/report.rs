@@ -16,7 +16,8 @@ use crate::GlobalOptions;
 macro_rules! print_notice {
     ($($argument:tt)*) => {{
         use std::io::Write as _;
-        let _ = writeln!(std::io::stderr(), $($argument)*);
+        // One write, so that the output of another process cannot split the line.
+        let _ = std::io::stderr().write_all((format!($($argument)*) + "\n").as_bytes());
     }};
 }
 pub(crate) use print_notice;
