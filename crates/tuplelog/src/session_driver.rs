@@ -61,6 +61,17 @@ impl State {
         self.driver.endpoint_mut()
     }
 
+    /// Returns the session to the background task, without waking it unless something is ready.
+    fn resume_background_task(&mut self) {
+        self.is_caller_polling = false;
+        // Without a waker the task has yet to run for the first time, and it polls then.
+        match &self.background_waker {
+            Some(waker) if self.session().is_withdrawing() => waker.wake_by_ref(),
+            Some(waker) => self.driver.register_task(waker),
+            None => {}
+        }
+    }
+
     fn update_replay_registration(&mut self) {
         self.replay_registration.update_session(self.driver.endpoint_mut());
     }
@@ -241,6 +252,8 @@ impl SessionDriver {
         .await;
         // A checkpoint or a replayed call completes at once, so a replay would starve the task of `AgentLink`.
         if self.has_shared_runtime && poll_count == 1 && result.is_ok() {
+            // Another future of the calling task may block before this one is polled again.
+            self.lock().resume_background_task();
             tokio::task::yield_now().await;
         }
         guard.is_complete = true;
@@ -282,7 +295,7 @@ impl Drop for SessionDriver {
     }
 }
 
-/// Returns the session to the background task, without waking it unless something is ready.
+/// Ends a call, and fails the session unless the caller gets the result.
 struct CallerGuard<'a> {
     state: &'a Mutex<State>,
     is_complete: bool,
@@ -291,16 +304,10 @@ struct CallerGuard<'a> {
 impl Drop for CallerGuard<'_> {
     fn drop(&mut self) {
         let mut state = lock_state(self.state);
-        state.is_caller_polling = false;
         if !self.is_complete {
             // The call may still take effect, and the program would go on without its result (I1).
             state.driver.endpoint_mut().fail(Error::Interrupted);
         }
-        // Without a waker the task has yet to run for the first time, and it polls then.
-        match &state.background_waker {
-            Some(waker) if state.session().is_withdrawing() => waker.wake_by_ref(),
-            Some(waker) => state.driver.register_task(waker),
-            None => {}
-        }
+        state.resume_background_task();
     }
 }

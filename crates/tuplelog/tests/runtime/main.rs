@@ -4,10 +4,12 @@
 mod mock_server;
 
 use std::fs;
+use std::future::poll_fn;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
@@ -42,6 +44,24 @@ fn async_handle_uploads_and_renews_its_lease_between_calls() {
     server.wait_for(Observation::CheckpointCommit);
     server.take_observations();
     server.wait_for(Observation::LeaseRenewal);
+}
+
+/// `join!` polls a call in this way if its other future blocks.
+#[test]
+fn checkpoint_that_is_polled_once_is_uploaded_and_its_drop_fails_the_handle() {
+    let server = MockServer::start();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut process = runtime.block_on(server.create_options().open_async()).unwrap();
+    let mut call = Box::pin(process.checkpoint(vec![1; 5 * CHUNK_BYTES]));
+
+    let first_poll = poll_fn(|context| Poll::Ready(call.as_mut().poll(context)));
+    assert!(runtime.block_on(first_poll).is_pending());
+
+    server.wait_for(Observation::CheckpointCommit);
+    server.take_observations();
+    server.wait_for(Observation::LeaseRenewal);
+    drop(call);
+    assert_eq!(runtime.block_on(process.put(tuple!["later"])), Err(Error::Interrupted));
 }
 
 #[test]
