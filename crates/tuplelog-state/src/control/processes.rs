@@ -371,8 +371,15 @@ impl ControlState {
             if process.incarnation != open.expected_incarnation {
                 return Ok(ControlResponse::IncarnationChanged(process.incarnation));
             }
+            let (current, state) = (process.incarnation, process.state);
             if open.assignment.is_none() {
                 self.unassign_process(id);
+            } else if self.format >= 7
+                && state == ProcessState::Suspended
+                && self.stop_suspended_process(id)
+            {
+                // A wrapper has restarted the program after its `suspend`, so the worker would never exit.
+                return Err(Refusal::Fenced { current });
             }
             self.detach_retained_handles(id);
             self.start_incarnation(id, open.token)?;

@@ -98,6 +98,27 @@ fn worker_opens_no_further_handle_while_its_own_process_is_suspended() {
 }
 
 #[test]
+fn open_of_the_own_process_after_a_cooperative_stop_ends_the_assignment() {
+    let (mut state, workers) = start_job(2, 2);
+    workers.iter().for_each(|worker| _ = state.open_worker(worker).unwrap());
+    state.change_first_job(SUSPEND).unwrap();
+
+    for (worker, expected_state) in workers.iter().zip([JobState::Suspending, JobState::Suspended])
+    {
+        let (process, manifest) = (worker.process, build_manifest(1, 1, 1));
+        state.run_command(ControlCommand::CommitFinalCheckpoint { process, manifest }).unwrap();
+        for _ in 0..2 {
+            assert!(matches!(state.open_worker(worker), Err(Refusal::Fenced { .. })));
+        }
+        assert_eq!(state.get_assigned_agent(process, worker.epoch), None);
+        assert_eq!(state.get_job().state, expected_state);
+    }
+
+    state.change_first_job(JobChange::Resume).unwrap();
+    state.open_worker(&state.list_assignments(1)[0]).unwrap();
+}
+
+#[test]
 fn replaced_worker_can_neither_open_nor_spawn_nor_finish() {
     let (mut state, workers) = start_job(1, 1);
     let tile = state.open_handle(&workers[0], "tile").unwrap().process;
