@@ -44,6 +44,8 @@ SCRIPTS = [
     "mismatch_in_several_groups_not_resumable",
     "copies_of_different_ages",
     "killed_child_voids_replay",
+    "three_checkpoints_hide_crash_loop",
+    "script_ignores_suspend",
     "output_goes_to_other_user",
     "cooperative_stop_skips_further_handle",
     "retried_suspension_splits_group",
