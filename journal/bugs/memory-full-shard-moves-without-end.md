@@ -8,7 +8,7 @@ And after the loss of one rack of three, at 70% of the memory limit, the repair 
 **Cause.** The planner checked only the disk of a target.
 
 **Fix.** A heartbeat has the memory of each replica, and the limit of each tuple engine. No move or repair takes an engine past four fifths. If a member of the
-shard is past that already, a repair or a drain may make its target a tenth of the limit fuller than that member.
+shard is past that already, a repair or a drain may make its target as full as that member, or [a tenth of the limit fuller](repair-raises-its-memory-limit.md).
 
 **A first attempt** reported only the room of a server, and checked it only for optional moves. A repair plans many copies at once, so it has to add them up.
 

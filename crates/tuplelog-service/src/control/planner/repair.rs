@@ -80,16 +80,23 @@ impl Plan<'_> {
     }
 
     /// Returns the memory fill up to which a copy that `shard` needs for its safety may take a server. A
-    /// backlog can keep `members` at their limit for ever, and the target has other shards too.
+    /// backlog can keep `members` at their limit for ever, and the target has other shards too. Only
+    /// a member that is full, or that `shard` alone takes past `max_fill`, adds `fill_tolerance`. Otherwise
+    /// each copy would raise the result for the next.
     pub(super) fn compute_max_memory_fill(
         &self,
         shard: &ShardPlan,
         members: &[ServerIndex],
     ) -> f64 {
-        (members.iter().filter_map(|&member| self.predict_memory_fill(shard, member)))
-            .filter(|&fill| fill > self.config.max_fill)
-            .map(|fill| fill + self.config.fill_tolerance)
-            .fold(self.config.max_fill, f64::max)
+        let limits = members.iter().filter_map(|&member| {
+            let fill = self.predict_memory_fill(shard, member)?;
+            let server = &self.servers[member];
+            let limit_bytes = server.view.memory_limits[server.get_tuple_engine_index(shard.id)?];
+            let is_full = shard.memory_bytes as f64 > self.config.max_fill * limit_bytes as f64
+                || fill > self.config.max_fill && server.view.pressure >= Pressure::Full;
+            Some(if is_full { fill + self.config.fill_tolerance } else { fill })
+        });
+        limits.fold(self.config.max_fill, f64::max)
     }
 
     /// Returns the server for the next replica, if `shard` needs one and it fits anywhere.

@@ -588,14 +588,70 @@ fn full_server_keeps_its_rack_in_each_shard_while_another_server_leaves() {
     }
 }
 
-#[test]
-fn repair_fills_no_memory_that_had_room() {
+/// Returns six servers in three racks, each with six tuple shards of `shard_memory_bytes`.
+fn build_model_with_memory(shard_memory_bytes: u64) -> Model {
     let mut model = Model::new([0, 1, 2, 0, 1, 2]);
-    model.memory_bytes.extend((0..12).map(|number| (ShardId::tuple(number), 110_000)));
+    model.memory_bytes.extend((0..12).map(|number| (ShardId::tuple(number), shard_memory_bytes)));
+    model
+}
+
+/// Returns the tuple replica count of each survivor.
+fn repair_lost_rack(mut model: Model) -> [usize; 4] {
     (model.servers[0].health, model.servers[3].health) = (Health::Dead, Health::Dead);
     model.run_until_stable();
     let counts = model.count_replicas(ShardKind::Tuple);
-    assert_eq!([1, 2, 4, 5].map(|index| counts[index]), [7; 4]);
+    [1, 2, 4, 5].map(|index| counts[index])
+}
+
+#[test]
+fn repair_fills_no_memory_that_had_room() {
+    assert_eq!(repair_lost_rack(build_model_with_memory(110_000)), [7; 4]);
+}
+
+#[test]
+fn copies_of_a_repair_do_not_raise_its_memory_limit() {
+    let mut model = build_model_with_memory(110_000);
+    model.servers[1].memory_limits = vec![815_000];
+    assert!(repair_lost_rack(model).iter().all(|&count| count <= 7));
+}
+
+#[test]
+#[should_panic(expected = "the repair has filled further servers")]
+fn repair_beside_a_full_member_fills_no_other_server() {
+    let mut model = build_model_with_memory(130_000);
+    (model.servers[1].memory_limits, model.servers[1].pressure) = (vec![900_000], Pressure::Full);
+    assert_eq!(repair_lost_rack(model), [6; 4], "the repair has filled further servers");
+}
+
+#[test]
+#[should_panic(expected = "lacks a rack")]
+fn drain_keeps_the_rack_of_a_server_whose_rack_peer_lacks_memory() {
+    let mut model = build_model_with_memory(69_000);
+    model.servers[0].health = Health::Draining;
+    model.run_until_stable();
+    assert_three_racks(&model);
+}
+
+#[test]
+#[should_panic(expected = "the control shard has left the full rack")]
+fn shrinking_control_shard_keeps_a_rack_whose_servers_are_full() {
+    for drained in [2, 5] {
+        for other in [0, 1, 3, 4] {
+            for offset in 0..3 {
+                let mut model = Model::new([0, 1, 2, 0, 1, 2]);
+                for index in [2, 5] {
+                    let server = &mut model.servers[(index + offset) % 6];
+                    (server.pressure, server.is_lastingly_full) = (Pressure::Full, true);
+                }
+                for index in [drained, other] {
+                    model.servers[(index + offset) % 6].health = Health::Draining;
+                }
+                model.run_until_stable();
+                let rack_count = model.count_racks(model.voters[&ShardId::CONTROL].iter().copied());
+                assert_eq!(rack_count, 3, "the control shard has left the full rack");
+            }
+        }
+    }
 }
 
 #[test]
@@ -606,7 +662,29 @@ fn shard_that_has_filled_the_memory_of_its_members_is_repaired() {
     let lost_store = model.voters[&shard][0];
     model.servers[lost_store.0 as usize].health = Health::Dead;
     model.run_until_stable();
+    assert!(!model.voters[&shard].contains(&lost_store));
+    assert_eq!(model.voters[&shard].len(), 3);
+
+    // Every survivor is now past `max_fill`, so the other shards may wait for the end of the backlog.
+    model.memory_bytes.insert(shard, 780_000);
+    model.run_until_stable();
     assert_eq!(model.cluster.count_replicas(lost_store), 0);
+}
+
+#[test]
+fn repair_may_make_its_target_slightly_fuller_than_a_full_member() {
+    let (mut model, shard) = (Model::new(0..4), ShardId::tuple(0));
+    model.memory_bytes.insert(shard, 860_000);
+    for server in &mut model.servers {
+        match model.voters[&shard].contains(&server.descriptor.store) {
+            true => server.pressure = Pressure::Full,
+            false => server.memory_limits = vec![950_000],
+        }
+    }
+    let lost_store = model.voters[&shard][0];
+    model.servers[lost_store.0 as usize].health = Health::Dead;
+    model.run_until_stable();
+    assert!(!model.voters[&shard].contains(&lost_store));
 }
 
 #[test]
