@@ -30,6 +30,7 @@ SCRIPTS = [
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
+    "overwritten_markers_are_trusted",
     "reinstalled_servers_found_second_cluster",
     "cancelled_put_leaves_chunks",
     "copied_agents_share_id",
