@@ -15,8 +15,8 @@
 **What remains.** Each case has a test that is expected to fail.
 
 - If one member is already full, a repair can fill the other survivors: `repair_beside_a_full_member_fills_no_other_server`.
-- If the rest of a rack has no room for the replicas of a drained or lost server, they go to another rack, whose loss then stops those shards. With two servers in each rack, that
-  starts at 41% of the memory limit: `drain_keeps_the_rack_of_a_server_whose_rack_peer_lacks_memory`. A drain that waits instead was not tried.
+- If the rest of a rack has no room for the replicas of a lost server, they go to another rack, whose loss then stops those shards. With two servers in each rack, that
+  starts at 41% of the memory limit: `repair_keeps_the_rack_of_a_server_whose_rack_peer_lacks_memory`. [A drain waits](drain-leaves-rack-for-memory.md) for memory instead.
 
 **Test.** `copies_of_a_repair_do_not_raise_its_memory_limit` and `repair_may_make_its_target_slightly_fuller_than_a_full_member`.
 `shard_that_has_filled_the_memory_of_its_members_is_repaired` had expected servers at 91% to receive the small shards too. Real servers at that fill are never targets, so it now expects that after the backlog.

@@ -120,16 +120,31 @@ impl Plan<'_> {
             false => self.config.high_fill,
         };
         let max_memory_fill = self.compute_max_memory_fill(shard, &working);
-        // Room is not worth a rack, unless an operator has asked for the drain. The last
-        // replacement has the lowest limit.
-        let mut rack_peer_limits: Vec<_> = (working
-            .iter()
-            .filter(|member| !staying.contains(member)))
-        .map(|&member| match self.servers[member].view.is_drained_as_full && !is_copy_missing {
-            true => self.count_rack_peers(&staying, member),
-            false => usize::MAX,
-        })
-        .collect();
+        let does_replacement_lack_memory = |member| {
+            (0..self.servers.len()).any(|server| {
+                self.get_health(server) <= Health::Silent
+                    && !shard.members.contains(&server)
+                    && self.count_rack_peers(&staying, server)
+                        <= self.count_rack_peers(&staying, member)
+                    && self
+                        .predict_memory_fill(shard, server)
+                        .is_some_and(|fill| fill > max_memory_fill)
+            })
+        };
+        // Room is not worth a rack, except disk space in a drain that an operator has asked for.
+        let must_keep_rack = |member: ServerIndex| {
+            !is_copy_missing
+                && (self.servers[member].view.is_drained_as_full
+                    || does_replacement_lack_memory(member))
+        };
+        // The last replacement has the lowest limit.
+        let mut rack_peer_limits: Vec<_> =
+            (working.iter().filter(|member| !staying.contains(member)))
+                .map(|&member| match must_keep_rack(member) {
+                    true => self.count_rack_peers(&staying, member),
+                    false => usize::MAX,
+                })
+                .collect();
         rack_peer_limits.sort_unstable();
         let max_rack_peer_count = (shard.target_count.checked_sub(staying.len() + 1))
             .and_then(|index| rack_peer_limits.get(index).copied());

@@ -624,10 +624,33 @@ fn repair_beside_a_full_member_fills_no_other_server() {
 }
 
 #[test]
-#[should_panic(expected = "lacks a rack")]
 fn drain_keeps_the_rack_of_a_server_whose_rack_peer_lacks_memory() {
     let mut model = build_model_with_memory(69_000);
     model.servers[0].health = Health::Draining;
+    model.run_until_stable();
+    assert_three_racks(&model);
+
+    model.add_server(0);
+    model.run_until_stable();
+    assert_three_racks(&model);
+    assert_eq!(model.cluster.count_replicas(StoreId(0)), 0);
+}
+
+#[test]
+fn drain_of_a_whole_rack_does_not_wait_for_memory_in_that_rack() {
+    let mut model = build_model_with_memory(69_000);
+    for index in [0, 3] {
+        model.servers[index].health = Health::Draining;
+        model.run_until_stable();
+    }
+    assert_eq!([0, 3].map(|number| model.cluster.count_replicas(StoreId(number))), [0; 2]);
+}
+
+#[test]
+#[should_panic(expected = "lacks a rack")]
+fn repair_keeps_the_rack_of_a_server_whose_rack_peer_lacks_memory() {
+    let mut model = build_model_with_memory(69_000);
+    model.servers[0].health = Health::Dead;
     model.run_until_stable();
     assert_three_racks(&model);
 }
