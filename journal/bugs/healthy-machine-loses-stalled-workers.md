@@ -17,12 +17,16 @@
 
 **Unexplained.** Why the blame of the server took 13 s in seed 312, and which second link counted against the machine. Ten runs of that fault alone each blamed only the server, in about 6 s.
 
-**Fix.** A request that fails within 200 ms of its transmission is not stuck. While a server that the machine cannot reach is suspected, and for half a lease after its blame,
+**Fix.** A request that fails within 200 ms of its transmission is stuck only from 2 s after the probe on. While a server that the machine cannot reach is suspected, and for half a lease after its blame,
 a worker moves only after two leases. That bound keeps a server that is suspected again and again from holding a worker for good.
+
+**A first version** never counted such a failure, and called that a cost. A model that tested it, and did not write it, reset each connection of a machine after 200 kB:
+its worker stalled for over 100 s, where 0.5.0 moved it in 17 s. That model could not provoke the false blame on either version, in 12 rounds each.
 
 **Not built.** Keeping the workers while any shard has no leader would cover seed 311 whatever caused its blame. It would also delay every cut-off worker beside an unrelated outage.
 
-**Cost.** A worker behind broken links moves up to 10 s later if a server is evicted at the same time. A device that resets each upload within 200 ms, and passes probes, is no longer noticed.
+**Cost.** A worker behind broken links moves up to 10 s later if a server is evicted at the same time.
 
-**Tests.** `upload_that_meets_the_backoff_after_a_restart_of_its_server_is_not_reported`, `stalled_worker_stays_while_the_eviction_of_a_server_may_end_its_stall`, and for the bound
+**Tests.** `upload_that_meets_the_backoff_after_a_restart_of_its_server_is_not_reported`, `upload_that_is_reset_for_longer_than_a_backoff_is_reported`,
+`stalled_worker_stays_while_the_eviction_of_a_server_may_end_its_stall`, and for the bound
 `pending_eviction_does_not_keep_a_worker_that_is_stalled_for_two_leases`.

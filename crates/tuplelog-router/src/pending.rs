@@ -223,10 +223,18 @@ impl PendingRequest {
     }
 
     /// Returns whether the request has now failed again, although a probe had shown that its link works.
-    pub fn record_bulk_failure(&mut self, store: StoreId) -> bool {
+    pub fn record_bulk_failure(
+        &mut self,
+        config: &RouterConfig,
+        now: Instant,
+        store: StoreId,
+    ) -> bool {
         self.bulk_failure.take_if(|failure| failure.store != store);
         let failure = self.bulk_failure.get_or_insert(BulkFailure { store, echo_at: None });
-        failure.echo_at.is_some_and(|time| time <= self.sent_at)
+        // After a restart of the server, a request fails at once until the backoff of its connection ends.
+        let is_immediate = now - self.sent_at < config.probes.interval;
+        let backoff_allowance = if is_immediate { config.probes.window } else { Duration::ZERO };
+        failure.echo_at.is_some_and(|time| time + backoff_allowance <= self.sent_at)
     }
 
     /// Makes the repetitions of a refused read carry `read_ticket`.

@@ -19,7 +19,7 @@ enum Fault {
     DelaysEveryTenthMessage,
     DropsLargeMessages,
     DropsBulkMessages,
-    /// The bulk connection waits for its backoff, so each of its messages fails at once.
+    /// Each bulk message fails at once, as during the backoff of its connection.
     FailsBulkMessages,
     Disconnects,
     RefusesConnections,
@@ -339,10 +339,19 @@ fn start_unanswered_upload() -> (Fixture, StoreId) {
 fn upload_that_meets_the_backoff_after_a_restart_of_its_server_is_not_reported() {
     let (mut fixture, leader) = start_unanswered_upload();
     fixture.faults.insert(leader, Fault::FailsBulkMessages);
+    // The probe passes after 1 s, and a backoff lasts up to 1 s more.
     fixture.run_for(3_000);
     fixture.faults.clear();
     fixture.run_for(10_000);
     assert_eq!(fixture.reports, []);
+}
+
+#[test]
+fn upload_that_is_reset_for_longer_than_a_backoff_is_reported() {
+    let (mut fixture, leader) = start_unanswered_upload();
+    fixture.faults.insert(leader, Fault::FailsBulkMessages);
+    fixture.run_for(6_000);
+    assert_eq!(fixture.reports.last().unwrap().links, [(leader, LinkQuality::Overdue)]);
 }
 
 #[test]

@@ -437,10 +437,7 @@ impl Endpoint for Router {
         let is_query_lost = channel == Channel::Interactive && self.queries.cancel_query(store);
         for request in self.pending.values_mut() {
             if request.is_sent_to(store) && request.get_channel() == channel {
-                // After a restart of the server, a request fails at once until the backoff of its connection ends.
-                if channel == Channel::Bulk
-                    && request.record_bulk_failure(store)
-                    && now - request.sent_at >= self.config.probes.interval
+                if channel == Channel::Bulk && request.record_bulk_failure(&self.config, now, store)
                 {
                     self.links.record_stuck_request(now, store);
                 }

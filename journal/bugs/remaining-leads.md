@@ -1,4 +1,4 @@
-# The last leads of the first testers
+# The remaining leads of the first independent tests
 
 A model compared the bugs and leads of 0.2.0 with this journal and the README. Three leads without an entry were bugs:
 [a lagging follower](copy-fails-beside-lagging-replica.md), [equal server names](equal-server-names-block-initialization.md) and
@@ -14,6 +14,6 @@ A model compared the bugs and leads of 0.2.0 with this journal and the README. T
 | Server memory still rose after a soak of 10 minutes. | Not run again | An earlier soak of 30 minutes [was flat](../figures-separate-machines.md#soak). |
 | Direct I/O may need blocks of over 4 KiB. | Not tested | |
 
-The same model ran the 178 scripts of those testers on 0.5.0. 168 passed, and two showed known issues: `partial_restore_cannot_be_confirmed` and
+The same model ran the 178 scripts of those tests on 0.5.0. 168 passed, and two showed known issues: `partial_restore_cannot_be_confirmed` and
 `rebooted_majority_blocks`. Eight no longer reached their triggers, and passed once their setups were adapted. Six of those copies still show their bugs at 9b88d96. The two
 that restore a founder could not be set up there.
