@@ -194,3 +194,4 @@ A model read each change that another had made to an existing test.
 | `further_handle_flushes_a_checkpoint_that_saves_a_long_replay…` | As strict about the flush and the `finish`. It discards only the reports of a slow recovery, which the lower limit now causes. |
 | `failed_start_keeps_the_previous_server_arguments`, `shard_moves_off_a_full_server…`, `depleted_server_is_drained…` | Stricter. |
 | The scripts `slow_copy_repeats_data` and `step_exceeds_free_space` | They now show what remains of their bugs: at 15 instead of 40 Mbit/s, and with two processes instead of one. |
+| `shard_that_has_filled_the_memory_of_its_members_is_repaired` | Looser, because the test was wrong. It required copies of small shards to servers at 91% of their memory, which it modelled as `normal`; real ones are full and get none. The large shard must still be repaired at once, and the others after the backlog has fallen to 78%. |

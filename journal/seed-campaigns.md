@@ -182,3 +182,4 @@ at a later one. 2000900003 passed all of four variations. `tools/known_issues/op
 | bf3881b6 | 117 and 311 with standbys, 312, on an overloaded machine | 519 to 553 | All three failed, only for calls of 66 to 73 s of [cut-off workers](bugs/isolated-worker-never-moves.md). No survivor restarted, and the longest recovery took 41.5 s |
 | e03186ec | 117 and 311 with standbys, 312, at a load of up to 570 | 523 to 553 | All three passed. No survivor restarted. The longest recoveries took 42.0, 40.4 and 39.9 s, and the longest calls 42.0, 15.7 and 39.9 s |
 | e03186ec | 311 with standbys, five servers and five agents, for 55 minutes | 474 | Passed. The longest recovery and the longest call took 39.8 s |
+| e2ef1802 | 117 and 311 with standbys, 312, at a load of up to 190 | 523 to 559 | 117 passed. The others [moved 1 and 10 survivors](bugs/healthy-machine-loses-stalled-workers.md), and violated nothing else. Their longest recoveries took 41.0 and 40.5 s |
