@@ -149,6 +149,17 @@ On the same commit and 32 cores, `rack-failure --processes 6400 --servers 20 --r
 load in 57.2, 46.3 and 41.9 s, and no survivor restarted. The virtual processors waited for their host for 46 s in the first run, and for 2 s in the others.
 The third had a `survivor_throughput_ratio` of 0.77 instead of 1.06 and 1.07, and a client waited 5 s for the control leader. That was not traced.
 
+## The last checks of 0.6.0
+
+At e2ef1802, none of 13,500 new seeds failed: 1,500 each from 9400000, 1009400000 and 3009400000, and the same at offsets of 2,000 and 4,000. At 207c329a, none of 5,400
+failed: 600 each from 9500000 in the same way. The stability class was not run.
+
+At fba5f3bc, the same `rack-failure` command recovered under load in 56.2, 53.6 and 46.1 s, and no survivor restarted. The virtual processors waited for their host for
+95, 21 and 5 s. The longest calls of survivors took 11.6, 4.8 and 3.5 s.
+
+At 2113d086, suspended Python jobs with further handles and child jobs were upgraded from each of the six earlier releases. Each worker was then killed once, and none of
+about 3,800 results for each release was lost or doubled.
+
 ## The causes of the remaining failures
 
 | Failure | Reproduction | Cause |
