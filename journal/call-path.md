@@ -59,7 +59,7 @@ measured. The rate reached 294,000 to 316,000 in the last 12 s, after the rack l
 decides. In both runs the lowest second was the one in which the 320 workers restarted. Next to try: a latency histogram for each shard in the benchmark, leaders of hot shards on
 the machines with the lowest delay, and more than two uncommitted entries for a shard whose round trip exceeds a round.
 
-## What the fixes of 0.3.0 and 0.4.0 cost
+## What the fixes of 0.3.0 to 0.6.0 cost
 
 `bench put-take` on one idle 32-core machine, with 9b88d96 and the later commit in turn. Every run was verified.
 
@@ -70,5 +70,7 @@ the machines with the lowest delay, and more than two uncommitted entries for a 
 | 3fb0444f | 1 process, median in ms | 0.918, 0.927, 0.936 | 0.981, 1.001, 0.873 |
 | 29bce3df | 6,400 processes, thousand operations/s | 268, 287, 392 | 367, 356 |
 | 29bce3df | 1 process, median in ms | 1.024, 0.750, 0.753 | 0.779, 0.749 |
+| 2113d086 | 6,400 processes, thousand operations/s | 316, 325, 193 | 374, 381, 347 |
+| 2113d086 | 1 process, median in ms | 1.174, 0.848, 0.807 | 0.979, 0.986, 0.926 |
 
-The ranges overlap in every row. At 3fb0444f the runs used 3.5% more processor time. The host was busy during the first runs of the second series.
+The ranges overlap in every row but the throughput of 2113d086, where the host delayed each run of 9b88d96 more. At 3fb0444f the runs used 3.5% more processor time. The host was busy during the first runs of the second series.
