@@ -69,3 +69,11 @@ The files `bugs/slurm-*.md` record later changes, among them one `srun` for each
 - The loss of the batch host costs the allocation, and so a wait in the queue.
 - The estimate of the suspension is not kept between allocations. In later one-minute allocations there was none at the first query,
   so it counted as 0.
+
+## Unreproduced leads
+
+These come from reading `deploy/slurm.sh`. Nobody has reproduced them.
+
+- While `is_job_finishing` is set, the time limit is ignored.
+- If `run` is killed during a suspension while `job_id` is empty, its replacement may resume the child jobs.
+- An incomplete suspension requeues without `stop_child_jobs`.

@@ -15,6 +15,7 @@ import pytest
 # The scripts start in this order, so the longest are first.
 SCRIPTS = [
     "second_crash_on_slow_link",
+    "setup_call_hides_slow_start",
     "slow_link_delays_recovery",
     "step_exceeds_free_space",
     "open_simulator_seeds",
@@ -23,6 +24,7 @@ SCRIPTS = [
     "server_partition_keeps_stalled_worker",
     "slow_copy_repeats_data",
     "status_denies_majority_in_joint_change",
+    "slurm_failed_parent_blocks_open",
     "listener_pins_finished_handles",
     "clean_environment_wrapper_hangs_job",
     "finished_handles_fill_the_disk",
@@ -36,6 +38,7 @@ SCRIPTS = [
     "copied_agents_share_id",
     "partial_restore_cannot_be_confirmed",
     "added_majority_serves_abandoned_history",
+    "parent_waits_for_cancelled_child",
     "batch_exceeds_free_space",
     "blocked_handle_disables_progress_timeout",
     "system_exit_joins_blocked_thread",
