@@ -21,7 +21,8 @@
 a worker moves only after two leases. That bound keeps a server that is suspected again and again from holding a worker for good.
 
 **A first version** never counted such a failure, and called that a cost. A model that tested it, and did not write it, reset each connection of a machine after 200 kB:
-its worker stalled for over 100 s, where 0.5.0 moved it in 17 s. That model could not provoke the false blame on either version, in 12 rounds each.
+its worker stalled for over 100 s, where 0.5.0 moved it in 17 s. That model could not provoke the false blame on either version, in 17 rounds each.
+With the correction, the worker moved in 19, 19 and 38 s. If the device drops silently instead, it moved in 36, 41 and 57 s, and with 0.5.0 in 36, 38, 40 and 60.4 s.
 
 **Not built.** Keeping the workers while any shard has no leader would cover seed 311 whatever caused its blame. It would also delay every cut-off worker beside an unrelated outage.
 
