@@ -208,7 +208,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-service/src/control/health/stalls.rs",
-            original: "epoch }) >= lease",
+            original: "epoch }) >= stall_limit",
             replacement: "epoch }) >= lease / 4",
         }],
     },
