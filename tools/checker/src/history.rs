@@ -66,8 +66,6 @@ pub enum Event {
     Checkpoint(Checkpoint),
     /// The last checkpoint is known to be committed.
     CheckpointCommitted,
-    /// Another handle of the worker has completed a call that was no replay. That call is not checked.
-    FurtherCall,
     /// The worker is about to kill itself.
     Crash,
     /// The open or a call failed because the incarnation was replaced, or the process has finished.

@@ -35,8 +35,6 @@ pub(crate) struct Incarnation {
     pub restored: Option<Checkpoint>,
     /// The times of the invocation and of the return of each of its calls.
     pub call_times: Vec<(u64, u64)>,
-    /// When its other handles completed new calls.
-    pub further_call_times: Vec<u64>,
     pub has_crashed: bool,
 }
 
@@ -155,7 +153,6 @@ impl Process {
             (Event::PromotionCommitted, true, _) if incarnation.promotion_ns.is_some() => {
                 incarnation.promotion_commit_ns = Some(time_ns)
             }
-            (Event::FurtherCall, ..) => incarnation.further_call_times.push(time_ns),
             (Event::Crash, ..) => incarnation.has_crashed = true,
             (Event::Invoke(call), true, false) => {
                 incarnation.call_times.push((time_ns, NEVER));

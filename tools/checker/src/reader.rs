@@ -113,7 +113,6 @@ impl Reader {
             | Event::PromotionCommitted
             | Event::Return(_)
             | Event::CheckpointCommitted
-            | Event::FurtherCall
             | Event::Crash
             | Event::Fenced
             | Event::Error(_)

@@ -89,7 +89,7 @@ fn check_restarts(process: &Process, faults: &[HealedFault], report: &mut Report
     }
 }
 
-/// Returns whether `older` went without a new call of any handle for long enough, while its machine had a
+/// Returns whether `older` went without a new call for long enough, while its machine had a
 /// fault and shortly before `newer` took over. A worker whose calls complete is a survivor, whatever its
 /// machine has.
 fn was_stalled(
@@ -103,7 +103,6 @@ fn was_stalled(
     };
     let takeover_ns = newer.get_takeover_time();
     let returns = older.iterate_calls().filter(is_new).map(|(.., return_ns)| return_ns);
-    let returns = returns.chain(older.further_call_times.iter().copied());
     let mut times = Vec::from_iter(
         [older.start_ns].into_iter().chain(returns.filter(|time| *time < takeover_ns)),
     );

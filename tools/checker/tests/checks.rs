@@ -277,20 +277,6 @@ fn worker_of_a_suspected_machine_may_be_replaced_only_after_a_stall_of_the_lease
 }
 
 #[test]
-fn call_of_a_further_handle_makes_a_stalled_worker_a_survivor() {
-    let check = |further_call_ms| {
-        let first = Worker::open("a").add_put([1, 2], 1);
-        let first = first.add_event(further_call_ms, Event::FurtherCall);
-        let second = Worker::reopen("a", 2, 11_000, None).add_put([11_000; 2], 1);
-        let suspected_machines = vec!["machine".into()];
-        let fault = Fault { suspected_machines, lease_ms: 9_000, ..Fault::default() };
-        let fault = Worker::default().add_event(12_000, Event::Fault(fault));
-        find_failures(&[first, fault, second.add_finish()])
-    };
-    assert_eq!((check(4_000), check(5_500)), (vec![], vec![Check::NoSurvivorRestart]));
-}
-
-#[test]
 fn kill_or_crash_explains_only_one_restart() {
     let check = |kill_count, has_second_crashed| {
         let first = Worker::open("a").add_put([1, 2], 1);

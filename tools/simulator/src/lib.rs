@@ -17,7 +17,6 @@ mod disk_faults;
 mod environment;
 mod faults;
 mod finish;
-mod further_handle;
 mod history;
 mod lasting_faults;
 mod machine;

@@ -131,11 +131,6 @@ impl Scenario {
         }
     }
 
-    /// Returns whether each worker that an agent starts opens a second process.
-    pub(crate) fn has_further_handles(&self) -> bool {
-        self.stability.is_none() && self.seed % 5 < 2
-    }
-
     fn add_limits(mut self, random: &mut Rng) -> Self {
         self.has_large_values = true;
         self.host.transfer_piece_bytes = 1 << 20;

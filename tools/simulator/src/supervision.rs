@@ -2,9 +2,9 @@
 //!
 //! The cluster may end the assignment of a worker only if the operator has just stopped its job, or if a
 //! successor has a slot and, until just before, its lease may have expired or a lost link has stopped the
-//! calls of all its handles. With standbys, a much shorter silence of the whole machine suffices, and a
-//! standby may end at any time before its promotion. In a hold that has stalled, a worker may have to
-//! yield its slot to a process that has yet to check its log, which returns it when the hold ends (R26).
+//! calls of all its streams. With standbys, a much shorter silence of the whole machine suffices, and a
+//! standby may end at any time before its promotion. At the replay barrier of a job, a worker may have to
+//! yield its slot to a process that has yet to check its log, which returns it when the barrier opens (R26).
 //!
 //! The causes follow from the injected faults and the calls alone. The control state only tells when an
 //! assignment has ended, which its worker may learn much later.
@@ -26,8 +26,6 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_RENEWAL_AGE: Duration = Duration::from_millis(2500);
 /// The silence after which a server no longer reports a sender.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A hold stalls after 30 s. The rest is the allowance for a delayed reply to the open.
-const STALLED_HOLD_DURATION: Duration = Duration::from_secs(27);
 /// The time from the end of a cause to the commit of a replacement, while the control shard serves.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -66,7 +64,7 @@ struct MachineHistory {
     agent_silence: Silence,
     /// The time in which neither the agent nor any worker may have been heard.
     total_silence: Silence,
-    /// A process that has yielded its slot here in the current hold, and when the first one did.
+    /// A process that has yielded its slot here at the current replay barrier, and when the first one did.
     loan: Option<(ProcessId, Instant)>,
 }
 
@@ -83,9 +81,9 @@ struct WorkerHistory {
     machine_index: usize,
     phase: WorkerPhase,
     silence: Silence,
-    /// Its start, or the end of the last new call of any of its handles.
+    /// Its start, or the end of the last new call of any of its streams.
     progressed_at: Instant,
-    held_since: Option<Instant>,
+    has_waited_at_barrier: bool,
     /// `None` after its first new call.
     started_at: Option<Instant>,
     /// When faults last gave a cause to move its process to another slot.
@@ -157,7 +155,7 @@ impl SupervisionHistory {
             phase,
             silence: self.machines[machine_index].agent_silence,
             progressed_at: self.sampled_at,
-            held_since: None,
+            has_waited_at_barrier: false,
             started_at: Some(self.sampled_at),
             lost_at: None,
             stoppable_at: None,
@@ -181,10 +179,11 @@ impl SupervisionHistory {
             .extend(self.workers.get(&execution).map(|own| own.assignment.process));
     }
 
-    /// Records that `execution` is held. `is_slot_needed` tells whether another process lacks a worker.
-    pub fn record_hold(&mut self, execution: usize, now: Instant, is_slot_needed: bool) {
+    /// Records that `execution` waits at the replay barrier. `is_slot_needed` tells whether another process lacks a worker.
+    pub fn record_barrier_wait(&mut self, execution: usize, now: Instant, is_slot_needed: bool) {
         let Some(worker) = self.workers.get_mut(&execution) else { return };
-        if now - *worker.held_since.get_or_insert(now) >= STALLED_HOLD_DURATION && is_slot_needed {
+        worker.has_waited_at_barrier = true;
+        if is_slot_needed {
             worker.stoppable_at = Some(now);
         }
     }
@@ -202,10 +201,6 @@ impl SupervisionHistory {
                 worker.stoppable_at = worker.stoppable_at.max(Some(self.sampled_at));
             }
         }
-    }
-
-    pub fn record_further_call(&mut self, execution: usize) {
-        self.workers.entry(execution).and_modify(|worker| worker.progressed_at = self.sampled_at);
     }
 
     /// Returns the machine of `execution`, if an agent started it.
@@ -310,34 +305,12 @@ impl SupervisionHistory {
         for borrower in self.ended_borrowers.extract_if(.., |own| has_assignment_ended(state, *own))
         {
             ensure!(
-                !is_held(state, borrower.process),
-                "P6: worker {borrower} lost its borrowed slot before the hold ended"
+                !has_closed_barrier(state, borrower.process),
+                "P6: worker {borrower} lost its borrowed slot before the replay barrier opened"
             );
         }
         for machine in &mut self.machines {
-            machine.loan.take_if(|(lender, _)| !is_held(state, *lender));
-        }
-        Ok(())
-    }
-
-    /// Checks a `Fenced` error of a handle of `execution`. Each handle of a standby is promoted by itself,
-    /// and fails if the original has trimmed its log (R22), even after another has promoted the worker.
-    pub fn check_fence(
-        &mut self,
-        environment: &mut Environment,
-        execution: usize,
-        is_handle_standby: bool,
-    ) -> Result<(), Violation> {
-        if !is_handle_standby {
-            return self.check_replacement(environment, execution);
-        }
-        if self
-            .workers
-            .get(&execution)
-            .is_some_and(|worker| worker.phase != WorkerPhase::Standby && !worker.is_replaced)
-        {
-            environment.increment_count("promoted standby failed on its second handle");
-            self.record_program_failure(execution);
+            machine.loan.take_if(|(lender, _)| !has_closed_barrier(state, *lender));
         }
         Ok(())
     }
@@ -358,7 +331,7 @@ impl SupervisionHistory {
             time.is_some_and(|time| self.confirmed_at <= time + DECISION_TIMEOUT)
         };
         let loan = &mut self.machines[worker.machine_index].loan;
-        if worker.held_since.is_some() && is_recent(worker.stoppable_at) {
+        if worker.has_waited_at_barrier && is_recent(worker.stoppable_at) {
             loan.get_or_insert((assignment.process, environment.now));
         }
         if self.is_job_stopping
@@ -381,7 +354,7 @@ impl SupervisionHistory {
              job ran; its last cause was {:?} ago",
             worker.lost_at.map(|time| environment.now - time)
         );
-        // A worker that has started in a hold has done nothing that it could lose.
+        // A worker that has started at the replay barrier has done nothing that it could lose.
         let state = &self.control_state;
         let lacks_slot = state.get_process(assignment.process).is_some_and(|row| {
             row.agent().is_none()
@@ -395,7 +368,7 @@ impl SupervisionHistory {
     }
 }
 
-fn is_held(state: &ControlState, process: ProcessId) -> bool {
+fn has_closed_barrier(state: &ControlState, process: ProcessId) -> bool {
     let job = state.get_process(process).and_then(|row| row.job());
     job.is_some_and(|job| state.get_held_revision(job).is_some())
 }
@@ -456,7 +429,7 @@ mod tests {
                 phase: WorkerPhase::Open,
                 silence: history.machines[0].agent_silence,
                 progressed_at: environment.now,
-                held_since: None,
+                has_waited_at_barrier: false,
                 started_at: Some(environment.now),
                 lost_at: None,
                 stoppable_at: None,

@@ -17,7 +17,6 @@ use crate::checkpoint_store::{LOCAL_LATENCY, StoreEvent};
 use crate::client_paths::ClientPaths;
 use crate::environment::{Address, Environment, Event, Node};
 use crate::finish::FinishHistory;
-use crate::further_handle::{FurtherEvent, FurtherHandle};
 use crate::history::{History, describe_checkpoint};
 use crate::program::{
     Program, SPACE_NAME, build_space_settings, count_chunked_tuples, format_process_name,
@@ -50,7 +49,6 @@ pub(crate) struct LogicalProcess {
 struct Execution {
     process_index: usize,
     session: Session,
-    further_handle: Option<FurtherHandle>,
     paths: ClientPaths,
     known_store_count: usize,
     program: Program,
@@ -222,11 +220,8 @@ impl Job {
         if !program.is_changed() {
             self.history.record_start(environment.now, self.execution_count, process_index);
         }
-        let further_handle = (assignment.is_some() && environment.scenario.has_further_handles())
-            .then(|| FurtherHandle::new(self.execution_count, &options));
         let execution = Execution {
             process_index,
-            further_handle,
             session: Session::new(options, environment.now).expect("the names are valid"),
             paths: ClientPaths::default(),
             known_store_count: 0,
@@ -251,11 +246,9 @@ impl Job {
 
     /// Ends an execution, and tells its agent. Without one, it starts another execution if needed.
     pub fn end_execution(&mut self, environment: &mut Environment, index: usize, cause: ExitCause) {
-        let Some(Execution { process_index, further_handle, .. }) = self.executions.remove(&index)
-        else {
+        let Some(Execution { process_index, .. }) = self.executions.remove(&index) else {
             return;
         };
-        further_handle.inspect(|handle| environment.close_connections(handle.address));
         environment.close_connections(Address { node: Node::Worker(index), boot_count: 0 });
         if let Some(machine_index) = self.supervision.record_exit(index) {
             let time = environment.draw_completion_time(MEAN_EXIT_DELAY);
@@ -282,10 +275,6 @@ impl Job {
         }
         environment.discover_stores(&mut execution.session, &mut execution.known_store_count);
         match event {
-            Event::Endpoint { boot_count: 1.., event } => {
-                let handle = execution.further_handle.as_mut().expect("it has that address");
-                handle.deliver_event(environment.now, event)
-            }
             Event::Endpoint { event, .. } => {
                 execution.paths.deliver_event(environment.now, event, &mut execution.session)
             }
@@ -297,11 +286,10 @@ impl Job {
         }
         environment.advance_endpoint(&mut execution.session);
         self.handle_session_events(environment, index)?;
-        self.advance_further_handle(environment, index)?;
         self.start_call_if_due(environment, index)?;
         if self.executions.get(&index).is_some_and(|execution| execution.session.is_held()) {
             let is_slot_needed = self.has_started_process_without_execution();
-            self.supervision.record_hold(index, environment.now, is_slot_needed);
+            self.supervision.record_barrier_wait(index, environment.now, is_slot_needed);
         }
         self.handle_session_events(environment, index)?;
         if let Some(execution) = self.executions.get_mut(&index) {
@@ -311,9 +299,7 @@ impl Job {
                 Address { node, boot_count: 0 },
                 &mut execution.session,
             );
-            let further_handle = execution.further_handle.as_mut();
-            if (further_handle.is_some_and(FurtherHandle::poll_isolation)
-                | execution.session.poll_isolation())
+            if execution.session.poll_isolation()
                 && let Some(worker) = self.supervision.get_assignment(index)
                 && let Some(&machine_index) = environment.worker_machines.get(&index)
             {
@@ -340,31 +326,6 @@ impl Job {
         Ok(())
     }
 
-    fn advance_further_handle(
-        &mut self,
-        environment: &mut Environment,
-        index: usize,
-    ) -> Result<(), Violation> {
-        let Some(execution) = self.executions.get_mut(&index) else { return Ok(()) };
-        let Some(handle) = &mut execution.further_handle else { return Ok(()) };
-        match handle.advance(environment)? {
-            None => {}
-            Some(FurtherEvent::NewCall) => {
-                environment.increment_count("call of a further handle");
-                self.supervision.record_further_call(index);
-            }
-            Some(FurtherEvent::Finished) if handle.is_finish_requested => {
-                execution.next_call_at = Some(environment.now);
-            }
-            Some(FurtherEvent::Finished) => {}
-            Some(FurtherEvent::Fenced) => {
-                self.supervision.check_fence(environment, index, handle.is_standby())?;
-                self.end_execution(environment, index, ExitCause::Code(1));
-            }
-        }
-        Ok(())
-    }
-
     fn start_call_if_due(
         &mut self,
         environment: &mut Environment,
@@ -374,14 +335,6 @@ impl Job {
         let Some(execution) = self.executions.get_mut(&index) else { return Ok(()) };
         if execution.next_call_at.take_if(|time| *time <= now).is_none() {
             return Ok(());
-        }
-        if let Some(handle) = &mut execution.further_handle {
-            let script = &self.processes[execution.process_index].script;
-            let is_last_call = matches!(execution.program.get_step(script), Step::Finish);
-            handle.handle_own_call(environment, is_last_call);
-            if is_last_call && !handle.is_finished {
-                return Ok(());
-            }
         }
         if environment.is_faulty
             && execution.session.needs_promotion()
@@ -513,7 +466,6 @@ impl Job {
                     self.supervision.record_phase(index, WorkerPhase::Open);
                     if execution.next_call_at.is_none()
                         && !execution.program.must_suspend
-                        && execution.further_handle.as_ref().is_none_or(|own| own.is_finished)
                         && matches!(execution.program.get_step(&process.script), Step::Finish)
                     {
                         process.finish.record_call(incarnation);
@@ -600,8 +552,10 @@ impl Job {
                 SessionEvent::Failed(error) => {
                     match error {
                         Error::Fenced { .. } if environment.scenario.agent_count > 0 => {
-                            let is_standby = execution.session.is_standby();
-                            self.supervision.check_fence(environment, index, is_standby)?
+                            // A standby fails if the original has trimmed its log (R22).
+                            if !execution.session.is_standby() {
+                                self.supervision.check_replacement(environment, index)?
+                            }
                         }
                         Error::AlreadyFinished { .. } if self.is_aborted => {}
                         Error::Divergence { cause: DivergenceCause::DifferentContents, .. }

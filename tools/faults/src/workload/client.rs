@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -16,7 +15,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::checkpoint_format::CheckpointFormat;
 use super::collectives::run_collective;
-use super::further_handle::{FurtherHandle, OwnActivity};
 
 const PROMOTION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The tuples with this tag are small enough for the retention limit of the coupled job.
@@ -41,7 +39,6 @@ pub struct Client<'a> {
     /// What the history says so far.
     is_standby: bool,
     is_crash_requested: bool,
-    activity: Arc<OwnActivity>,
     pub state: State,
     /// A changed program has another one, and so puts other tuples.
     pub version: i64,
@@ -72,25 +69,12 @@ impl<'a> Client<'a> {
         if is_standby {
             watch_promotion(history.try_clone()?)?;
         }
-        Ok(Self {
-            process,
-            history,
-            is_standby,
-            is_crash_requested: false,
-            activity: Arc::default(),
-            state,
-            version: 0,
-        })
+        Ok(Self { process, history, is_standby, is_crash_requested: false, state, version: 0 })
     }
 
     /// Makes a standby crash soon after it invokes the call that promotes it.
     pub fn request_promotion_crash(&mut self) {
         self.is_crash_requested = self.is_standby;
-    }
-
-    pub fn start_further_handle(&self, options: OpenOptions) -> Result<FurtherHandle> {
-        let options = options.name(format!("{}.further", self.process.name()));
-        Ok(FurtherHandle::start(options, self.history.try_clone()?, self.activity.clone()))
     }
 
     pub fn get_group_position(&self) -> Result<(u32, u32)> {
@@ -172,7 +156,6 @@ impl<'a> Client<'a> {
             self.is_crash_requested = false;
             schedule_crash(self.history.try_clone()?);
         }
-        self.activity.record_call();
         let outcome = execute(&mut self.process)?;
         self.record_completion(Event::Return(outcome.clone()))?;
         self.state.call_count += 1;

@@ -2,13 +2,12 @@
 //!
 //! Rank 0 is the auditor, the next [`RESPONDER_COUNT`] ranks answer requests, and the others run
 //! random steps until the stop file exists. No process can wait forever in a correct system; each
-//! step says why. The odd ranks also poll on a [`further_handle`]. A second job is [`coupled`].
+//! step says why. A second job is [`coupled`].
 
 mod checkpoint_format;
 mod client;
 mod collectives;
 pub mod coupled;
-mod further_handle;
 mod steps;
 
 use std::fs;
@@ -86,11 +85,6 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
         }
         match is_coupled {
             true => coupled::run_rounds(&mut client, options, is_changed)?,
-            false if options.reply_key.is_none() && client.get_group_position()?.0 % 2 == 1 => {
-                let handle = client.start_further_handle(open_options.clone())?;
-                run_role(&mut client, options)?;
-                handle.finish()?
-            }
             false => run_role(&mut client, options)?,
         }
         client.run_call(Call::Finish).map(drop)

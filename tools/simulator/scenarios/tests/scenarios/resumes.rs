@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::control::JobChange;
-use tuplelog_protocol::ids::{AgentId, ShardId};
+use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::job::{JobSpec, JobState};
 use tuplelog_scenarios::{Client, Cluster};
 use tuplelog_session::{Call, CallOutput, Durability, Error, Event};
@@ -30,7 +30,7 @@ pub fn resume_job() -> Cluster {
     cluster
 }
 
-pub fn start_held_put(cluster: &mut Cluster, worker: Client) {
+pub fn start_blocked_put(cluster: &mut Cluster, worker: Client) {
     cluster.start_call(worker, make_put(make_item(2)));
     assert_eq!(cluster.poll_output(worker), None);
 }
@@ -82,13 +82,13 @@ fn r26_finish_and_checkpoint_wait_through_a_leader_change_until_every_log_is_che
 }
 
 #[test]
-fn r26_incarnation_that_starts_during_the_wait_is_held_too() {
+fn r26_incarnation_that_starts_during_the_wait_waits_too() {
     let mut cluster = resume_job();
     let [first, _] = start_workers(&mut cluster);
     cluster.crash_client(first);
 
     let [first, second] = start_workers(&mut cluster);
-    start_held_put(&mut cluster, first);
+    start_blocked_put(&mut cluster, first);
 
     cluster.put_tuple(second, &make_item(1));
     assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
@@ -101,7 +101,7 @@ fn r26_process_without_a_slot_borrows_that_of_a_verified_one() {
     poll_agent(&mut cluster, AGENT, 1);
     change_job(&mut cluster, JobChange::Resume);
     let [first] = start_workers(&mut cluster);
-    start_held_put(&mut cluster, first);
+    start_blocked_put(&mut cluster, first);
 
     wait_for_seconds(&mut cluster, 31, 1);
 
@@ -112,96 +112,6 @@ fn r26_process_without_a_slot_borrows_that_of_a_verified_one() {
     assert_eq!((get_job(&mut cluster).unverified_count, count_tuples(&mut cluster)), (0, 1));
     let assignments = poll_agent(&mut cluster, AGENT, 1);
     assert_eq!(Vec::from_iter(assignments.iter().map(|it| &it.name)), ["worker-0"]);
-}
-
-#[test]
-fn r26_worker_that_makes_no_call_after_its_checkpoint_is_awaited_until_the_timeout() {
-    let mut cluster = resume_job();
-    let [_, second] = start_workers(&mut cluster);
-    cluster.put_tuple(second, &make_item(1));
-    start_held_put(&mut cluster, second);
-
-    wait_for_seconds(&mut cluster, 29, 2);
-    assert_eq!(cluster.poll_output(second), None);
-    wait_for_seconds(&mut cluster, 2, 2);
-
-    assert_eq!(cluster.poll_output(second), Some(Ok(CallOutput::Done)));
-}
-
-#[test]
-fn r26_running_job_is_held_when_its_whole_cluster_restarts() {
-    let (mut cluster, workers) = start_job();
-    workers.into_iter().for_each(|worker| cluster.crash_client(worker));
-    cluster.change_all_leaders();
-
-    let assignments = poll_agent(&mut cluster, AGENT, 2);
-    let first = open_worker(&mut cluster, &assignments[0]);
-    start_held_put(&mut cluster, first);
-    report_kill(&mut cluster, &assignments[1]);
-    wait_for_seconds(&mut cluster, 40, 2);
-    let assignment = poll_agent(&mut cluster, AGENT, 2).remove(1);
-    let second = open_worker(&mut cluster, &assignment);
-    let result = cluster.run_call(second, make_put(make_item(-1)));
-
-    assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
-    assert_eq!((cluster.poll_output(first), count_tuples(&mut cluster)), (None, 1));
-}
-
-#[test]
-fn r26_running_job_is_held_when_all_its_workers_are_killed_at_once() {
-    let (mut cluster, workers) = start_job();
-    workers.into_iter().for_each(|worker| cluster.crash_client(worker));
-    for assignment in poll_agent(&mut cluster, AGENT, 2) {
-        report_kill(&mut cluster, &assignment);
-    }
-
-    let [first, second] = start_workers(&mut cluster);
-    start_held_put(&mut cluster, first);
-    let result = cluster.run_call(second, make_put(make_item(-1)));
-
-    assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
-    assert_eq!((cluster.poll_output(first), count_tuples(&mut cluster)), (None, 1));
-}
-
-#[test]
-fn r26_restart_is_held_unless_the_agent_of_another_worker_is_heard() {
-    for is_heard in [false, true] {
-        let mut cluster = Cluster::default();
-        let agents = [AGENT, AgentId(2)];
-        agents.iter().for_each(|&agent| _ = list_assignments(&mut cluster, agent));
-        submit_job(&mut cluster, build_job_spec(2));
-        let assignments = agents.map(|agent| list_assignments(&mut cluster, agent).remove(0));
-        for assignment in &assignments {
-            let worker = open_worker(&mut cluster, assignment);
-            cluster.crash_client(worker);
-        }
-        cluster.advance_time(Duration::from_millis(300));
-        report_kill(&mut cluster, &assignments[0]);
-        let assignment = list_assignments(&mut cluster, AGENT).remove(0);
-        if is_heard {
-            list_assignments(&mut cluster, agents[1]);
-        }
-        cluster.advance_time(Duration::from_millis(100));
-
-        let worker = open_worker(&mut cluster, &assignment);
-        cluster.start_call(worker, make_put(make_item(1)));
-
-        assert_eq!(cluster.poll_output(worker).is_some(), is_heard);
-    }
-}
-
-#[test]
-fn r26_paused_worker_holds_a_silent_job_only_until_the_timeout() {
-    let (mut cluster, workers) = start_job();
-    workers.into_iter().for_each(|worker| cluster.crash_client(worker));
-    wait_for_seconds(&mut cluster, 10, 2);
-    let assignment = poll_agent(&mut cluster, AGENT, 2).remove(0);
-    let first = open_worker(&mut cluster, &assignment);
-    start_held_put(&mut cluster, first);
-
-    wait_for_seconds(&mut cluster, 31, 2);
-
-    assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
 }
 
 #[test]
@@ -226,25 +136,11 @@ fn r26_last_worker_of_a_cooperative_stop_does_not_wait_for_those_that_have_stopp
 }
 
 #[test]
-fn r26_renewal_of_a_survivor_ends_the_hold_that_a_new_leader_began() {
-    let (mut cluster, [first, _]) = start_job();
-    cluster.crash_client(first);
-    cluster.change_leader(ShardId::CONTROL);
-    let assignment = poll_agent(&mut cluster, AGENT, 2).remove(0);
-    let first = open_worker(&mut cluster, &assignment);
-    start_held_put(&mut cluster, first);
-
-    wait_for_seconds(&mut cluster, 3, 2);
-
-    assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
-}
-
-#[test]
 fn r26_nothing_is_committed_before_a_program_fails_on_its_checkpoint() {
     let mut cluster = resume_job();
     let [first, second] = start_workers(&mut cluster);
     cluster.put_tuple(second, &make_item(1));
-    start_held_put(&mut cluster, second);
+    start_blocked_put(&mut cluster, second);
     wait_for_seconds(&mut cluster, 5, 2);
 
     cluster.crash_client(first);
@@ -252,186 +148,6 @@ fn r26_nothing_is_committed_before_a_program_fails_on_its_checkpoint() {
     report_exit(&mut cluster, &assignment, 1);
 
     assert_eq!((get_job(&mut cluster).state, count_tuples(&mut cluster)), (JobState::Failed, 1));
-}
-
-/// Opens `name` as a further handle of the worker of `worker-0`.
-pub fn open_child(cluster: &mut Cluster, name: &str) -> Client {
-    let worker = Some(poll_agent(cluster, AGENT, 2)[0].get_id());
-    let child = cluster.start_open_with(name, |options| options.worker = worker);
-    assert!(matches!(cluster.poll_event(child), Some(Event::Opened { .. })));
-    child
-}
-
-/// Resumes a job in which one thread has put item 1 as `child`, and then item 2 as `worker-0`.
-pub fn resume_job_with_child() -> (Cluster, [Client; 2]) {
-    let mut cluster = Cluster::default();
-    submit_job(&mut cluster, build_job_spec(2));
-    let [first, second] = start_workers(&mut cluster);
-    let child = open_child(&mut cluster, "child");
-    cluster.put_tuple(child, &make_item(1));
-    cluster.put_tuple(first, &make_item(2));
-    stop_job(&mut cluster, &[first, second, child]);
-    change_job(&mut cluster, JobChange::Resume);
-    let workers = start_workers(&mut cluster);
-    (cluster, workers)
-}
-
-#[test]
-fn r26_one_thread_replays_the_last_puts_of_two_handles() {
-    let (mut cluster, [first, second]) = resume_job_with_child();
-    start_held_put(&mut cluster, second);
-    let child = open_child(&mut cluster, "child");
-
-    cluster.put_tuple(child, &make_item(1));
-    cluster.put_tuple(first, &make_item(2));
-
-    assert_eq!(cluster.poll_output(second), Some(Ok(CallOutput::Done)));
-    assert_eq!(count_tuples(&mut cluster), 3);
-}
-
-#[test]
-fn r26_nothing_is_committed_before_a_child_handle_diverges() {
-    let (mut cluster, [first, second]) = resume_job_with_child();
-    cluster.put_tuple(first, &make_item(2));
-    start_held_put(&mut cluster, second);
-    wait_for_seconds(&mut cluster, 25, 2);
-
-    let child = open_child(&mut cluster, "child");
-    let result = cluster.run_call(child, make_put(make_item(-1)));
-
-    assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
-    assert_eq!(count_tuples(&mut cluster), 2);
-}
-
-#[test]
-fn r26_open_child_handle_is_awaited_until_its_worker_has_waited_for_the_timeout() {
-    let (mut cluster, [first, second]) = resume_job_with_child();
-    cluster.put_tuple(first, &make_item(2));
-    open_child(&mut cluster, "child");
-    start_held_put(&mut cluster, second);
-
-    wait_for_seconds(&mut cluster, 70, 2);
-    assert_eq!(cluster.poll_output(second), None);
-    start_held_put(&mut cluster, first);
-    wait_for_seconds(&mut cluster, 31, 2);
-
-    assert_eq!(cluster.poll_output(second), Some(Ok(CallOutput::Done)));
-}
-
-#[test]
-fn r26_abandoned_child_handle_delays_only_one_resume() {
-    let (mut cluster, [first, second]) = resume_job_with_child();
-    cluster.put_tuple(first, &make_item(2));
-    start_held_put(&mut cluster, second);
-    wait_for_seconds(&mut cluster, 31, 2);
-    assert_eq!(cluster.poll_output(second), Some(Ok(CallOutput::Done)));
-
-    stop_job(&mut cluster, &[first, second]);
-    change_job(&mut cluster, JobChange::Resume);
-
-    for worker in start_workers::<2>(&mut cluster) {
-        cluster.put_tuple(worker, &make_item(2));
-    }
-    assert_eq!(get_job(&mut cluster).unverified_count, 0);
-}
-
-#[test]
-fn r26_new_child_handle_that_precedes_the_replay_of_its_worker_is_not_held() {
-    let (mut cluster, [_, second]) = resume_job_with_child();
-    let child = open_child(&mut cluster, "new");
-
-    cluster.put_tuple(child, &make_item(3));
-
-    start_held_put(&mut cluster, second);
-}
-
-#[test]
-fn r26_worker_with_unique_handle_names_is_not_awaited_for_the_last_one() {
-    let mut cluster = Cluster::default();
-    submit_job(&mut cluster, build_job_spec(2));
-    for run in 0..3 {
-        let [first, second] = start_workers(&mut cluster);
-        let logger = open_child(&mut cluster, &format!("logger-{run}"));
-        cluster.put_tuple(logger, &make_item(1));
-        let idle = open_child(&mut cluster, "idle");
-
-        cluster.put_tuple(first, &make_item(2));
-
-        cluster.commit_checkpoint(first, "state");
-        stop_job(&mut cluster, &[first, second, logger, idle]);
-        change_job(&mut cluster, JobChange::Resume);
-    }
-    assert_eq!(count_tuples(&mut cluster), 6);
-}
-
-#[test]
-fn r26_child_handle_that_another_worker_opens_is_awaited_from_that_one() {
-    let (mut cluster, [first, second]) = resume_job_with_child();
-    cluster.put_tuple(first, &make_item(2));
-    let worker = cluster.get_session(second).options().worker;
-    let child = cluster.start_open_with("child", |options| options.worker = worker);
-    assert!(matches!(cluster.poll_event(child), Some(Event::Opened { .. })));
-    start_held_put(&mut cluster, first);
-
-    cluster.put_tuple(child, &make_item(1));
-
-    assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
-}
-
-#[test]
-fn r26_old_child_handle_that_blocks_the_replay_of_its_worker_is_released_alone() {
-    let (mut cluster, [_, second]) = resume_job_with_child();
-    let child = open_child(&mut cluster, "child");
-    cluster.put_tuple(child, &make_item(1));
-    [child, second].into_iter().for_each(|client| start_held_put(&mut cluster, client));
-
-    wait_for_seconds(&mut cluster, 32, 2);
-
-    assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
-    assert_eq!(cluster.poll_output(second), None);
-}
-
-#[test]
-fn r26_child_handle_stays_held_while_the_replay_of_its_worker_advances() {
-    let mut cluster = Cluster::default();
-    submit_job(&mut cluster, build_job_spec(2));
-    let [first, second] = start_workers(&mut cluster);
-    let child = open_child(&mut cluster, "child");
-    (0..10).for_each(|index| cluster.put_tuple(first, &make_item(index)));
-    stop_job(&mut cluster, &[first, second, child]);
-    change_job(&mut cluster, JobChange::Resume);
-    let [first, _] = start_workers(&mut cluster);
-    let child = open_child(&mut cluster, "child");
-    start_held_put(&mut cluster, child);
-
-    for index in 0..10 {
-        wait_for_seconds(&mut cluster, 5, 2);
-        assert_eq!(cluster.poll_output(child), None);
-        cluster.put_tuple(first, &make_item(index));
-    }
-
-    assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
-}
-
-#[test]
-fn r26_call_of_any_handle_verifies_the_idle_handles_of_its_worker() {
-    for name in ["child", "new"] {
-        let mut cluster = Cluster::default();
-        submit_job(&mut cluster, build_job_spec(2));
-        let [first, second] = start_workers(&mut cluster);
-        let child = open_child(&mut cluster, "child");
-        [first, child].into_iter().for_each(|client| cluster.commit_checkpoint(client, "old"));
-        stop_job(&mut cluster, &[first, second, child]);
-        change_job(&mut cluster, JobChange::Resume);
-        start_workers::<2>(&mut cluster);
-        let mut caller = open_child(&mut cluster, "child");
-        if name == "new" {
-            caller = open_child(&mut cluster, name);
-        }
-        assert_eq!(get_job(&mut cluster).unverified_names, ["worker-0"]);
-
-        cluster.put_tuple(caller, &make_item(1));
-    }
 }
 
 #[test]
@@ -594,21 +310,6 @@ fn r26_frontier_take_that_now_has_a_timeout_logs_no_outcome_during_the_wait() {
     assert_eq!(get_job(&mut cluster).unverified_names, ["worker-1"]);
     open_worker(&mut cluster, &assignments[1]);
     assert_eq!(cluster.poll_output(first), Some(NO_MATCH));
-}
-
-#[test]
-fn r26_handle_that_a_worker_opens_is_held_with_it_and_another_is_not() {
-    let mut cluster = resume_job();
-    let [first, second] = start_workers(&mut cluster);
-    let worker = cluster.get_session(first).options().worker;
-    let child = cluster.start_open_with("child", |options| options.worker = worker);
-    let outsider = cluster.open_process("outsider");
-
-    start_held_put(&mut cluster, child);
-    cluster.put_tuple(outsider, &make_item(3));
-
-    cluster.put_tuple(second, &make_item(1));
-    assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
 }
 
 #[test]

@@ -29,27 +29,15 @@ fn get_summary(cluster: &mut Cluster) -> ProcessSummary {
 
 /// Returns a cluster with a job of one process, and the first worker of that.
 fn start_job() -> (Cluster, Client) {
-    let (cluster, [original]) = start_job_with_handles([NAME]);
-    (cluster, original)
-}
-
-fn start_job_with_handles<const COUNT: usize>(names: [&str; COUNT]) -> (Cluster, [Client; COUNT]) {
     let mut cluster = Cluster::default();
     list_assignments(&mut cluster, ORIGINAL_AGENT);
     submit_job(&mut cluster, JobSpec { uses_standbys: true, ..build_job_spec(1) });
-    let assignment = list_assignments(&mut cluster, ORIGINAL_AGENT)[0].get_id();
-    let handles = names.map(|name| {
-        let handle = cluster.start_open_with(name, |options| match name {
-            NAME => options.assignment = Some(assignment),
-            _ => options.worker = Some(assignment),
-        });
-        assert!(matches!(cluster.poll_event(handle), Some(Event::Opened { .. })));
-        handle
-    });
+    let assignment = list_assignments(&mut cluster, ORIGINAL_AGENT).remove(0);
+    let original = open_worker(&mut cluster, &assignment);
     list_assignments(&mut cluster, STANDBY_AGENT);
     // An open counts as a heartbeat for 1 s.
     (0..3).for_each(|_| report_heard_agents(&mut cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]));
-    (cluster, handles)
+    (cluster, original)
 }
 
 /// An agent that the next report omits has then been silent for more than 1 s.
@@ -62,19 +50,15 @@ fn report_heard_agents(cluster: &mut Cluster, agents: &[AgentId]) {
     cluster.advance_time(Duration::from_millis(400));
 }
 
-/// Opens the process `name` in the worker of the standby.
-fn open_in_standby(cluster: &mut Cluster, name: &str) -> Client {
-    let standby = list_assignments(cluster, STANDBY_AGENT)[0].get_id();
-    cluster.start_open_with(name, |options| {
-        options.standby = Some(standby);
-        options.assignment = (name == NAME).then_some(standby);
-    })
+fn start_standby_open(cluster: &mut Cluster) -> Client {
+    let id = Some(list_assignments(cluster, STANDBY_AGENT)[0].get_id());
+    cluster.start_open_with(NAME, |options| (options.standby, options.assignment) = (id, id))
 }
 
 /// Makes the leader suspect the original, whose calls still reach the shards.
 fn start_standby(cluster: &mut Cluster) -> Client {
     report_heard_agents(cluster, &[STANDBY_AGENT]);
-    let standby = open_in_standby(cluster, NAME);
+    let standby = start_standby_open(cluster);
     assert!(matches!(cluster.poll_event(standby), Some(Event::Opened { .. })));
     standby
 }
@@ -103,7 +87,7 @@ fn r20_standby_replays_complete_calls_without_changing_any_shard() {
         cluster.run_call(original, call.clone()).unwrap();
         let indexes = list_applied_indexes(&cluster);
 
-        let standby = open_in_standby(&mut cluster, NAME);
+        let standby = start_standby_open(&mut cluster);
 
         for call in [&put, &spawn].into_iter().take(count) {
             assert_eq!(cluster.run_call(standby, call.clone()), Ok(CallOutput::Done));
@@ -185,7 +169,7 @@ fn r21_log_that_grows_during_the_gather_has_no_gap() {
     tasks.iter().for_each(|task| cluster.put_tuple(producer, task));
     report_heard_agents(&mut cluster, &[STANDBY_AGENT]);
     cluster.hold_messages(|message| message.shard == ShardId::tuple(1));
-    let standby = open_in_standby(&mut cluster, NAME);
+    let standby = start_standby_open(&mut cluster);
     let late_gather = cluster.stop_holding();
     tasks.iter().for_each(|task| drop(cluster.take_tuple(original, &make_exact_template(task))));
 
@@ -288,22 +272,6 @@ fn r23_fence_keeps_a_checkpoint_that_committed_after_the_gather() {
 }
 
 #[test]
-fn r26_promoted_standby_is_held_if_no_other_worker_is_running() {
-    let mut cluster = Cluster::default();
-    submit_job(&mut cluster, JobSpec { uses_standbys: true, ..build_job_spec(2) });
-    start_workers::<2>(&mut cluster).into_iter().for_each(|worker| cluster.crash_client(worker));
-    list_assignments(&mut cluster, STANDBY_AGENT);
-    (0..3).for_each(|_| report_heard_agents(&mut cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]));
-    let standby = start_standby(&mut cluster);
-
-    cluster.start_call(standby, make_put(make_item(1)));
-
-    assert_eq!(get_summary(&mut cluster).incarnation, Incarnation(2));
-    assert_eq!(get_job(&mut cluster).unverified_names, ["worker-1"]);
-    assert_eq!(count_tuples(&mut cluster), 0);
-}
-
-#[test]
 fn r24_exit_of_a_standby_changes_nothing() {
     for cause in [ExitCause::Code(0), ExitCause::Code(1)] {
         let (mut cluster, _) = start_job();
@@ -356,62 +324,6 @@ fn r24_waiting_checkpoint_promotes_only_past_the_frontier() {
     cluster.commit_checkpoint(standby, "promoted");
 
     assert_eq!(cluster.recover_process(NAME).1.unwrap(), "promoted");
-}
-
-#[test]
-fn second_handle_of_a_standby_replays_and_promotes_before_it_writes() {
-    let (mut cluster, _) = start_job();
-    let original_handle = cluster.open_process("second");
-    cluster.put_tuple(original_handle, &make_item(1));
-    let standby = start_standby(&mut cluster);
-    let indexes = list_applied_indexes(&cluster);
-
-    let handle = open_in_standby(&mut cluster, "second");
-    cluster.put_tuple(handle, &make_item(1));
-    assert_eq!(list_applied_indexes(&cluster), indexes);
-    cluster.put_tuple(handle, &make_item(2));
-
-    assert_eq!(get_summary(&mut cluster).agent, Some(STANDBY_AGENT));
-    cluster.put_tuple(standby, &make_item(3));
-    assert_eq!(count_tuples(&mut cluster), 3);
-}
-
-#[test]
-fn r22_original_cannot_trim_the_log_of_a_second_handle_after_the_promotion() {
-    let (mut cluster, [_, original_handle]) = start_job_with_handles([NAME, "second"]);
-    let standby = start_standby(&mut cluster);
-    let handle = open_in_standby(&mut cluster, "second");
-    cluster.put_tuple(standby, &make_item(1));
-
-    cluster.put_tuple(original_handle, &make_item(2));
-    cluster.start_checkpoint(original_handle, "past the standby");
-
-    cluster.put_tuple(handle, &make_item(2));
-    cluster.put_tuple(handle, &make_item(3));
-    assert_eq!(count_tuples(&mut cluster), 3);
-}
-
-#[test]
-fn standby_creates_a_process_only_if_it_is_promoted() {
-    for is_original_heard in [false, true] {
-        let (mut cluster, _) = start_job();
-        start_standby(&mut cluster);
-        cluster.hold_messages(is_promotion);
-        open_in_standby(&mut cluster, "new");
-        let promotion = cluster.stop_holding();
-        if is_original_heard {
-            report_heard_agents(&mut cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]);
-        }
-
-        cluster.deliver_messages(&promotion);
-
-        let request = ControlRequest::Describe { space: SPACE_NAME.into(), name: "new".into() };
-        assert_eq!(
-            cluster.send_request(ShardId::CONTROL, request.into()).is_err(),
-            is_original_heard
-        );
-        assert_eq!(get_summary(&mut cluster).agent == Some(ORIGINAL_AGENT), is_original_heard);
-    }
 }
 
 #[test]
