@@ -3,7 +3,7 @@
 //! These functions have no timeout, because a caller that returned early would report a change that
 //! a shard can still contradict. They pass the shards that they are waiting for to `report_delay`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
@@ -11,9 +11,7 @@ use futures_util::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout_at};
 use tuplelog_protocol::call::Revocation;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId};
-use tuplelog_protocol::inspect::{
-    Inspection, JobSummary, OwnerSummary, ProcessFilter, ProcessState, Report,
-};
+use tuplelog_protocol::inspect::{Inspection, JobSummary, ProcessFilter, ProcessState, Report};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_protocol::message::Request;
@@ -36,7 +34,7 @@ impl Admin {
         report_delay: DelayReporter,
     ) -> Result<(), AdminError> {
         match job.state {
-            JobState::Cancelled => self.wait_for_feed(report_delay).await?,
+            JobState::Cancelled => self.wait_for_feed(report_delay).await,
             JobState::Suspended | JobState::Failed => {
                 let admin = self.with_timeout(Duration::MAX);
                 let processes = admin.list_processes(ProcessFilter::Job(job.id));
@@ -46,33 +44,11 @@ impl Admin {
                     .filter(|row| row.incarnation > Incarnation(0))
                     .map(|row| (row.id, row.incarnation))
                     .collect();
-                self.revoke_incarnations(&job.space, &stopped, report_delay).await?;
+                self.revoke_incarnations(&job.space, &stopped, report_delay).await
             }
             // A process has no call outstanding when it finishes.
-            JobState::Finished | JobState::Running | JobState::Suspending => return Ok(()),
+            JobState::Finished | JobState::Running | JobState::Suspending => Ok(()),
         }
-        self.revoke_further_handles(|owner| owner.job == job.id, report_delay).await
-    }
-
-    /// Revokes the further handles that replaced or stopped workers of the selected owners have opened.
-    /// Such a worker can open no other.
-    pub async fn revoke_further_handles(
-        &self,
-        is_selected: impl Fn(&OwnerSummary) -> bool,
-        report_delay: DelayReporter,
-    ) -> Result<(), AdminError> {
-        let admin = self.with_timeout(Duration::MAX);
-        let processes = admin.list_processes(ProcessFilter::Unfinished);
-        let mut handles_by_space = BTreeMap::<_, Vec<_>>::new();
-        for row in wait_for_control(processes, report_delay).await? {
-            if row.owner.is_some_and(|owner| owner.is_replaced && is_selected(&owner)) {
-                handles_by_space.entry(row.space).or_default().push((row.id, row.incarnation));
-            }
-        }
-        for (space, handles) in handles_by_space {
-            self.revoke_incarnations(&space, &handles, report_delay).await?;
-        }
-        Ok(())
     }
 
     /// Returns once every shard refuses the processes that had finished, and the spaces that had

@@ -1,6 +1,5 @@
 //! Copies a stopped job that has nothing to replay, with its tuples and checkpoints, to a new space.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -12,7 +11,7 @@ use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::control::Branch;
 use tuplelog_protocol::ids::{Incarnation, ShardId, TupleId};
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{ExitCause, JobState, is_shell_process_name};
+use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::space::Space;
 use tuplelog_transport::RequestError;
 
@@ -92,104 +91,6 @@ async fn check_source(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
              not the job that runs them",
             other.id,
             job.space
-        );
-        ensure!(
-            other.finishing_count == 0,
-            "a worker of job {} still runs after its finish, so a branch would lack its results; \
-             wait until `tuplelog job list` shows a finishing count of 0",
-            other.id
-        );
-    }
-    check_workers(admin, job).await
-}
-
-/// Fails if a worker of `job` has state that a branch does not copy.
-async fn check_workers(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
-    for row in admin.list_processes(ProcessFilter::Job(job.id)).await? {
-        ensure!(
-            row.state != ProcessState::Finished || row.last_failure.is_none(),
-            "the worker of process {:?} did not succeed after its finish, so a branch could \
-             report success without its results",
-            row.name
-        );
-    }
-    let unfinished = admin.list_processes(ProcessFilter::Unfinished).await?;
-    for row in &unfinished {
-        let is_reopened = row.owner.is_some_and(|owner| owner.job == job.id && !owner.has_ended)
-            && !is_shell_process_name(&row.name);
-        ensure!(
-            !is_reopened || row.space == job.space,
-            "a worker has the unfinished handle {:?} in space {:?}, which a branch would share \
-             with its original; only space {:?} is copied",
-            row.name,
-            row.space,
-            job.space
-        );
-    }
-    check_children(admin, job, &unfinished).await
-}
-
-/// Fails if a worker of `job` has spawned a process in another space, which is among `unfinished` or still
-/// runs after its `finish`.
-///
-/// Such a child is in an implicit job, which has no groups. If that is too old to know its ancestors, the child
-/// has the origin of the processes of `job`, as have the members of other branches.
-async fn check_children(
-    admin: &Admin,
-    job: &JobSummary,
-    unfinished: &[ProcessSummary],
-) -> anyhow::Result<()> {
-    let jobs = admin.list_jobs().await?;
-    for other in jobs.iter().filter(|it| it.space != job.space && it.state != JobState::Cancelled) {
-        if other.ancestor_jobs.as_ref().is_some_and(|ancestors| ancestors.contains(&job.id)) {
-            check_child_exits(admin, other).await?;
-        }
-    }
-    let mut finishing = Vec::new();
-    for other in jobs.iter().filter(|it| it.finishing_count > 0) {
-        let rows = admin.list_processes(ProcessFilter::Job(other.id)).await?;
-        finishing.extend(rows.into_iter().filter(|row| row.agent.is_some()));
-    }
-    let ancestors =
-        BTreeMap::from_iter(jobs.into_iter().filter_map(|it| Some((it.id, it.ancestor_jobs?))));
-    // By their origin, the children of an implicit job cannot be told from its branches.
-    let is_submitted = !admin.get_job_spec(job.id).await?.groups.is_empty();
-    let members = unfinished.iter().filter(|row| is_submitted && row.job == Some(job.id));
-    let origins: BTreeSet<_> = members.filter_map(|row| row.origin_job).collect();
-    let mut checked_jobs = BTreeSet::new();
-    for row in unfinished.iter().chain(&finishing).filter(|row| row.space != job.space) {
-        if let Some(other) = row.job
-            && match ancestors.get(&other) {
-                Some(ancestors) => ancestors.contains(&job.id),
-                None => row.origin_job.is_some_and(|origin| origins.contains(&origin)),
-            }
-            && checked_jobs.insert(other)
-        {
-            ensure!(
-                !admin.get_job_spec(other).await?.groups.is_empty(),
-                "a worker has spawned process {:?} of job {other} in space {:?}, which has not \
-                 ended; a branch would share it with its original, since only space {:?} is copied",
-                row.name,
-                row.space,
-                job.space
-            );
-        }
-    }
-    Ok(())
-}
-
-/// Fails if a finished process of `child_job` has no known exit. Its worker may still use further handles.
-async fn check_child_exits(admin: &Admin, child_job: &JobSummary) -> anyhow::Result<()> {
-    for row in admin.list_processes(ProcessFilter::Job(child_job.id)).await? {
-        ensure!(
-            row.state != ProcessState::Finished
-                || row.agent.is_some()
-                || !matches!(row.last_failure, Some((ExitCause::Unknown, _))),
-            "a worker has spawned process {:?} in space {:?}, whose exit after its finish is \
-             unknown; if it still runs, a branch would share it with its original; wait until \
-             its agent reports the exit, or delete that space",
-            row.name,
-            row.space
         );
     }
     Ok(())

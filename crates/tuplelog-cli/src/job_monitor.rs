@@ -13,19 +13,16 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::format_variant;
-use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{ExitCause, JobState};
+use tuplelog_protocol::job::JobState;
 
 use crate::GlobalOptions;
-use crate::child_jobs::{list_child_jobs, wait_for_child_failure, wait_for_child_jobs};
 use crate::finished_peers::FinishedPeerCheck;
 use crate::job_events::{build_rows, summarize_rows};
 use crate::output_directory::find_job_directory;
 use crate::report::print_notice;
 use crate::report::{escape_lines, report_pending_shards};
-use crate::unsupervised_workers::report_unsupervised_workers;
 use crate::worker_output::{OutputReader, Progress, Sink};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,8 +40,6 @@ pub struct JobRow<'a> {
     state: String,
     process_count: u64,
     finished_count: u64,
-    finishing_count: u64,
-    has_blocked_open: bool,
     pending_count: u64,
     restart_count: u64,
     output_directory: Option<&'a str>,
@@ -58,8 +53,6 @@ impl<'a> From<&'a JobSummary> for JobRow<'a> {
             state: format_variant(job.state),
             process_count: job.process_count,
             finished_count: job.finished_count,
-            finishing_count: job.finishing_count,
-            has_blocked_open: job.has_blocked_open,
             pending_count: job.pending_count,
             restart_count: job.restart_count,
             output_directory: job.output_directory.as_deref(),
@@ -133,13 +126,7 @@ impl JobMonitor {
     /// cancel.
     pub async fn follow_job(&mut self) -> anyhow::Result<JobSummary> {
         let (admin, next_event) = (self.admin.clone(), Rc::clone(&self.next_event));
-        let state = Cell::new(JobState::Running);
         let stopped = wait_until_stopped(&admin, self.job, async |job| {
-            if (state.replace(job.state), job.state) == (JobState::Suspending, JobState::Running)
-                && let Err(error) = check_job_can_stop(&admin, job.id).await
-            {
-                print_notice!("tuplelog: {error}");
-            }
             if job.event_count > next_event.get() {
                 let events = admin.list_job_events(job.id, next_event.get()).await?;
                 next_event.set(events.last().map_or(job.event_count, |(number, _)| number + 1));
@@ -160,27 +147,6 @@ impl JobMonitor {
                 return job;
             }
         }
-    }
-
-    /// Follows the job and, if it has finished, waits for its child jobs, to which it applies
-    /// `suspension`. Returns a running job if a child job has failed. It is safe to cancel.
-    pub async fn follow_job_and_children(
-        &mut self,
-        suspension: Option<JobChange>,
-    ) -> anyhow::Result<JobSummary> {
-        let (admin, id) = (self.admin.clone(), self.job);
-        let job = tokio::select! {
-            job = self.follow_job() => job?,
-            job = wait_for_child_failure(&admin, id), if suspension.is_none() => {
-                self.copy_in_thread(Progress::Ended).await?;
-                job?
-            }
-            Err(error) = report_unsupervised_workers(&admin, id) => return Err(error),
-        };
-        if job.state == JobState::Finished {
-            wait_for_child_jobs(&self.admin, job.id, suspension).await?;
-        }
-        Ok(job)
     }
 
     /// Copies in a thread, because a stalled reader must not delay the handling of a signal. The
@@ -215,7 +181,7 @@ impl JobMonitor {
         reader.copy_new_lines(sink, Progress::Ended)
     }
 
-    /// Says how `job` and its child jobs stopped, and returns the exit status of `run` and `job attach`.
+    /// Says how `job` stopped, and returns the exit status of `run` and `job attach`.
     pub async fn report_outcome(
         &self,
         global: &GlobalOptions,
@@ -234,83 +200,26 @@ impl JobMonitor {
              restart count {restart_count}",
             format_variant(job.state)
         );
-        let mut outcome = get_outcome(job, &processes);
-        if matches!(job.state, JobState::Finished | JobState::Running) {
-            outcome = outcome.max(self.report_child_jobs().await?);
-        }
         if global.json {
             self.filter_write_error(global.print_record(&JobRow::from(job)))?;
         }
-        Ok(match outcome {
-            Outcome::Success => ExitCode::SUCCESS,
-            Outcome::Incomplete => ExitCode::from(SUSPENDED_EXIT_CODE),
-            Outcome::PermanentFailure | Outcome::Failure => ExitCode::FAILURE,
-        })
-    }
-
-    /// Names the child jobs that have not succeeded, and returns the worst outcome.
-    async fn report_child_jobs(&self) -> anyhow::Result<Outcome> {
-        let mut worst_outcome = Outcome::Success;
-        for job in list_child_jobs(&self.admin, self.job).await? {
-            let JobSummary { id, space, process_count, finished_count, .. } = &job;
-            let processes = match self.admin.list_processes(ProcessFilter::Job(*id)).await {
-                Ok(processes) => processes,
-                Err(error) => anyhow::bail!("the outcome of child job {id} is unknown: {error}"),
-            };
-            let outcome = get_outcome(&job, &processes);
-            if outcome != Outcome::Success {
-                processes.iter().for_each(report_failure);
-                print_notice!(
-                    "tuplelog: child job {id} in space {space:?} {}: {finished_count} of \
-                     {process_count} processes finished",
-                    format_variant(job.state)
-                );
+        Ok(match job.state {
+            JobState::Finished => ExitCode::SUCCESS,
+            JobState::Failed | JobState::Cancelled => ExitCode::FAILURE,
+            JobState::Running | JobState::Suspending | JobState::Suspended => {
+                ExitCode::from(SUSPENDED_EXIT_CODE)
             }
-            worst_outcome = worst_outcome.max(outcome);
-        }
-        // This follows the list, so that a concurrent deletion shows in one of the two.
-        if let Some((id, space)) = self.admin.get_job(self.job).await?.deleted_child {
-            print_notice!(
-                "tuplelog: child job {id} had not succeeded when its space {space:?} was deleted"
-            );
-            worst_outcome = worst_outcome.max(Outcome::PermanentFailure);
-        }
-        Ok(worst_outcome)
-    }
-}
-
-/// The outcome of several jobs is the greatest of theirs.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Outcome {
-    Success,
-    /// No resume undoes it, so it must not hide a suspended job that a resume would complete.
-    PermanentFailure,
-    Incomplete,
-    Failure,
-}
-
-fn get_outcome(job: &JobSummary, processes: &[ProcessSummary]) -> Outcome {
-    // A finished process is never started again, so its failure is final.
-    let has_failed = |process: &ProcessSummary| process.last_failure.is_some();
-    match job.state {
-        JobState::Finished if !processes.iter().any(has_failed) => Outcome::Success,
-        JobState::Running | JobState::Suspending | JobState::Suspended => Outcome::Incomplete,
-        JobState::Finished | JobState::Cancelled => Outcome::PermanentFailure,
-        JobState::Failed => Outcome::Failure,
+        })
     }
 }
 
 fn report_failure(process: &ProcessSummary) {
     let Some((cause, output_tail)) = &process.last_failure else { return };
-    let event = match process.state {
-        ProcessState::Failed => "failed repeatedly without progress",
-        ProcessState::Finished if *cause == ExitCause::Unknown => {
-            "may not have written its results after it had called finish"
-        }
-        ProcessState::Finished => "failed after it had called finish",
-        _ => return,
-    };
-    let mut message = format!("tuplelog: {} {event}: {cause}", process.name);
+    if process.state != ProcessState::Failed {
+        return;
+    }
+    let mut message =
+        format!("tuplelog: {} failed repeatedly without progress: {cause}", process.name);
     let lines: Vec<&str> = output_tail.lines().collect();
     for line in &lines[lines.len().saturating_sub(FAILURE_LINE_COUNT)..] {
         message += &format!("\n    {line}");
@@ -347,21 +256,6 @@ pub async fn wait_until_stopped(
         finished_peers.check_job(admin, &job).await?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-}
-
-/// Fails with the cause if job `id` has a handle for which the cluster abandons a suspension.
-pub async fn check_job_can_stop(admin: &Admin, id: JobId) -> anyhow::Result<()> {
-    let processes = admin.list_processes(ProcessFilter::Unfinished).await?;
-    let is_unstoppable = |row: &&ProcessSummary| {
-        row.owner.is_some_and(|owner| owner.job == id && owner.prevents_suspension)
-    };
-    let Some(ProcessSummary { name, .. }) = processes.iter().find(is_unstoppable) else {
-        return Ok(());
-    };
-    anyhow::bail!(
-        "job {id} was not suspended, and continues: the worker of the handle {name:?} has finished \
-         its own process, so no resume could restart it; wait until that handle has finished"
-    )
 }
 
 /// Awaits a control request, and tells the user if that takes long.

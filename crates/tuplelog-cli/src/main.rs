@@ -1,11 +1,9 @@
 //! The `tuplelog` command. Each subcommand has one module in `commands`.
 
-mod child_jobs;
 mod commands;
 mod export;
 mod fields;
 mod finished_peers;
-mod finishing_workers;
 mod history;
 mod job_branch;
 mod job_comparison;
@@ -22,7 +20,6 @@ mod report;
 mod setup;
 mod signals;
 mod space_options;
-mod unsupervised_workers;
 mod worker_output;
 
 use std::any::TypeId;

@@ -236,8 +236,7 @@ impl Agent {
             }
         }
         for supervisor in self.supervisors.values_mut() {
-            let is_finishing = list.finishing_workers.contains(&supervisor.get_worker());
-            supervisor.target = if is_finishing { Target::Finishing } else { Target::Unassigned };
+            supervisor.target = Target::Unassigned;
         }
         for assignment in list.assignments {
             let process = assignment.process;

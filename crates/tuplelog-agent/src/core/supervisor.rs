@@ -21,8 +21,6 @@ pub(super) enum Target {
     Unknown,
     /// The latest list has this assignment.
     Assigned(Assignment),
-    /// The process has finished, and the latest list says only that its worker may still run.
-    Finishing,
     /// The latest list does not have the process.
     Unassigned,
     /// The servers were restored from a backup, and may use the same ids for other assignments.
@@ -75,11 +73,6 @@ impl Supervisor {
             Self::adopt_worker(context.now, assignment.get_id(), assignment.placement_token);
         context.actions.push_back(Action::Spawn(assignment.clone()));
         Self { target: Target::Assigned(assignment), ..supervisor }
-    }
-
-    /// Returns the assignment of the last worker, and its `placement_token`.
-    pub fn get_worker(&self) -> (AssignmentId, u64) {
-        (self.worker, self.placement_token)
     }
 
     pub fn is_running(&self) -> bool {
@@ -149,7 +142,7 @@ impl Supervisor {
         match (&mut self.state, &self.target) {
             (WorkerState::Running { sent_signal, .. }, target) => {
                 let signal = match target {
-                    Target::Unknown | Target::Finishing => return,
+                    Target::Unknown => return,
                     Target::Assigned(listed)
                         if listed.epoch <= self.worker.epoch
                             && listed.placement_token == self.placement_token =>
@@ -172,8 +165,7 @@ impl Supervisor {
             (
                 WorkerState::Exited { send_at: Some(_), .. } | WorkerState::Restarting { .. },
                 Target::Obsolete | Target::Unassigned,
-            )
-            | (WorkerState::Restarting { .. }, Target::Finishing) => {
+            ) => {
                 self.state =
                     WorkerState::Reported(context.now + context.config.stale_assignment_timeout)
             }

@@ -170,12 +170,9 @@ fn exit_in_a_record_of_another_history_is_not_reported() {
 #[test]
 fn adopted_worker_is_kept_only_if_a_list_has_its_placement_token() {
     let worker = build_assignment(1).get_id();
-    for (assignments, finishing_workers) in
-        [(vec![build_assignment(1)], vec![]), (vec![], vec![(worker, 1)])]
-    {
-        let list = AssignmentList { version: 1, assignments, finishing_workers };
-        let kill = Action::Signal(worker, StopSignal::Kill);
-        assert_eq!(apply_list(&mut create_agent([(worker, 1)]), list.clone()), []);
-        assert_eq!(apply_list(&mut create_agent([(worker, 7)]), list), [kill]);
-    }
+    let assignments = vec![build_assignment(1)];
+    let list = AssignmentList { version: 1, assignments, finishing_workers: vec![] };
+    let kill = Action::Signal(worker, StopSignal::Kill);
+    assert_eq!(apply_list(&mut create_agent([(worker, 1)]), list.clone()), []);
+    assert_eq!(apply_list(&mut create_agent([(worker, 7)]), list), [kill]);
 }

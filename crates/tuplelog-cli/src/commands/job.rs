@@ -16,9 +16,7 @@ use tuplelog_transport::config_value::parse_duration;
 use crate::GlobalOptions;
 use crate::job_branch::branch_job;
 use crate::job_events::build_rows;
-use crate::job_monitor::{
-    JobMonitor, JobRow, check_job_can_stop, wait_until_stopped, warn_if_slow,
-};
+use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped, warn_if_slow};
 use crate::job_reference::JobReference;
 use crate::job_update::JobUpdate;
 use crate::output_directory::{find_job_directory, find_newest_default_directory};
@@ -92,7 +90,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let job = warn_if_slow(reference.find_job(&admin.with_timeout(Duration::MAX))).await?;
             let mut monitor = JobMonitor::new(global, &admin, &job, BTreeSet::new());
             monitor.skip_existing_output();
-            let job = monitor.follow_job_and_children(None).await?;
+            let job = monitor.follow_job().await?;
             return monitor.report_outcome(global, &job).await;
         }
         Arguments::Logs { reference, processes, follow: true } => {
@@ -119,9 +117,6 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let stopped = wait_until_stopped(&admin, job.id, async |current| {
                 let is_active = matches!(current.state, JobState::Running | JobState::Suspending);
                 let is_resumed = is_active && current.revision != job.revision;
-                if is_resumed {
-                    check_job_can_stop(&admin, job.id).await?;
-                }
                 ensure!(!is_resumed, "job {} has been resumed by another command", job.id);
                 Ok(())
             });

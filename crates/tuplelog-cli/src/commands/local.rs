@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Context;
 use clap::Parser;
@@ -12,9 +11,7 @@ use tuplelog_protocol::cluster::ClusterSettings;
 
 use super::init::SettingsOptions;
 use crate::GlobalOptions;
-use crate::finishing_workers::wait_for_finishing_workers;
 use crate::report::format_table;
-use tuplelog_transport::config_value::parse_duration;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -25,12 +22,11 @@ pub enum Arguments {
         /// The directory of the cluster
         #[arg(long)]
         dir: PathBuf,
-        /// How long to wait for workers that have called `finish` to exit; after that, the command
-        /// fails and stops nothing
-        #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
-        timeout: Duration,
-        /// Kill such workers instead, although they may be writing their results
-        #[arg(long)]
+        /// Has no effect
+        #[arg(long, hide = true)]
+        timeout: Option<String>,
+        /// Has no effect
+        #[arg(long, hide = true)]
         force: bool,
     },
     /// Remove the temporary cluster in DIR when standard input ends
@@ -79,12 +75,8 @@ pub fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<E
                 format!("{}\n\ncluster file: {}", format_table(nodes), cluster_file.display());
             global.print_report(&json!({ "cluster_file": cluster_file, "nodes": nodes }), &text)?;
         }
-        Arguments::Stop { dir, timeout, force } => {
-            let cluster = LocalCluster::open(&executable, &dir)?;
-            if !force {
-                wait_for_finishing_workers(&cluster, timeout)?;
-            }
-            cluster.stop()?;
+        Arguments::Stop { dir, .. } => {
+            LocalCluster::open(&executable, &dir)?.stop()?;
             global.print_report(&json!({ "stopped": true }), "the cluster is stopped")?;
         }
         Arguments::CleanUp { dir } => tuplelog_local::clean_up_after_owner(&dir)?,

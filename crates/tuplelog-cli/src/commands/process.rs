@@ -96,7 +96,7 @@ impl<'a> ProcessRow<'a> {
         Self {
             space: &process.space,
             name: &process.name,
-            job: process.job.or(process.owner.map(|owner| owner.job)),
+            job: process.job,
             state: format_variant(process.state),
             incarnation: process.incarnation,
             agent: find_name(process.agent),
@@ -163,16 +163,13 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                     .revoke_incarnations(&space, &[(id, incarnation)], report_pending_shards)
                     .await?;
             }
-            admin
-                .revoke_further_handles(|owner| owner.process == id, report_pending_shards)
-                .await?;
             global.print_report(
                 &json!({ "restarted": name }),
                 &format!("restarted process {name:?}"),
             )?;
         }
         Arguments::Finish { reference, force } => {
-            let ProcessSummary { id, name, incarnation, agent, group_position, owner, .. } =
+            let ProcessSummary { id, name, incarnation, agent, group_position, .. } =
                 reference.find_process(&admin).await?;
             ensure!(agent.is_none(), "an agent is running {name:?}; use `tuplelog job cancel`");
             ensure!(incarnation.0 > 0, "{name:?} has not started yet; use `tuplelog job cancel`");
@@ -181,13 +178,6 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 "{name:?} is not abandoned: its job starts it when it is resumed or has a free slot; \
                  use `tuplelog job cancel`, or pass --force to let the job end without this process"
             );
-            if let Some(owner) = owner.filter(|owner| !force && !owner.has_ended) {
-                bail!(
-                    "{name:?} is not abandoned: a worker of job {} has opened it, and may do so again; \
-                     pass --force if the program will not",
-                    owner.job
-                );
-            }
             admin.request_control(ControlRequest::ForceFinish { process: id, incarnation }).await?;
             admin.wait_for_feed(report_pending_shards).await?;
             global.print_report(

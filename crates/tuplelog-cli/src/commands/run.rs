@@ -19,7 +19,6 @@ use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
-use crate::child_jobs::resume_child_jobs;
 use crate::job_comparison::{check_space, find_conflict, list_kept_job_settings};
 use crate::job_file::{Group, JobFile, convert_path, resolve_variables};
 use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
@@ -133,7 +132,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 })
                 .await?;
             }
-            monitor.follow_job_and_children(suspension).await
+            monitor.follow_job().await
         };
         let signal = tokio::select! {
             result = follow_job => match result {
@@ -301,9 +300,6 @@ async fn start_job(
     if !matches!(job.state, JobState::Finished | JobState::Cancelled) {
         job = admin.change_job(&job, JobChange::Resume).await?;
         print_notice!("tuplelog: resumed job {} in space {:?}", job.id, job.space);
-    }
-    if job.state != JobState::Cancelled {
-        resume_child_jobs(admin, job.id).await?;
     }
     Ok((job, monitor))
 }

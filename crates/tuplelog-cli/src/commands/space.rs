@@ -2,13 +2,13 @@
 
 use std::process::ExitCode;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use serde::Serialize;
 use serde_json::json;
 use tuplelog_admin::Admin;
 use tuplelog_protocol::control::{ControlRequest, JobChange};
 use tuplelog_protocol::ids::{JobId, SpaceId};
-use tuplelog_protocol::inspect::{JobSummary, OwnerSummary, ProcessFilter, ProcessState};
+use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::space::Space;
 use tuplelog_protocol::tuple::validate_name;
@@ -158,22 +158,12 @@ async fn inspect_space(admin: &Admin, name: String) -> anyhow::Result<SpaceDetai
 }
 
 async fn ensure_jobs_have_ended(admin: &Admin, space: &str) -> anyhow::Result<()> {
-    let processes = admin.list_processes(ProcessFilter::Space(space.into())).await?;
     for job in admin.list_jobs().await?.iter().filter(|job| !has_ended(job)) {
         ensure!(
             job.space != space,
             "job {} in space {space:?} is running or can be resumed; cancel it, or pass --force",
             job.id
         );
-        let may_reopen = |owner: OwnerSummary| owner.job == job.id && !owner.has_ended;
-        if let Some(handle) = processes.iter().find(|row| row.owner.is_some_and(may_reopen)) {
-            bail!(
-                "job {} is running or can be resumed, and needs the log of its further handle {:?} in \
-                 space {space:?}; cancel the job, or pass --force",
-                job.id,
-                handle.name
-            );
-        }
     }
     Ok(())
 }
@@ -182,14 +172,11 @@ fn has_ended(job: &JobSummary) -> bool {
     matches!(job.state, JobState::Finished | JobState::Cancelled)
 }
 
-/// Cancels the jobs of `space`, and revokes the further handles of their workers. The deletion removes
-/// the owners, and with them the link to the handles in other spaces.
 async fn stop_jobs(admin: &Admin, space: &str) -> anyhow::Result<()> {
     let mut jobs = admin.list_jobs().await?;
     jobs.retain(|job| job.space == space);
     for job in jobs.iter().filter(|job| !has_ended(job)) {
         admin.change_job(job, JobChange::Cancel).await?;
     }
-    let is_selected = |owner: &OwnerSummary| jobs.iter().any(|job| job.id == owner.job);
-    Ok(admin.revoke_further_handles(is_selected, report_pending_shards).await?)
+    Ok(())
 }

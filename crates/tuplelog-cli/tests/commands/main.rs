@@ -5,7 +5,6 @@ mod agent_directory;
 mod agent_runtime;
 mod arguments;
 mod backlog;
-mod child_jobs;
 mod copies;
 mod credentials;
 mod datagrams;

@@ -1,7 +1,7 @@
 //! `status`, and the commands for spaces, tuples, processes and nodes.
 
 use serde_json::json;
-use tuplelog::{OpenOptions, template};
+use tuplelog::tuple;
 use tuplelog_local::{LocalOptions, Signal};
 
 use crate::support::{Background, TestCluster, expect_exit, get_worker_arguments, wait_until};
@@ -153,46 +153,4 @@ fn drained_server_is_removed_without_losing_tuples() {
         let node = cluster.get_json("node list")[0].take();
         (node["name"] == "server-0" && node["replica_count"] != 0).then_some(())
     });
-}
-
-/// Takes tasks through a further handle in the space `queue`.
-#[test]
-#[ignore = "this is the worker of the other tests"]
-fn run_queue_consumer() {
-    let _process = tuplelog::open().unwrap();
-    let mut consumer = OpenOptions::new().space("queue").name("consumer").open().unwrap();
-    loop {
-        consumer.take(&template!["task"]).unwrap();
-    }
-}
-
-fn start_queue_consumer() -> TestCluster {
-    let cluster = TestCluster::start(1);
-    let mut command = cluster.build_command("run --space test --detach --");
-    command.arg(std::env::current_exe().unwrap());
-    Background::spawn(command.args(["--exact", "operations::run_queue_consumer", "--ignored"]))
-        .expect_exit(0);
-    wait_until("the take of the handle", || cluster.get_json("status")["blocked"].get(0).cloned());
-    cluster
-}
-
-#[test]
-fn space_with_a_further_handle_of_a_suspended_job_is_not_deleted() {
-    let cluster = start_queue_consumer();
-    cluster.expect_exit("job suspend test --timeout 0s", 0);
-
-    assert!(cluster.expect_exit("space delete queue", 1).1.contains("\"consumer\""));
-    cluster.expect_exit("job cancel test", 0);
-    cluster.expect_exit("space delete queue", 0);
-}
-
-#[test]
-fn worker_of_a_deleted_job_takes_nothing_in_another_space() {
-    let cluster = start_queue_consumer();
-    cluster.0.kill_node("agent-0").unwrap();
-
-    cluster.expect_exit("space delete test --force", 0);
-
-    cluster.expect_exit("tuple put --space queue task", 0);
-    assert_eq!(cluster.get_json("tuple list --space queue").as_array().unwrap().len(), 1);
 }
