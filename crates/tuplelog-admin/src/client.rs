@@ -184,6 +184,7 @@ impl Admin {
             assignment: None,
             worker: None,
             worker_epoch: None,
+            stream_index: 0,
         };
         let mut version = SpaceTableVersion::default();
         loop {
@@ -220,7 +221,8 @@ impl Admin {
 
     /// Returns what the current incarnation of a process was opened with, without fencing it.
     pub async fn describe_process(&self, space: &str, name: &str) -> Result<Opened> {
-        let request = ControlRequest::Describe { space: space.into(), name: name.into() };
+        let request =
+            ControlRequest::Describe { space: space.into(), name: name.into(), stream_index: 0 };
         request_variant!(self, request => Opened)
     }
 

@@ -104,7 +104,13 @@ impl JobFile {
             validate_name(name).and(validate_name(&format!("{name}-{}", count - 1)))?;
             let launch =
                 group.build_launch(environment).with_context(|| format!("group {name:?}"))?;
-            groups.push(ProcessGroup { name: name.into(), count, launch });
+            groups.push(ProcessGroup {
+                name: name.into(),
+                count,
+                launch,
+                program_files: Vec::new(),
+                stream_count: 1,
+            });
         }
         Ok(groups)
     }

@@ -32,6 +32,8 @@ pub const LIST_PAGE_BYTES: usize = 4 << 20;
 pub const WATCH_SLOT_COUNT: u8 = 8;
 /// The most members of a group.
 pub const MAX_GROUP_SIZE: u32 = 1 << 20;
+/// The most streams of one worker.
+pub const MAX_STREAM_COUNT: u32 = 4096;
 /// The most groups of one process.
 pub const MAX_GROUP_COUNT: usize = 4096;
 /// The most tuple shards of a cluster, and the most chunk shards.

@@ -1,7 +1,7 @@
 //! The versions of the wire format and of the stored formats.
 
 /// The version of the wire format. Both ends of a connection must have the same one.
-pub const WIRE_VERSION: u32 = 8;
+pub const WIRE_VERSION: u32 = 9;
 
 /// The format in which the control shard writes its commands and snapshots.
 pub const CONTROL_FORMAT_VERSION: u8 = 7;

@@ -94,6 +94,8 @@ fn create_process_group(target: &Target, group: &Group) -> Result<ProcessGroup> 
             environment: environment.into_iter().collect(),
             ..Launch::default()
         },
+        program_files: Vec::new(),
+        stream_count: 1,
     })
 }
 

@@ -150,7 +150,10 @@ impl Submitter {
                 if now < self.resume_at || (has_diverged && environment.random.u8(..16) == 0) =>
             {
                 let timeout_ms = choose(&mut environment.random, [0, 300, 5000]);
-                JobChange::Suspend { timeout: Duration::from_millis(timeout_ms) }
+                JobChange::Suspend {
+                    timeout: Duration::from_millis(timeout_ms),
+                    requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+                }
             }
             (None, JobState::Suspending | JobState::Suspended | JobState::Failed)
                 if self.resume_at <= now && !has_diverged =>
@@ -230,6 +233,8 @@ fn build_spec(scenario: &Scenario) -> JobSpec {
             name: GROUP_NAME.into(),
             count: scenario.worker_count,
             launch,
+            program_files: Vec::new(),
+            stream_count: 1,
         }],
         output_directory: None,
         // Faults are so frequent that a process can be killed many times without progress.

@@ -178,6 +178,7 @@ impl Supervisor {
                     let history = WorkerHistory {
                         placement_token: self.placement_token,
                         last_open: *last_open,
+                        agent_epoch: Default::default(),
                     };
                     let request = ControlRequest::ReportExit(report.clone(), history);
                     context.send_control(request, Purpose::ExitReport(report.process));

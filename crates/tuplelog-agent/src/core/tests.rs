@@ -22,6 +22,8 @@ fn build_assignment(epoch: u64) -> Assignment {
         output_directory: None,
         is_standby: false,
         uses_standbys: false,
+        program_files: Vec::new(),
+        stream_count: 1,
     }
 }
 
@@ -32,6 +34,7 @@ fn create_agent(records: impl IntoIterator<Item = (AssignmentId, u64)>) -> Agent
         rack: "rack-0".into(),
         slot_count: 1,
         spare_slot_count: 0,
+        epoch: Default::default(),
     };
     Agent::new(Instant::now(), AgentConfig::default(), descriptor, records, 0)
 }

@@ -86,6 +86,13 @@ impl AgentOptions {
         let id = directory.load_agent_id(&name)?;
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let slot_count = self.slots.unwrap_or(core_count as u32);
-        Ok(AgentDescriptor { id, name, rack, slot_count, spare_slot_count: self.spare_slots })
+        Ok(AgentDescriptor {
+            id,
+            name,
+            rack,
+            slot_count,
+            spare_slot_count: self.spare_slots,
+            epoch: Default::default(),
+        })
     }
 }

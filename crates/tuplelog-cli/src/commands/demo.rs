@@ -156,7 +156,13 @@ async fn submit_job(admin: &Admin, display: &Display) -> Result<JobId> {
     let spec = JobSpec {
         space: SPACE.to_owned(),
         space_settings: SpaceSettings { limits, ..SpaceSettings::default() },
-        groups: vec![ProcessGroup { name: SPACE.to_owned(), count, launch }],
+        groups: vec![ProcessGroup {
+            name: SPACE.to_owned(),
+            count,
+            launch,
+            program_files: Vec::new(),
+            stream_count: 1,
+        }],
         output_directory: None,
         max_failure_count: 3,
         progress_timeout: None,

@@ -113,7 +113,15 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.print_rows(&build_rows(&events))?;
         }
         Arguments::Suspend { reference, timeout } => {
-            let job = reference.change_job(&admin, JobChange::Suspend { timeout }).await?;
+            let job = reference
+                .change_job(
+                    &admin,
+                    JobChange::Suspend {
+                        timeout,
+                        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+                    },
+                )
+                .await?;
             let stopped = wait_until_stopped(&admin, job.id, async |current| {
                 let is_active = matches!(current.state, JobState::Running | JobState::Suspending);
                 let is_resumed = is_active && current.revision != job.revision;

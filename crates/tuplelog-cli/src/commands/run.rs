@@ -154,7 +154,10 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         print_signal_notice(format!("suspending job {}", job.id));
         monitor.ignore_broken_pipe();
-        suspension = Some(JobChange::Suspend { timeout: arguments.suspend_timeout });
+        suspension = Some(JobChange::Suspend {
+            timeout: arguments.suspend_timeout,
+            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+        });
     }
 }
 

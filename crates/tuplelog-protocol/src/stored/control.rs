@@ -47,6 +47,8 @@ pub struct Open {
     pub space_settings: SpaceSettings,
     /// The name of the process.
     pub name: String,
+    /// 0, except in a reserved space, which gets a copy of each stream of the worker `name`.
+    pub stream_index: u32,
     /// The incarnation to replace; 0 for a process that was never opened.
     pub expected_incarnation: Incarnation,
     /// Random. If it opened the current incarnation, the request is a retry.
@@ -126,6 +128,18 @@ pub enum RecoveryProgress {
     Waiting,
     /// The program has asked `is_suspend_requested`, so a suspension waits for its `suspend`.
     Cooperative,
+    /// The stream has compared its frontier call or, with an empty log, completed its restore. The replay
+    /// barrier waits for it no longer. This implies `Live`.
+    Verified,
+}
+
+/// Who has asked for a suspension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SuspensionRequester {
+    /// A person or their script. Only `job resume` continues the job.
+    Operator,
+    /// A batch allocation that is about to end. The next one continues the job.
+    Allocation,
 }
 
 /// What an operator does to a job.
@@ -135,6 +149,8 @@ pub enum JobChange {
     Suspend {
         /// How long to wait for the checkpoints.
         timeout: Duration,
+        /// An operator replaces an allocation as the requester, even if the job is already suspended.
+        requester: SuspensionRequester,
     },
     /// A `Resume` without R26, as formats 1 and 2 logged it.
     UnverifiedResume,

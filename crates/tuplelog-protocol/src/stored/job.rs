@@ -29,6 +29,10 @@ pub struct ProcessGroup {
     pub count: u32,
     /// How to start each one.
     pub launch: Launch,
+    /// The number of call streams of each worker; 0 for a command that never opens.
+    pub stream_count: u32,
+    /// The files that are pinned with the program, besides those that it has loaded.
+    pub program_files: Vec<String>,
 }
 
 /// What `run` submits.
@@ -84,6 +88,17 @@ pub struct AgentDescriptor {
     pub slot_count: u32,
     /// The number of further processes that it takes from lost agents.
     pub spare_slot_count: u32,
+    /// Fences the agents that have registered under `id` with a lower one.
+    pub epoch: AgentEpoch,
+}
+
+/// Orders the executions of the agents that have one id, as copies of a data directory do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AgentEpoch {
+    /// The number of starts that the data directory has recorded, this one included.
+    pub start_count: u64,
+    /// Random. It decides between copies with the same `start_count`.
+    pub token: u64,
 }
 
 /// Identifies an assignment, also among spaces that have had the same name. As text it is
@@ -120,6 +135,17 @@ pub enum ExitCause {
     /// It exited with 0 without opening its process, and a descendant, which may be its program, was killed or
     /// has failed.
     KilledDescendants,
+    /// One of its several streams closed, died, had a fatal error or was opened twice before its `finish`.
+    StreamFailed {
+        /// The index of that stream.
+        stream_index: u32,
+        /// What happened to it.
+        reason: String,
+    },
+    /// It exited while it was being stopped, so even code 0 does not show that its work is complete.
+    Stopped,
+    /// It exited with 0 without an open, although it declares streams.
+    NeverOpened,
 }
 
 impl ExitCause {
@@ -134,8 +160,9 @@ impl ExitCause {
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
             Self::KilledDescendants => false,
+            Self::StreamFailed { .. } | Self::NeverOpened => false,
             Self::BlockedReplay(_) | Self::UnfinishedHandle(_) | Self::UnverifiedHandle(_) => false,
-            Self::Unknown => true,
+            Self::Unknown | Self::Stopped => true,
         }
     }
 }
@@ -168,6 +195,14 @@ impl fmt::Display for ExitCause {
             Self::UnfinishedHandle(name) => write!(
                 formatter,
                 "its handle {name:?} is unfinished, so work may be missing; call `finish` on every handle"
+            ),
+            Self::StreamFailed { stream_index, reason } => {
+                write!(formatter, "stream {stream_index} failed: {reason}")
+            }
+            Self::Stopped => formatter.write_str("it was stopped"),
+            Self::NeverOpened => formatter.write_str(
+                "exit code 0 without an open of its process; run the program in the foreground or, \
+                 if the command never opens, declare that with --stream-count 0",
             ),
             Self::Unknown => formatter.write_str("its agent did not see the exit status"),
         }
@@ -204,4 +239,6 @@ pub enum ProcessState {
     Finished,
     /// It has called `suspend`.
     Suspended,
+    /// It has called `finish`, and is finished once its worker has exited with 0.
+    Finishing,
 }

@@ -17,7 +17,7 @@ use crate::ids::{
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{
     AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec, OpenRecord,
-    WorkerHistory,
+    StreamPosition, WorkerHistory,
 };
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
@@ -34,8 +34,12 @@ pub use crate::stored::control::*;
 pub enum ControlRequest {
     /// Starts a new incarnation. The response is `Opened`, `IncarnationChanged` or `SpacesChanged`.
     Open(Open, OpenGuard),
-    /// Returns what `Open` would, but for the current incarnation and without changing anything.
-    Describe { space: String, name: String },
+    /// Opens a stream of a worker. The response is `Opened` or `IncarnationChanged`.
+    OpenStream(OpenStream),
+    /// Returns what an open would, but for the current incarnation and without changing anything.
+    Describe { space: String, name: String, stream_index: u32 },
+    /// Like `Describe`, for the process of a standby. The response is `Opened` or `Promoted`.
+    DescribeStandby(AssignmentId),
     /// Like `Describe`, and records that the worker of `standby` uses the process. `token` identifies a retry.
     /// The response is `Opened`, `Promoted`, or `IncarnationChanged(0)` if no process has that name.
     DescribeForStandby { standby: AssignmentId, space: String, name: String, token: u64 },
@@ -58,11 +62,16 @@ pub enum ControlRequest {
     CommitFinalCheckpoint { process: ProcessId, manifest: CheckpointManifest },
     /// Waits until the processes of a held job have checked their logs (R26). It is not logged.
     AwaitVerification(ProcessId, Incarnation),
+    /// Waits until the replay barrier is open for this incarnation (R26). It is not logged.
+    AwaitReplayBarrier(ProcessId, Incarnation),
+    /// Makes the replay barrier stop waiting for the streams of the worker `process`, unless that has
+    /// another `incarnation` by now.
+    SkipVerification { process: ProcessId, incarnation: Incarnation },
     /// The response is `Join`.
     JoinGroup(Join),
     /// Adds the process `name` to the job of the caller (R15).
-    Spawn { header: CallHeader, name: String, command: Vec<String> },
-    /// Ends a logical process (R10).
+    Spawn { header: CallHeader, name: String, command: Vec<String>, stream_count: u32 },
+    /// Finishes an external process, or marks a stream for this incarnation (R10).
     Finish { process: ProcessId, incarnation: Incarnation },
     /// The same for an operator, who may also finish a process that has no worker.
     ForceFinish { process: ProcessId, incarnation: Incarnation },
@@ -113,6 +122,8 @@ pub enum ControlRequest {
     SetSpaceLimits { space: SpaceId, limits: SpaceLimits },
     /// Deletes a space with its tuples, processes and jobs.
     DeleteSpace { space: SpaceId },
+    /// Like `DeleteSpace`, but refused while the space is in use.
+    DeleteIdleSpace { space: SpaceId },
     /// The response is `Spaces`: the next page by id after this one. See `LIST_PAGE_BYTES`.
     ListSpaces(Option<SpaceId>),
     /// Changes how the replicas of a server are placed.
@@ -161,6 +172,8 @@ pub enum ControlResponse {
     Feed(FeedUpdate),
     /// Everything that is assigned to the agent.
     Assignments(AssignmentList),
+    /// Another agent has registered under the id of the sender, with a higher epoch.
+    AgentFenced,
     /// The assignment, with a new epoch, under which the agent restarts the worker, if it should.
     Restart(Option<Assignment>),
     /// One job.
@@ -190,6 +203,21 @@ pub enum ControlResponse {
     FlushRoom(bool),
 }
 
+/// The open of one stream by the worker of an assignment. The first one starts an incarnation of all
+/// streams. A second open of one stream starts another incarnation if that is the only stream, and
+/// otherwise fails the worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenStream {
+    /// The assignment. The open is refused once that has ended.
+    pub assignment: AssignmentId,
+    /// The index of the stream.
+    pub stream_index: u32,
+    /// The incarnation to replace, if the only stream is opened again under the same assignment.
+    pub expected_incarnation: Incarnation,
+    /// Random. If it opened the stream in the current incarnation, the request is a retry.
+    pub token: u64,
+}
+
 /// What a new incarnation needs in order to recover.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opened {
@@ -197,6 +225,8 @@ pub struct Opened {
     pub space: Space,
     /// The process.
     pub process: ProcessId,
+    /// Which stream the process is.
+    pub stream: StreamPosition,
     /// The new incarnation.
     pub incarnation: Incarnation,
     /// The job of the worker that has opened the process as a further handle, or else its own.
@@ -223,6 +253,8 @@ pub struct Opened {
     pub resume_count: Option<u64>,
     /// Whether the incarnation must wait for the verification of that job (R26).
     pub is_held: bool,
+    /// Whether the stream must report `Verified`, and change nothing until `AwaitReplayBarrier` returns (R26).
+    pub is_barrier_closed: bool,
     /// Whether an earlier incarnation has called `finish`.
     pub finish_state: FinishState,
     /// The hashes of the takes with a timeout whose last outcome before the first `finish` was "no match".

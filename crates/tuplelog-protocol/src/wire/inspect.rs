@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use crate::call::{Access, CheckpointMark, Match};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement, WorkerActivity};
-use crate::control::RecoveryProgress;
+use crate::control::{RecoveryProgress, SuspensionRequester};
 use crate::flush::FlushStatus;
 use crate::health::{BrokenLink, EvictionCause};
 use crate::ids::{
     AgentId, AssignmentEpoch, FeedVersion, Incarnation, JobId, LogIndex, ProcessId, Sequence,
     SpaceId, StoreId, TupleId,
 };
-use crate::job::{AgentDescriptor, ExitCause, JobState};
+use crate::job::{AgentDescriptor, ExitCause, JobState, StreamPosition};
 use crate::key::{TemplateKey, TupleKey};
 use crate::peer::CopyHeader;
 pub use crate::stored::cluster::ServerState;
@@ -111,6 +111,8 @@ pub struct JobSummary {
     pub space: String,
     /// Its state.
     pub state: JobState,
+    /// Who has asked for its suspension, if it is suspending or suspended on request.
+    pub suspension_requester: Option<SuspensionRequester>,
     /// Where agents write the output of its workers.
     pub output_directory: Option<String>,
     /// The number of its processes.
@@ -127,8 +129,7 @@ pub struct JobSummary {
     pub restart_count: u64,
     /// The number of its events, which is that of the next one.
     pub event_count: u64,
-    /// The number of processes that have yet to check their logs after a resume. The others wait for
-    /// them (R26).
+    /// The number of streams for which a replay barrier waits (R26).
     pub unverified_count: u64,
     /// The names of the first few of those.
     pub unverified_names: Vec<String>,
@@ -146,8 +147,10 @@ pub enum ProcessFilter {
     Unfinished,
     /// The processes of the space with this name.
     Space(String),
-    /// The processes of a job.
+    /// The processes of a job. A worker appears once, as its stream 0.
     Job(JobId),
+    /// The streams of this worker.
+    Streams(ProcessId),
     /// The further handles that the next worker of this process is expected to open again, finished or not.
     FurtherHandles(ProcessId),
 }
@@ -159,8 +162,12 @@ pub struct ProcessSummary {
     pub id: ProcessId,
     /// The name of its space.
     pub space: String,
-    /// Its name.
+    /// Its name, which all streams of a worker share.
     pub name: String,
+    /// Which stream it is.
+    pub stream: StreamPosition,
+    /// Whether a replay barrier waits for it.
+    pub is_unverified: bool,
     /// Its job.
     pub job: Option<JobId>,
     /// The submitted job that created it or its original, itself or through a worker. `None` once it

@@ -25,6 +25,8 @@ pub mod environment {
     pub const RANK: &str = "TUPLELOG_RANK";
     /// The number of processes in the group.
     pub const SIZE: &str = "TUPLELOG_SIZE";
+    /// The number of streams that the worker must open.
+    pub const STREAM_COUNT: &str = "TUPLELOG_STREAM_COUNT";
     /// The [`AssignmentId`](super::AssignmentId), which the client passes to `open`.
     pub const ASSIGNMENT: &str = "TUPLELOG_ASSIGNMENT";
     /// Set in the shim, and not in its worker: see [`format_shim_process`](super::format_shim_process).
@@ -76,6 +78,29 @@ pub fn is_shell_process_name(name: &str) -> bool {
     token.is_some_and(|token| format_shell_process_name(token) == name)
 }
 
+/// Which stream of which worker a process is. An external process is its own only stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamPosition {
+    /// The process of stream 0, which identifies the worker.
+    pub worker: ProcessId,
+    /// The index of the stream.
+    pub index: u32,
+    /// The number of streams of the worker.
+    pub count: u32,
+}
+
+impl StreamPosition {
+    /// Returns the position of a `process` that is the only stream.
+    pub const fn single(process: ProcessId) -> Self {
+        Self { worker: process, index: 0, count: 1 }
+    }
+
+    /// Returns how messages name this stream of the worker `name`.
+    pub fn format_name(self, name: &str) -> String {
+        if self.count > 1 { format!("{name} stream {}", self.index) } else { name.to_owned() }
+    }
+}
+
 /// A process that an agent must keep running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
@@ -100,6 +125,10 @@ pub struct Assignment {
     pub size: u32,
     /// How to start the process.
     pub launch: Launch,
+    /// See [`ProcessGroup::stream_count`].
+    pub stream_count: u32,
+    /// See [`ProcessGroup::program_files`].
+    pub program_files: Vec<String>,
     /// See [`JobSpec::output_directory`].
     pub output_directory: Option<String>,
     /// Whether another assignment still has the process. A promotion clears this, and keeps `epoch`.
@@ -197,6 +226,8 @@ impl OpenRecord {
 pub struct WorkerHistory {
     /// See [`Assignment::placement_token`].
     pub placement_token: u64,
+    /// See [`AgentDescriptor::epoch`].
+    pub agent_epoch: AgentEpoch,
     /// `None` if it has opened nothing, or could not write its [`environment::LAST_OPEN_FILE`].
     pub last_open: Option<OpenRecord>,
 }

@@ -304,6 +304,11 @@ impl ControlRequest {
             | Self::ConfirmFinish { .. }
             | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)
+            | Self::OpenStream(_)
+            | Self::DescribeStandby(_)
+            | Self::AwaitReplayBarrier(..)
+            | Self::SkipVerification { .. }
+            | Self::DeleteIdleSpace { .. }
             | Self::OpenAfter(..)
             | Self::Describe { .. }
             | Self::DescribeById { .. }
@@ -485,6 +490,8 @@ pub enum BusyCause {
     NoPutRoom { length: u64, room_bytes: u64 },
     #[error("the job of this worker is suspended; resume it")]
     JobSuspended,
+    #[error("the replay barrier waits for other streams")]
+    ReplayBarrier,
     #[error("the standby of this worker is about to replace it")]
     StandbyReplaying,
     #[error("its new leader waits for a blocked take that matches the put to be repeated")]

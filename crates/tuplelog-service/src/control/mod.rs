@@ -226,7 +226,7 @@ impl Service for ControlService {
                 let records = &mut self.standbys.records;
                 return records.handle_open(leader, origin, standby, (space, name), token);
             }
-            ControlRequest::Describe { space, name } => {
+            ControlRequest::Describe { space, name, .. } => {
                 state.describe_process(&space, &name).map(ControlResponse::Opened)
             }
             ControlRequest::DescribeById { process, space, name, last_open } => {
@@ -374,13 +374,22 @@ impl ControlService {
             Request::CommitFinalCheckpoint { process, manifest } => {
                 Command::CommitFinalCheckpoint { process, manifest }
             }
-            Request::AwaitVerification(process, incarnation) => {
+            Request::OpenStream(_)
+            | Request::DescribeStandby(_)
+            | Request::SkipVerification { .. }
+            | Request::DeleteIdleSpace { .. } => {
+                return leader.reply(origin, Err(Refusal::Invalid("not implemented".into())));
+            }
+            Request::AwaitVerification(process, incarnation)
+            | Request::AwaitReplayBarrier(process, incarnation) => {
                 return self.verifications.handle_request(leader, origin, process, incarnation);
             }
             Request::JoinGroup(join) => {
                 return self.formations.handle_request(leader, origin, join, self.clock.now());
             }
-            Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
+            Request::Spawn { header, name, command, .. } => {
+                Command::Spawn { header, name, command }
+            }
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
             Request::FinishAfterCloses { process, incarnation, closed_handles } => {
                 Command::FinishAfterCloses { process, incarnation, closed_handles }

@@ -39,7 +39,7 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             validate_name("process", &open.name)?;
             validate_space(&open.space, &open.space_settings)
         }
-        ControlRequest::Describe { space, name }
+        ControlRequest::Describe { space, name, .. }
         | ControlRequest::DescribeForStandby { space, name, .. } => {
             validate_name("space", space)?;
             validate_name("process", name)
@@ -216,7 +216,7 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
     require_range("the number of processes", process_count, 1..=MAX_JOB_PROCESS_COUNT)?;
     validate_output_directory(spec.output_directory.as_ref())?;
     let mut names = BTreeSet::new();
-    for ProcessGroup { name, count, launch } in &spec.groups {
+    for ProcessGroup { name, count, launch, .. } in &spec.groups {
         validate_name("group", name)?;
         validate_name("process", &format!("{name}-{}", count.saturating_sub(1)))?;
         require(names.insert(name), || format!("two groups are named {name:?}; rename one"))?;

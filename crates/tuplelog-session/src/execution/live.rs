@@ -93,7 +93,7 @@ impl LiveStep {
             }
             Step::Spawn { name, command } => {
                 live.pending_part_count = 1;
-                let request = ControlRequest::Spawn { header, name, command };
+                let request = ControlRequest::Spawn { header, name, command, stream_count: 1 };
                 context.send_control(request, Purpose::Step(StepRequest::Part));
             }
         }

@@ -26,7 +26,10 @@ impl Opening {
             context.send_control(request, Purpose::Open);
         } else if context.is_read_only() {
             let (space, name) = (context.options.space.clone(), context.get_name());
-            context.send_control(ControlRequest::Describe { space, name }, Purpose::Open);
+            context.send_control(
+                ControlRequest::Describe { space, name, stream_index: 0 },
+                Purpose::Open,
+            );
         } else {
             opening.send_open(context, Incarnation(0));
         }
@@ -77,6 +80,7 @@ impl Opening {
             assignment: options.assignment.map(|assignment| assignment.epoch),
             worker: options.worker.map(|worker| worker.process),
             worker_epoch: options.worker.map(|worker| worker.epoch),
+            stream_index: 0,
         };
         let guard = match (options.copy_target, options.assignment) {
             (Some(target), _) => OpenGuard::ReservedSpace(target.space),

@@ -101,6 +101,10 @@ pub fn create_opened(incarnation: u64) -> Opened {
         lineage: Default::default(),
         checkpoint: None,
         last_call,
+        is_barrier_closed: false,
+        stream: tuplelog_protocol::job::StreamPosition::single(tuplelog_protocol::ids::ProcessId(
+            1,
+        )),
     }
 }
 

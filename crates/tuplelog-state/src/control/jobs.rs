@@ -329,7 +329,7 @@ impl ControlState {
         use JobState::{Cancelled, Failed, Finished, Running, Suspended, Suspending};
         let record = self.tables.jobs.get(job)?;
         // The sender may not have seen the start of this suspension.
-        if let (JobChange::Suspend { timeout }, Suspending, 4..) =
+        if let (JobChange::Suspend { timeout, .. }, Suspending, 4..) =
             (change, record.state, self.format)
             && record.revision <= revision.saturating_add(1)
         {
@@ -361,7 +361,7 @@ impl ControlState {
                     }
                 }
             }
-            (JobChange::Suspend { timeout }, Running) => self.begin_suspension(job, timeout),
+            (JobChange::Suspend { timeout, .. }, Running) => self.begin_suspension(job, timeout),
             (JobChange::Cancel, Running | Suspending | Suspended | Failed) => self.cancel_job(job),
             (_, Running) if accepts_divergence => {}
             _ => return Ok(()),

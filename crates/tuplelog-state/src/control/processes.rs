@@ -469,6 +469,7 @@ impl ControlState {
             last_call: process.last_call,
             resume_count: owner.map(|job| job.resume_count),
             is_held: self.is_held(id),
+            is_barrier_closed: self.is_held(id),
             finish_state: match process.retention.finish_version {
                 None => FinishState::Unfinished,
                 Some(_) if is_retained => FinishState::Retained,
@@ -485,6 +486,7 @@ impl ControlState {
             last_format_2_call: process
                 .open_token
                 .map_or(Some(Sequence(0)), |_| process.last_format_2_call),
+            stream: tuplelog_protocol::job::StreamPosition::single(id),
         })
     }
 

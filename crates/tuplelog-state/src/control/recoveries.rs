@@ -52,7 +52,7 @@ impl ControlState {
         let format = self.format;
         let process = self.get_incarnation(id, incarnation)?;
         match progress {
-            RecoveryProgress::Live => {
+            RecoveryProgress::Live | RecoveryProgress::Verified => {
                 process.mark_live();
                 self.record_recovery(id);
             }

@@ -186,6 +186,7 @@ impl ControlState {
                 .collect(),
             ancestor_jobs: job.ancestor_jobs.clone().map(Vec::from_iter),
             deleted_child: job.deleted_child.clone(),
+            suspension_requester: None,
         })
     }
 
@@ -210,6 +211,7 @@ impl ControlState {
                 ids.sort_unstable();
                 return Ok(self.summarize_page(ids.into_iter().filter(|&id| id > after)));
             }
+            ProcessFilter::Streams(id) => return Ok(self.summarize_page([*id].into_iter())),
             ProcessFilter::Unfinished => {
                 let rows = self.tables.processes.range((Bound::Excluded(after), Bound::Unbounded));
                 let unfinished = rows.filter(|(_, process)| !process.is_finished());
@@ -248,6 +250,8 @@ impl ControlState {
             replay: process.replay,
             last_failure: last_failure.filter(|_| !process.is_finished()).cloned(),
             activity: None,
+            is_unverified: false,
+            stream: tuplelog_protocol::job::StreamPosition::single(id),
         })
     }
 
@@ -272,6 +276,8 @@ impl ControlState {
             replay: None,
             last_failure: process.late_failure.as_deref().cloned(),
             activity: None,
+            is_unverified: false,
+            stream: tuplelog_protocol::job::StreamPosition::single(id),
         })
     }
 }

@@ -182,6 +182,8 @@ impl ControlState {
             output_directory: job.output_directory.clone(),
             is_standby: false,
             uses_standbys: job.uses_standbys,
+            program_files: Vec::new(),
+            stream_count: 1,
         })
     }
 }

@@ -414,7 +414,9 @@ impl ControlState {
             RecoveryProgress::Replaying { restored, .. } => self.update_worker_of(id, |worker| {
                 worker.needs_call |= worker.logs.remove(&id).is_some() && restored.is_some();
             }),
-            RecoveryProgress::Live => self.update_worker_of(id, |it| _ = it.logs.remove(&id)),
+            RecoveryProgress::Live | RecoveryProgress::Verified => {
+                self.update_worker_of(id, |it| _ = it.logs.remove(&id))
+            }
             RecoveryProgress::Waiting => {
                 if self.get_awaited_worker(id).is_some_and(|worker| worker.has_unique_names) {
                     self.abandon_unopened_children(id);

@@ -71,8 +71,11 @@ async fn dropped_and_oversized_requests_leave_the_client_usable() {
     let client = ClusterClient::new(cluster.create_dialer("client"));
 
     assert!(client.request(ShardId::CONTROL, Request::ListReleases).now_or_never().is_none());
-    let oversized =
-        ControlRequest::Describe { space: "s".repeat(MAX_FRAME_BYTES), name: "n".into() };
+    let oversized = ControlRequest::Describe {
+        space: "s".repeat(MAX_FRAME_BYTES),
+        name: "n".into(),
+        stream_index: 0,
+    };
     assert!(matches!(client.request_control(oversized).await, Err(RequestError::TooLarge { .. })));
     assert_answered(&client, 0, 1).await;
 }

@@ -162,5 +162,9 @@ fn answer_open(open: Open) -> ControlResponse {
         lineage: Default::default(),
         checkpoint: None,
         last_call: Default::default(),
+        is_barrier_closed: false,
+        stream: tuplelog_protocol::job::StreamPosition::single(tuplelog_protocol::ids::ProcessId(
+            1,
+        )),
     })
 }

@@ -106,7 +106,13 @@ pub async fn run_control(bench: &Bench, options: &ControlOptions) -> Result<Repo
 
     let submitted_at = Instant::now();
     let launch = Launch { command: vec!["simulated".into()], ..Launch::default() };
-    let group = ProcessGroup { name: "worker".into(), count: process_count, launch };
+    let group = ProcessGroup {
+        name: "worker".into(),
+        count: process_count,
+        launch,
+        program_files: Vec::new(),
+        stream_count: 1,
+    };
     target.submit_job(vec![group], false).await?;
     simulation.wait_until("the opens", || get(&seen.opened_count) >= process_count).await?;
     let start_seconds = submitted_at.elapsed().as_secs_f64();
@@ -166,6 +172,7 @@ fn start_agents(
                 rack: format!("rack-{}", index / 40),
                 slot_count: options.processes_per_agent,
                 spare_slot_count: options.processes_per_agent,
+                epoch: Default::default(),
             };
             agents.spawn(run_agent(client.clone(), descriptor, seen.clone()));
         }
@@ -233,6 +240,7 @@ async fn run_process(
         worker_epoch: None,
         token: fastrand::u64(..),
         assignment: Some(assignment.epoch),
+        stream_index: 0,
     };
     let guard = OpenGuard::Process(assignment.process);
     let response = client.request_control(ControlRequest::Open(open, guard)).await?;

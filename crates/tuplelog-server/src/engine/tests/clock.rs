@@ -19,7 +19,13 @@ fn event_times_follow_a_step_of_the_wall_clock() {
     let spec = JobSpec {
         space: "ocean".into(),
         space_settings: Default::default(),
-        groups: vec![ProcessGroup { name: "worker".into(), count: 1, launch }],
+        groups: vec![ProcessGroup {
+            name: "worker".into(),
+            count: 1,
+            launch,
+            program_files: Vec::new(),
+            stream_count: 1,
+        }],
         output_directory: None,
         max_failure_count: 1,
         progress_timeout: None,

@@ -182,8 +182,14 @@ impl TestStore {
 
     fn poll_assignments(&mut self, run: Run) -> ControlResponse {
         let (name, rack) = ("agent".into(), "rack".into());
-        let agent =
-            AgentDescriptor { id: AgentId(run.0), name, rack, slot_count: 2, spare_slot_count: 0 };
+        let agent = AgentDescriptor {
+            id: AgentId(run.0),
+            name,
+            rack,
+            slot_count: 2,
+            spare_slot_count: 0,
+            epoch: Default::default(),
+        };
         self.query_control(ControlRequest::PollAssignments { agent, known_version: None })
     }
 
@@ -193,7 +199,13 @@ impl TestStore {
         let spec = JobSpec {
             space: space.clone(),
             space_settings: space_settings.clone(),
-            groups: vec![ProcessGroup { name: "worker".into(), count: 2, launch: build_launch() }],
+            groups: vec![ProcessGroup {
+                name: "worker".into(),
+                count: 2,
+                launch: build_launch(),
+                program_files: Vec::new(),
+                stream_count: 1,
+            }],
             output_directory: None,
             max_failure_count: 3,
             progress_timeout: None,
@@ -209,6 +221,7 @@ impl TestStore {
             worker_epoch: None,
             token: run.0,
             assignment: Some(AssignmentEpoch(1)),
+            stream_index: 0,
         };
         self.query_control(ControlRequest::Open(open, OpenGuard::Process(run.get_process())));
     }
@@ -250,8 +263,11 @@ impl TestStore {
     }
 
     fn verify_control_shard(&mut self, run: Run) {
-        let request =
-            ControlRequest::Describe { space: run.get_space_name(), name: "worker-0".into() };
+        let request = ControlRequest::Describe {
+            space: run.get_space_name(),
+            name: "worker-0".into(),
+            stream_index: 0,
+        };
         let ControlResponse::Opened(opened) = self.query_control(request) else { panic!() };
         assert_eq!((opened.process, opened.checkpoint), (run.get_process(), Some(MANIFEST)));
         assert_eq!(opened.space.settings.limits.retention_limit_bytes, 4 << 30);

@@ -99,7 +99,10 @@ fn run_flush(harness: &mut Harness, rank: usize, chunk_count: u64) {
 #[test]
 fn suspension_outlasts_its_timeout_only_while_flushes_progress() {
     let mut harness = start_job(1);
-    let change = JobChange::Suspend { timeout: Duration::from_secs(20) };
+    let change = JobChange::Suspend {
+        timeout: Duration::from_secs(20),
+        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+    };
     harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision: 0, change });
     (0..2).for_each(|rank| run_flush(&mut harness, rank, 30));
     harness.run_for_seconds(9.5);
@@ -114,7 +117,10 @@ fn cooperative_process_extends_a_suspension_by_its_current_flush_and_one_more() 
     let (process, incarnation) = (harness.list_assignments(0)[0].process, Incarnation(1));
     let progress = RecoveryProgress::Cooperative;
     harness.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
-    let change = JobChange::Suspend { timeout: Duration::from_secs(20) };
+    let change = JobChange::Suspend {
+        timeout: Duration::from_secs(20),
+        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+    };
     harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision: 0, change });
 
     [5, 30, 30, 4, 4].into_iter().for_each(|chunk_count| run_flush(&mut harness, 0, chunk_count));

@@ -75,7 +75,10 @@ fn run_task_handle(harness: &mut Harness, worker: &Assignment, index: usize) {
 fn suspend_with_checkpoint(harness: &mut Harness, worker: &Assignment) {
     let Opened { process, incarnation, .. } =
         harness.open_process(&worker.name, Some(worker.epoch));
-    let change = JobChange::Suspend { timeout: Duration::from_secs(600) };
+    let change = JobChange::Suspend {
+        timeout: Duration::from_secs(600),
+        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+    };
     harness.call_control(ControlRequest::ChangeJob { job: worker.job, revision: 0, change });
     let id = CheckpointId { incarnation, counter: 1 };
     let mark = CheckpointMark { id, sequence: Sequence(1) };
@@ -134,7 +137,10 @@ fn calls_of_a_handle_that_is_still_a_standby_count_for_its_worker() {
 #[test]
 fn suspension_waits_one_lease_for_a_dropped_handle() {
     let (mut harness, worker, _) = start_worker(None);
-    let change = JobChange::Suspend { timeout: Duration::from_secs(600) };
+    let change = JobChange::Suspend {
+        timeout: Duration::from_secs(600),
+        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+    };
     harness.call_control(ControlRequest::ChangeJob { job: worker.job, revision: 0, change });
 
     for (seconds, expected) in [(9.0, JobState::Suspending), (2.0, JobState::Suspended)] {
@@ -205,7 +211,10 @@ fn suspension_waits_until_its_timeout_for_an_idle_handle_of_a_finished_worker() 
     let Opened { process, incarnation, .. } =
         harness.open_process(&worker.name, Some(worker.epoch));
     harness.call(ControlRequest::Finish { process, incarnation }).unwrap();
-    let change = JobChange::Suspend { timeout: Duration::from_secs(60) };
+    let change = JobChange::Suspend {
+        timeout: Duration::from_secs(60),
+        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+    };
     harness.call_control(ControlRequest::ChangeJob { job: worker.job, revision: 0, change });
 
     for (round_count, expected) in [(29, JobState::Suspending), (3, JobState::Running)] {
@@ -221,7 +230,10 @@ fn suspension_waits_until_its_timeout_for_an_idle_handle_of_a_finished_worker() 
 #[test]
 fn handles_that_open_and_finish_do_not_extend_a_suspension() {
     let (mut harness, worker, tile) = start_worker(None);
-    let change = JobChange::Suspend { timeout: Duration::from_secs(5) };
+    let change = JobChange::Suspend {
+        timeout: Duration::from_secs(5),
+        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+    };
     harness.call_control(ControlRequest::ChangeJob { job: worker.job, revision: 0, change });
 
     for index in 0..20 {

@@ -205,9 +205,13 @@ fn r19_copy_from_before_the_job_stopped_is_obsolete() {
     let report = CopyReport { copies: vec![header], ..build_report(5) };
     assert_eq!(harness.send_report(report.clone()).unwrap().obsolete_copies, []);
 
-    for (revision, change) in
-        (0..).zip([JobChange::Suspend { timeout: Duration::ZERO }, JobChange::Resume])
-    {
+    for (revision, change) in (0..).zip([
+        JobChange::Suspend {
+            timeout: Duration::ZERO,
+            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+        },
+        JobChange::Resume,
+    ]) {
         harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision, change });
         harness.run_for_seconds(1.0);
     }

@@ -260,7 +260,10 @@ fn poll_is_held_until_list_changes_or_two_seconds_pass() {
 #[test]
 fn suspension_ends_at_timeout_also_under_new_leader() {
     let mut harness = start_job(1);
-    let change = JobChange::Suspend { timeout: Duration::from_secs(5) };
+    let change = JobChange::Suspend {
+        timeout: Duration::from_secs(5),
+        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+    };
     harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision: 0, change });
     harness.change_leader();
     harness.run_for_seconds(4.9);

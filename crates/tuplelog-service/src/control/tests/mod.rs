@@ -103,7 +103,14 @@ struct Harness {
 
 fn build_agent(id: u64) -> AgentDescriptor {
     let (name, rack) = (format!("agent-{id}"), format!("rack-{}", id % 20));
-    AgentDescriptor { id: AgentId(id), name, rack, slot_count: 8, spare_slot_count: 1 }
+    AgentDescriptor {
+        id: AgentId(id),
+        name,
+        rack,
+        slot_count: 8,
+        spare_slot_count: 1,
+        epoch: Default::default(),
+    }
 }
 
 fn build_job(count: u32) -> JobSpec {
@@ -111,7 +118,13 @@ fn build_job(count: u32) -> JobSpec {
     JobSpec {
         space: SPACE.into(),
         space_settings: SpaceSettings::default(),
-        groups: vec![ProcessGroup { name: "worker".into(), count, launch }],
+        groups: vec![ProcessGroup {
+            name: "worker".into(),
+            count,
+            launch,
+            program_files: Vec::new(),
+            stream_count: 1,
+        }],
         output_directory: None,
         max_failure_count: 3,
         progress_timeout: None,
@@ -132,6 +145,7 @@ fn build_open(name: &str, assignment: Option<AssignmentEpoch>) -> Open {
         worker_epoch: None,
         token: 1,
         assignment,
+        stream_index: 0,
     }
 }
 
@@ -196,7 +210,8 @@ impl Harness {
     fn report_exit(&mut self, report: ExitReport) {
         let assignment = self.leader.state.build_next_assignment(report.process);
         let placement_token = assignment.map_or(0, |assignment| assignment.placement_token);
-        let history = WorkerHistory { placement_token, last_open: None };
+        let history =
+            WorkerHistory { placement_token, last_open: None, agent_epoch: Default::default() };
         self.call_control(ControlRequest::ReportExit(report, history));
     }
 

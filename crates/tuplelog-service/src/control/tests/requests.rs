@@ -34,7 +34,7 @@ fn reads_that_clients_act_on_wait_for_confirmation() {
     harness.start_agent(0);
     let origin = Origin { connection: ConnectionId(0), request: RequestId(0) };
     for request in [
-        ControlRequest::Describe { space: SPACE.into(), name: "a".into() },
+        ControlRequest::Describe { space: SPACE.into(), name: "a".into(), stream_index: 0 },
         ControlRequest::PollAssignments { agent: build_agent(0), known_version: None },
         ControlRequest::ListProcesses { filter: ProcessFilter::Unfinished, after: ProcessId(0) },
         ControlRequest::ListJobs(None),
@@ -93,7 +93,11 @@ fn exit_code_0_finishes_a_process_only_if_the_servers_have_the_history_of_its_wo
         let Assignment { process, epoch, placement_token, .. } = harness.list_assignments(0)[0];
         let report =
             ExitReport { process, epoch, cause: ExitCause::Code(0), output_tail: "".into() };
-        let history = WorkerHistory { placement_token: placement_token + token_offset, last_open };
+        let history = WorkerHistory {
+            placement_token: placement_token + token_offset,
+            last_open,
+            agent_epoch: Default::default(),
+        };
 
         harness.call_control(ControlRequest::ReportExit(report, history));
 

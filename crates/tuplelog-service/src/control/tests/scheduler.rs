@@ -471,7 +471,10 @@ fn drained_process_regains_its_spare_slot_after_a_suspension() {
     harness.call(ControlRequest::ChangeAgent { agent: AgentId(0), change }).unwrap();
     harness.run_for_seconds(1.0);
     assert_eq!(harness.count_assignments(), [0, 9]);
-    let suspension = JobChange::Suspend { timeout: Duration::ZERO };
+    let suspension = JobChange::Suspend {
+        timeout: Duration::ZERO,
+        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+    };
     for (change, expected_counts) in [(suspension, [0, 0]), (JobChange::Resume, [0, 9])] {
         let revision = harness.get_job().revision;
         harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision, change });

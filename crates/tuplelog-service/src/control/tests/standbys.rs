@@ -296,7 +296,8 @@ fn reboot_machine_of(mut harness: Harness) -> (Harness, AssignmentId, ControlReq
     harness.start_agent(0);
     harness.run_with_reports(0.5);
     let report = ExitReport { process, epoch, cause: ExitCause::Unknown, output_tail: "".into() };
-    let history = WorkerHistory { placement_token, last_open: None };
+    let history =
+        WorkerHistory { placement_token, last_open: None, agent_epoch: Default::default() };
     (harness, standby, ControlRequest::ReportExit(report, history))
 }
 
@@ -445,6 +446,7 @@ fn open_tile(harness: &mut Harness, worker: AssignmentId, incarnation: u64) -> R
         assignment: None,
         worker: Some(worker.process),
         worker_epoch: Some(worker.epoch),
+        stream_index: 0,
     };
     harness.call(ControlRequest::Open(open, OpenGuard::Spaces(Default::default()))).map(drop)
 }

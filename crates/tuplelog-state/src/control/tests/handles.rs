@@ -5,7 +5,10 @@ use tuplelog_protocol::job::{JobState, format_shell_process_name};
 
 use super::*;
 
-const SUSPEND: JobChange = JobChange::Suspend { timeout: std::time::Duration::from_secs(60) };
+const SUSPEND: JobChange = JobChange::Suspend {
+    timeout: std::time::Duration::from_secs(60),
+    requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+};
 
 fn start_job(process_count: u32, slot_count: u32) -> (ControlState, Vec<Assignment>) {
     let mut state = create_state();

@@ -8,7 +8,10 @@ use tuplelog_protocol::job::JobState;
 use super::*;
 
 const CRASH: ExitCause = ExitCause::Code(1);
-const SUSPEND: JobChange = JobChange::Suspend { timeout: Duration::from_secs(60) };
+const SUSPEND: JobChange = JobChange::Suspend {
+    timeout: Duration::from_secs(60),
+    requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+};
 
 /// Returns a job of `process_count` processes that all run on agent 1.
 fn start_job(process_count: u32) -> (ControlState, Vec<Assignment>) {
@@ -166,7 +169,12 @@ fn branch_is_refused_if_its_source_changed_during_the_copy_and_is_created_once()
         result.map(drop).map_err(|refusal| refusal.to_string())
     };
     assert!(branch_job(&mut state, 2, 0).unwrap_err().contains("not stopped"));
-    state.change_first_job(JobChange::Suspend { timeout: Duration::ZERO }).unwrap();
+    state
+        .change_first_job(JobChange::Suspend {
+            timeout: Duration::ZERO,
+            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+        })
+        .unwrap();
     assert!(branch_job(&mut state, 2, 0).unwrap_err().contains("during the copy"));
 
     (0..2).for_each(|_| branch_job(&mut state, 2, 1).unwrap());

@@ -19,7 +19,10 @@ fn draw_job_command(state: &ControlState, random: &mut fastrand::Rng) -> Control
     };
     let JobSummary { id: job, revision, .. } = job;
     let change = match random.u8(..32) {
-        0..6 => JobChange::Suspend { timeout: Duration::MAX },
+        0..6 => JobChange::Suspend {
+            timeout: Duration::MAX,
+            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+        },
         6..13 => JobChange::Resume,
         13..15 => JobChange::ResumeAcceptingDivergence,
         15 => JobChange::Cancel,

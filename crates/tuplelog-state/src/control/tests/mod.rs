@@ -40,7 +40,14 @@ fn build_server(store: u64) -> ServerDescriptor {
 
 fn build_agent(id: u64, rack: u64, slot_count: u32) -> AgentDescriptor {
     let (name, rack) = (format!("agent-{id}"), format!("rack-{rack}"));
-    AgentDescriptor { id: AgentId(id), name, rack, slot_count, spare_slot_count: 1 }
+    AgentDescriptor {
+        id: AgentId(id),
+        name,
+        rack,
+        slot_count,
+        spare_slot_count: 1,
+        epoch: Default::default(),
+    }
 }
 
 fn build_placement(shard: ShardId, base_version: u64, stores: &[u64]) -> ClusterCommand {
@@ -64,6 +71,7 @@ fn build_open(name: &str, expected_incarnation: u64, token: u64) -> Open {
         worker_epoch: None,
         token,
         assignment: None,
+        stream_index: 0,
     }
 }
 
@@ -81,7 +89,13 @@ fn build_job(group: &str, count: u32) -> JobSpec {
     JobSpec {
         space: SPACE.into(),
         space_settings: SpaceSettings::default(),
-        groups: vec![ProcessGroup { name: group.into(), count, launch }],
+        groups: vec![ProcessGroup {
+            name: group.into(),
+            count,
+            launch,
+            program_files: Vec::new(),
+            stream_count: 1,
+        }],
         output_directory: None,
         max_failure_count: 3,
         progress_timeout: None,

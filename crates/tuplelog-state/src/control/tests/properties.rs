@@ -11,7 +11,13 @@ use super::*;
 fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCommand {
     let (process, job, name) = (ProcessId(first), JobId(first % 3), format!("worker-{first}"));
     let (incarnation, epoch) = (Incarnation(second), AssignmentEpoch(second));
-    let changes = [JobChange::Suspend { timeout: Duration::MAX }, JobChange::Resume];
+    let changes = [
+        JobChange::Suspend {
+            timeout: Duration::MAX,
+            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+        },
+        JobChange::Resume,
+    ];
     let actions = [
         FailureAction::Restart,
         FailureAction::Move(name.clone()),

@@ -136,7 +136,12 @@ impl Fixture {
     }
 
     fn suspend_job(&mut self) {
-        self.state.change_first_job(JobChange::Suspend { timeout: Duration::ZERO }).unwrap();
+        self.state
+            .change_first_job(JobChange::Suspend {
+                timeout: Duration::ZERO,
+                requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+            })
+            .unwrap();
         let revision = self.state.get_job().revision;
         self.state.run_command(ControlCommand::EndSuspension { job: JOB, revision }).unwrap();
     }

@@ -22,7 +22,14 @@ pub fn list_assignments(cluster: &mut Cluster, id: AgentId) -> Vec<Assignment> {
 
 pub fn poll_agent(cluster: &mut Cluster, id: AgentId, slot_count: u32) -> Vec<Assignment> {
     let (name, rack) = (format!("agent-{id}"), format!("rack-{id}"));
-    let agent = AgentDescriptor { id, name, rack, slot_count, spare_slot_count: 1 };
+    let agent = AgentDescriptor {
+        id,
+        name,
+        rack,
+        slot_count,
+        spare_slot_count: 1,
+        epoch: Default::default(),
+    };
     match cluster
         .send_control_request(ControlRequest::PollAssignments { agent, known_version: None })
     {
@@ -37,7 +44,13 @@ pub fn build_job_spec(count: u32) -> JobSpec {
     JobSpec {
         space: SPACE_NAME.into(),
         space_settings: Default::default(),
-        groups: vec![ProcessGroup { name: "worker".into(), count, launch }],
+        groups: vec![ProcessGroup {
+            name: "worker".into(),
+            count,
+            launch,
+            program_files: Vec::new(),
+            stream_count: 1,
+        }],
         output_directory: None,
         max_failure_count: 1,
         progress_timeout: None,
@@ -64,7 +77,13 @@ pub fn change_job(cluster: &mut Cluster, change: JobChange) {
 /// Suspends the job without waiting for checkpoints, and kills `workers`.
 pub fn stop_job(cluster: &mut Cluster, workers: &[Client]) {
     workers.iter().for_each(|&worker| cluster.crash_client(worker));
-    change_job(cluster, JobChange::Suspend { timeout: Duration::ZERO });
+    change_job(
+        cluster,
+        JobChange::Suspend {
+            timeout: Duration::ZERO,
+            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+        },
+    );
     cluster.advance_time(Duration::from_millis(200));
 }
 
@@ -94,7 +113,11 @@ pub fn report_kill(cluster: &mut Cluster, assignment: &Assignment) {
 
 fn report_exit_cause(cluster: &mut Cluster, assignment: &Assignment, cause: ExitCause) {
     let (process, epoch, output_tail) = (assignment.process, assignment.epoch, String::new());
-    let history = WorkerHistory { placement_token: assignment.placement_token, last_open: None };
+    let history = WorkerHistory {
+        placement_token: assignment.placement_token,
+        last_open: None,
+        agent_epoch: Default::default(),
+    };
     cluster.send_control_request(ControlRequest::ReportExit(
         ExitReport { process, epoch, cause, output_tail },
         history,

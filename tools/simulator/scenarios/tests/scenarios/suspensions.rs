@@ -11,7 +11,10 @@ use crate::jobs::*;
 use crate::resumes::{suspend_worker, wait_for_seconds};
 use crate::support::*;
 
-const SUSPEND: JobChange = JobChange::Suspend { timeout: Duration::from_secs(600) };
+const SUSPEND: JobChange = JobChange::Suspend {
+    timeout: Duration::from_secs(600),
+    requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+};
 
 fn start_job<const N: usize>() -> (Cluster, [Client; N], Vec<Assignment>) {
     let mut cluster = Cluster::default();
@@ -107,7 +110,13 @@ fn second_suspension_lowers_the_timeout_of_the_first() {
     change_job(&mut cluster, SUSPEND);
     wait_for_seconds(&mut cluster, 30, 1);
 
-    change_job(&mut cluster, JobChange::Suspend { timeout: Duration::from_secs(20) });
+    change_job(
+        &mut cluster,
+        JobChange::Suspend {
+            timeout: Duration::from_secs(20),
+            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+        },
+    );
 
     wait_for_seconds(&mut cluster, 19, 1);
     assert_eq!(get_job(&mut cluster).state, JobState::Suspending);
