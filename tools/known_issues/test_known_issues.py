@@ -19,15 +19,10 @@ SCRIPTS = [
     "slow_link_delays_recovery",
     "step_exceeds_free_space",
     "open_simulator_seeds",
-    "finished_handles_add_their_replays",
     "throttled_worker_never_moves",
     "server_partition_keeps_stalled_worker",
     "slow_copy_repeats_data",
     "status_denies_majority_in_joint_change",
-    "listener_pins_finished_handles",
-    "finished_handles_fill_the_disk",
-    "hold_awaits_enclosed_handle",
-    "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
     "overwritten_markers_are_trusted",
@@ -36,8 +31,6 @@ SCRIPTS = [
     "partial_restore_cannot_be_confirmed",
     "added_majority_serves_abandoned_history",
     "batch_exceeds_free_space",
-    "blocked_handle_disables_progress_timeout",
-    "system_exit_joins_blocked_thread",
     "forked_pool_keeps_restart_file_open",
     "rebooted_majority_blocks",
     "equal_ranks_form_arbitrary_groups",
@@ -46,10 +39,7 @@ SCRIPTS = [
     "killed_child_voids_replay",
     "three_checkpoints_hide_crash_loop",
     "output_goes_to_other_user",
-    "cooperative_stop_skips_further_handle",
     "retried_suspension_splits_group",
-    "diverged_replay_opens_new_handle",
-    "branch_cannot_open_setup_handle",
     "fortran_reopen_leaks_handle",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
@@ -60,7 +50,6 @@ TOTAL_TIMEOUT_SECONDS = 330
 NAMESPACE_COMMAND = [
     *["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec"],
     'ip link set lo up; mount -t tmpfs tmpfs /dev/shm; "$@"; exit $?',
-    "init",
 ]
 # The exit status 1 alone could also be that of an ImportError or of a refused `unshare`.
 BUG_PREFIXES = ("FAIL: ", "BUG: ")

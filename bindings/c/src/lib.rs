@@ -18,7 +18,6 @@ mod field;
 mod matches;
 mod pointer;
 mod process;
-mod program_marker;
 mod status;
 mod stdio;
 mod suspension;

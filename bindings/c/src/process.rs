@@ -15,11 +15,6 @@ use crate::status::{Status, reject_argument, report_panic, run_guarded};
 use crate::stdio::{enable_line_buffering, flush_stdout};
 use crate::thread_state::{get_last_error, set_last_error};
 
-// It is in the module of `tuplelog_open`, so that a link with the static library includes it.
-#[used]
-#[unsafe(link_section = ".init_array")]
-static CONSTRUCTOR: extern "C" fn() = crate::program_marker::create_marker;
-
 /// One incarnation of a logical process.
 pub struct Handle {
     pub(crate) process: Process,
@@ -37,7 +32,6 @@ pub struct Handle {
     has_panicked: bool,
     /// The status and the message that `tuplelog_fail_process` has set.
     failure: Option<(Status, String)>,
-    is_finished: bool,
 }
 
 /// What to open. A null string stands for its `TUPLELOG_*` environment variable.
@@ -133,17 +127,22 @@ pub unsafe extern "C" fn tuplelog_open(
             variables: None,
             has_panicked: false,
             failure: None,
-            is_finished: false,
         }));
         Ok(())
     })
 }
 
-/// Ends the logical process. Its name cannot be opened again. `tuplelog_close` must still follow.
+/// Declares the work of this stream complete. A worker is finished once all its streams are, and it exits
+/// with 0. It fails while a C++ exception unwinds the stack. `tuplelog_close` must still follow.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_finish(process: Option<&mut Handle>) -> Status {
     flush_stdout();
-    run_with_handle(process, |handle| handle.process.finish().map(|()| handle.is_finished = true))
+    // The body may run on another thread.
+    let is_unwinding = is_cpp_exception_unwinding();
+    run_call(
+        process,
+        |process| if is_unwinding { process.refuse_finish() } else { process.finish() },
+    )
 }
 
 /// Makes the last error of this thread the fatal error of `process`, with the status `COLLECTIVE` or
@@ -155,7 +154,6 @@ pub extern "C" fn tuplelog_fail_process(process: Option<&mut Handle>, is_collect
         let message = unsafe { borrow_text(get_last_error(), "message") }?.to_owned();
         let status = if is_collective { Status::Collective } else { Status::Failed };
         handle.failure = Some((status, message));
-        handle.process.record_exception();
         handle.process.interrupt();
         handle.process.release_restart_files()
     });
@@ -176,12 +174,6 @@ fn is_cpp_exception_unwinding() -> bool {
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_close(process: Option<Box<Handle>>) {
     run_guarded(|| {
-        if let Some(handle) = &process
-            && !handle.is_finished
-            && (handle.has_panicked || is_cpp_exception_unwinding())
-        {
-            handle.process.record_exception();
-        }
         drop(process);
         Ok(())
     });

@@ -360,26 +360,6 @@ contains
     call tuplelog_open(process)
   end subroutine
 
-  !> The take of the further handle has the wrong type in two executions.
-  subroutine run_with_further_handle()
-    type(tuplelog_process) :: tile
-    integer(int32), allocatable :: integers(:)
-    real(real64), allocatable :: reals(:)
-    integer :: stat
-    call tuplelog_put(process, tuplelog_fields("task"), [1.0_real64])
-    call tuplelog_open(tile, name="tile")
-    open (10, file="first-failure", status="new", iostat=stat)
-    if (stat /= 0) open (10, file="second-failure", status="new", iostat=stat)
-    if (stat == 0) then
-      call tuplelog_take(tile, tuplelog_fields("task"), integers, stat=stat)
-    else
-      call tuplelog_take(tile, tuplelog_fields("task"), reals)
-      call tuplelog_put(tile, tuplelog_fields("result"))
-      call tuplelog_finish(tile)
-    end if
-    call tuplelog_finish(process)
-  end subroutine
-
   subroutine test_transferred_descriptor()
     type :: model_state
       real(real64), allocatable :: heights(:)
@@ -433,8 +413,6 @@ program arguments
     call test_refused_calls()
   case ("mistyped-take")
     call test_mistyped_take()
-  case ("further-handle")
-    call run_with_further_handle()
   case ("scalar-status")
     call test_scalar_status()
   case ("transferred-descriptor")

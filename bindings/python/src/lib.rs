@@ -17,11 +17,6 @@ mod warnings;
 
 use pyo3::prelude::*;
 
-#[pyfunction]
-fn record_program_crash() {
-    tuplelog::record_program_crash();
-}
-
 #[pymodule(name = "_native")]
 fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     modules::import_modules(module.py())?;
@@ -31,6 +26,5 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<group::Group>()?;
     module.add_class::<process::Process>()?;
-    module.add_function(wrap_pyfunction!(record_program_crash, module)?)?;
     module.add_function(wrap_pyfunction!(process::open, module)?)
 }

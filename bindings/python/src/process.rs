@@ -640,11 +640,6 @@ impl Process {
         let py = exception_type.py();
         let is_open = matches!(*self.lock_handle(py)?, Handle::Open(_));
         let result = if is_open && exception_type.is_none() { self.finish(py) } else { Ok(()) };
-        if !exception_type.is_none()
-            && let Handle::Open(process) = &*self.lock_handle(py)?
-        {
-            process.record_exception();
-        }
         result.and(self.close(py))
     }
 

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from tuplelog._fields import Wildcard
 
-__all__ = ["Group", "Process", "__version__", "open", "record_program_crash"]
+__all__ = ["Group", "Process", "__version__", "open"]
 __version__: str
 
 _Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
@@ -121,5 +121,3 @@ class Process:
         traceback: TracebackType | None,
         /,
     ) -> None: ...
-
-def record_program_crash() -> None: ...

@@ -93,7 +93,7 @@ pub async fn export_checkpoint(
     path: &Path,
 ) -> anyhow::Result<u64> {
     let mut output = OutputFile::create(path)?;
-    let options = OpenOptions::new().cluster(cluster_path).space(space).name(name);
+    let options = OpenOptions::new().cluster(cluster_path).space(space).name(name).external(true);
     let process =
         options.mode(OpenMode::ReadOnlyReplay).deadline(DEFAULT_TIMEOUT).open_async().await?;
     let data = (process.share_restored_checkpoint())

@@ -7,12 +7,12 @@ use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
 use tuplelog_admin::Admin;
-use tuplelog_protocol::call::{DeterminantPosition, LastCall};
+use tuplelog_protocol::call::DeterminantPosition;
 use tuplelog_protocol::ids::{ProcessId, Sequence, ShardId};
-use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{environment, is_shell_process_name};
+use tuplelog_protocol::inspect::ProcessSummary;
+use tuplelog_protocol::job::environment;
 use tuplelog_protocol::message::{Request, Response};
-use tuplelog_protocol::replay_report::{ReplayReport, format_awaited_line};
+use tuplelog_protocol::replay_report::ReplayReport;
 use tuplelog_protocol::space::Space;
 
 use crate::job_file::SEARCH_PATH_VARIABLES;
@@ -20,7 +20,7 @@ use crate::report::print_notice;
 use crate::signals::StopSignals;
 
 /// Runs `arguments` with the variables that the agent gave to the worker, and with `open` read-only.
-/// Fails unless the program reaches the end of the log and repeats those of its further handles, whatever its exit status.
+/// Fails unless the program repeats the log of every stream, whatever its exit status.
 pub async fn replay_process(
     admin: &Admin,
     cluster_path: &Path,
@@ -28,7 +28,6 @@ pub async fn replay_process(
     arguments: &[String],
 ) -> anyhow::Result<()> {
     let result_file = tempfile::NamedTempFile::new()?;
-    std::fs::write(&result_file, format_awaited_handles(admin, process.id).await?)?;
     let mut command = Command::new(&arguments[0]);
     command
         .args(&arguments[1..])
@@ -60,20 +59,7 @@ pub async fn replay_process(
     if let Some(failure) = report.failure {
         bail!("the replay failed: {failure}");
     }
-    ensure!(report.is_own_log_complete, "the program ended ({status}) before the end of the log");
-    if report.awaited_handles.is_empty() {
-        return Ok(());
-    }
-    // The program may have restored a checkpoint that is newer than the first list.
-    for handle in admin.list_processes(ProcessFilter::FurtherHandles(process.id)).await? {
-        ensure!(
-            !report.awaited_handles.contains_key(&handle.id),
-            "the program repeated the log of {:?}, but ended ({status}) before the end of the log \
-             of its further handle {:?}",
-            process.name,
-            handle.name
-        );
-    }
+    ensure!(report.is_complete, "the program ended ({status}) before the end of the log");
     Ok(())
 }
 
@@ -102,48 +88,18 @@ async fn list_job_variables(
     Ok(variables)
 }
 
-/// Returns the lines that await the calls that the further handles of `owner` have made so far. Later calls of a
-/// live worker may follow the end of the log of `owner`.
-async fn format_awaited_handles(admin: &Admin, owner: ProcessId) -> anyhow::Result<String> {
-    let mut lines = String::new();
-    let handles = admin.list_processes(ProcessFilter::FurtherHandles(owner)).await?;
-    for handle in handles.iter().filter(|handle| !is_shell_process_name(&handle.name)) {
-        let frontier = match handle.state {
-            ProcessState::Finished => None,
-            _ => find_last_call(admin, &admin.find_space(&handle.space).await?, handle.id).await?,
-        };
-        let frontier =
-            frontier.unwrap_or(LastCall { sequence: Sequence(u64::MAX), ..LastCall::default() });
-        if handle.checkpoint.is_none_or(|manifest| manifest.mark.sequence < frontier.sequence) {
-            lines += &format_awaited_line(handle.id, frontier);
-        }
-    }
-    Ok(lines)
-}
-
-/// Returns the sequence number of [`find_last_call`].
+/// Returns the sequence number of the last call of `process` on any tuple shard, or `None` if it has finished.
 pub async fn find_frontier(
     admin: &Admin,
     space: &Space,
     process: ProcessId,
 ) -> anyhow::Result<Option<Sequence>> {
-    Ok(find_last_call(admin, space, process).await?.map(|call| call.sequence))
-}
-
-/// Returns the last call of `process` on any tuple shard, or `None` if it has finished.
-async fn find_last_call(
-    admin: &Admin,
-    space: &Space,
-    process: ProcessId,
-) -> anyhow::Result<Option<LastCall>> {
     let start = DeterminantPosition { sequence: Sequence(u64::MAX), index: 0 };
     let request = Request::Gather { process, start };
     let shards = (0..space.tuple_shard_count).map(ShardId::tuple);
     let responses = try_join_all(shards.map(|shard| admin.request(shard, request.clone()))).await?;
-    Ok(responses.iter().try_fold(LastCall::default(), |frontier, response| match response {
-        Response::Gathered(row) => {
-            Some(std::cmp::max_by_key(frontier, row.last_call, |it| it.sequence))
-        }
+    Ok(responses.iter().try_fold(Sequence(0), |frontier, response| match response {
+        Response::Gathered(row) => Some(frontier.max(row.last_call.sequence)),
         _ => None,
     }))
 }

@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -16,13 +15,12 @@ use tuplelog_transport::Dialer;
 use crate::agent_directory::{get_agent_directory, read_last_open, report_open};
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
-use crate::lost_assignment::check_assignment;
 use crate::options::{GroupPosition, WorkerEnvironment};
 use crate::restart_file::{
     PredecessorWait, RestartFileReader, RestartFiles, SHARED_LIST_DIRECTORY,
 };
 use crate::session_driver::{Progress, SessionDriver};
-use crate::{ArgumentError, CheckpointBuffer, Error, Result, closed_handles};
+use crate::{ArgumentError, CheckpointBuffer, Error, Result};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
 ///
@@ -67,29 +65,13 @@ impl fmt::Debug for AsyncProcess {
     }
 }
 
-impl Drop for AsyncProcess {
-    fn drop(&mut self) {
-        self.record_close(std::thread::panicking());
-    }
-}
-
-/// Whether this OS process has opened a further handle of a worker.
-static HAS_FURTHER_HANDLE: AtomicBool = AtomicBool::new(false);
-
-pub(crate) fn is_checkpoint_due(session: &Session) -> bool {
-    crate::finished_handles::refresh_stored_bytes(session);
-    session.is_checkpoint_due(Instant::now())
-        && !(HAS_FURTHER_HANDLE.load(Ordering::Relaxed) && session.try_postpone_checkpoint())
-}
-
 impl AsyncProcess {
     pub(crate) async fn open(
         dialer: Dialer,
-        mut options: SessionOptions,
-        WorkerEnvironment { group_position, agent_socket }: WorkerEnvironment,
+        options: SessionOptions,
+        WorkerEnvironment { group_position, agent_socket, replay_reporter }: WorkerEnvironment,
         has_shared_runtime: bool,
     ) -> Result<Self> {
-        check_assignment(dialer.cluster().cluster_id(), &options)?;
         let shared_list_directory = (dialer.cluster().get_rendezvous_directory())
             .filter(|_| options.mode == OpenMode::Recover)
             .map(|directory| directory.join(SHARED_LIST_DIRECTORY));
@@ -97,20 +79,18 @@ impl AsyncProcess {
         let is_read_only_replay = options.mode == OpenMode::ReadOnlyReplay;
         let is_writable = !is_read_only_replay && options.standby.is_none();
         let read_last_open = if options.worker.is_some() { read_last_open } else { || None };
-        options.is_reopened = closed_handles::record_open_start(&options);
-        let is_further_handle = options.worker.is_some() && options.assignment.is_none();
-        HAS_FURTHER_HANDLE.fetch_or(is_further_handle, Ordering::Relaxed);
-        if is_read_only_replay {
-            options.awaited_calls = crate::replay_result::read_awaited_calls();
-        }
-        crate::standby_handles::prepare_open();
         let session = Session::with_last_open_reader(options, Instant::now(), read_last_open)?;
-        let driver = SessionDriver::start(dialer, agent_socket, session, has_shared_runtime);
+        let driver = SessionDriver::start(
+            dialer,
+            agent_socket,
+            replay_reporter,
+            session,
+            has_shared_runtime,
+        );
         let restored_checkpoint =
             driver.run(|_| Ok(()), |_, progress| progress.opened.take()).await?;
         let (id, incarnation) = {
             let state = driver.lock();
-            closed_handles::record_open(state.session());
             report_open(state.session());
             (state.session().process_id(), state.session().incarnation())
         };
@@ -141,11 +121,6 @@ impl AsyncProcess {
         }
     }
 
-    /// Tells the `finish` of the worker's own process whether this handle has crashed.
-    pub(crate) fn record_close(&self, is_unwinding: bool) {
-        self.inspect_session(|session| closed_handles::record_end(session, is_unwinding));
-    }
-
     pub(crate) fn finish_withdrawal(&self) -> Option<impl Future<Output = ()> + Send + use<>> {
         let driver = self.driver.get().ok()?;
         if self.exchange_start.is_some() {
@@ -172,20 +147,28 @@ impl AsyncProcess {
         call: Call,
         convert: impl FnOnce(CallOutput) -> Option<T>,
     ) -> Result<T> {
-        let start = |session: &mut Session| {
-            if call == Call::Finish {
-                crate::finished_handles::prepare_finish(session);
-                closed_handles::prepare_finish(session);
-            }
-            if call == Call::Finish
-                && let Err(error) = closed_handles::check_finish(session)
-            {
-                session.fail(error);
-            }
-            session.start_call(Instant::now(), call)
-        };
+        let start = |session: &mut Session| session.start_call(Instant::now(), call);
         let output = self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         Ok(convert(output).expect("a session completes each call with the documented output"))
+    }
+
+    pub(crate) async fn run_finish(&mut self) -> Result<()> {
+        if std::thread::panicking() {
+            return self.refuse_finish();
+        }
+        self.run_call(Call::Finish, crate::calls::expect_done).await?;
+        self.confirm_restores()
+    }
+
+    /// A program that is unwinding its stack has not completed its work, whatever its destructors call.
+    pub(crate) fn refuse_finish(&mut self) -> Result<()> {
+        let driver = self.driver.get()?;
+        driver.fail_session(Error::Configuration(format!(
+            "`finish` of process {:?} was called while an exception or a panic unwinds the stack; \
+             call it at the end of the work, and only close the handle in a destructor",
+            self.identity.name
+        )));
+        driver.lock().session().failure().cloned().map_or(Ok(()), Err)
     }
 
     /// A corrected program may have no collective where the log has an aborted one.
@@ -317,10 +300,8 @@ impl AsyncProcess {
             let start = |session: &mut Session| session.start_promotion(Instant::now());
             self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         }
-        let start = |session: &mut Session| {
-            crate::finished_handles::record_checkpoint(session);
-            session.start_checkpoint(Instant::now(), data, durability)
-        };
+        let start =
+            |session: &mut Session| session.start_checkpoint(Instant::now(), data, durability);
         let get_result = |id: &Option<CheckpointId>, progress: &mut Progress| {
             let is_committed = id.is_none_or(|id| id <= progress.committed_checkpoint);
             (is_committed || durability == Durability::Eventual).then_some(())

@@ -1,7 +1,7 @@
 //! The calls and accessors of a process, written once for both kinds of handle.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
@@ -193,13 +193,11 @@ define_calls! {
         }
     }
 
-    /// Ends the logical process, and frees its log and checkpoints. Its name cannot be opened again.
+    /// Declares the work of this stream complete. A worker is finished once all its streams are, and it
+    /// exits with 0; any other end restarts it. An external process finishes at once, which frees its
+    /// log. The name of a finished process cannot be opened again. A `finish` during a panic fails.
     fn finish() -> () {
-        async {
-            crate::closed_handles::forget_finished_handles(process).await;
-            process.run_call(Call::Finish, expect_done).await?;
-            process.confirm_restores()
-        }
+        process.run_finish()
     }
 }
 
@@ -322,7 +320,7 @@ macro_rules! define_accessors {
             pub fn is_checkpoint_due(&self) -> bool {
                 let process = self.as_async();
                 process.exchange_start.is_none()
-                    && process.inspect_session(crate::async_process::is_checkpoint_due)
+                    && process.inspect_session(|session| session.is_checkpoint_due(Instant::now()))
             }
 
             /// Returns whether the handle belongs to a standby, and has yet to be promoted. The
@@ -396,7 +394,7 @@ fn create_read(template: &Template, timeout: Option<Duration>) -> Call {
     Call::Read { template: template.clone(), timeout }
 }
 
-fn expect_done(output: CallOutput) -> Option<()> {
+pub(crate) fn expect_done(output: CallOutput) -> Option<()> {
     matches!(output, CallOutput::Done).then_some(())
 }
 

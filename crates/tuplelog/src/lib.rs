@@ -41,21 +41,17 @@ mod async_process;
 mod background_thread;
 mod calls;
 mod checkpoint_buffer;
-mod closed_handles;
 #[doc(hidden)]
 pub mod collectives;
-mod finished_handles;
 mod fork;
 mod host_program;
-mod lost_assignment;
 mod options;
-mod os_process;
 mod process;
 mod replay_result;
 #[doc(hidden)]
 pub mod restart_file;
 mod session_driver;
-mod standby_handles;
+mod standby;
 mod variables;
 
 #[doc(hidden)]
@@ -63,8 +59,6 @@ pub use array_order::iterate_in_other_order;
 pub use async_process::AsyncProcess;
 pub use bytes::Bytes;
 pub use checkpoint_buffer::CheckpointBuffer;
-#[doc(hidden)]
-pub use closed_handles::record_program_crash;
 pub use collectives::{Group, Reduction, ResultLayout};
 #[doc(hidden)]
 pub use fork::defer_fork;

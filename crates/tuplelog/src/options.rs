@@ -19,7 +19,8 @@ use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
 use crate::agent_directory::{check_agent_directory, is_promoted};
 use crate::fork::ProcessLocal;
-use crate::standby_handles::end_standby;
+use crate::replay_result::ReplayReporter;
+use crate::standby::end_standby;
 use crate::{AsyncProcess, Error, Process, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,11 +29,19 @@ pub(crate) struct GroupPosition {
     pub size: u32,
 }
 
+/// The index of a stream, and the number of streams of its worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct StreamPosition {
+    pub index: u32,
+    pub count: u32,
+}
+
 /// What an agent has told the worker that it started for this process.
 #[derive(Debug)]
 pub(crate) struct WorkerEnvironment {
     pub group_position: Option<GroupPosition>,
     pub agent_socket: Option<PathBuf>,
+    pub replay_reporter: Option<ReplayReporter>,
 }
 
 /// Returns whether a blocked call must stop.
@@ -51,7 +60,8 @@ pub struct OpenOptions {
     name: Option<String>,
     space_settings: SpaceSettings,
     deadline: Option<Duration>,
-    mode: Option<OpenMode>,
+    mode: OpenMode,
+    is_external: bool,
     copy_target: Option<CopyTarget>,
     interrupt_hook: Option<InterruptHook>,
     dialer: Arc<OnceLock<ProcessLocal<Dialer>>>,
@@ -110,18 +120,31 @@ impl OpenOptions {
         Self { deadline: Some(deadline), ..self }
     }
 
-    /// Chooses between becoming the process and a read-only replay of its log. The default is a
-    /// read-only replay if `TUPLELOG_READ_ONLY_REPLAY` is set.
+    /// Allows a worker to open a process that is no part of it. Nothing restarts, replays or suspends
+    /// that process with the worker, so its calls are an effect outside the log, like a file.
+    #[must_use]
+    pub fn external(self, is_external: bool) -> Self {
+        Self { is_external, ..self }
+    }
+
+    /// Opens the process only to read its checkpoint and to replay its log, which fences and changes
+    /// nothing. A call past the end of the log fails with [`Error::ReplayComplete`].
+    #[must_use]
+    pub fn read_only(self, is_read_only: bool) -> Self {
+        self.mode(if is_read_only { OpenMode::ReadOnlyReplay } else { OpenMode::Recover })
+    }
+
+    /// Like [`read_only`](Self::read_only). Under `tuplelog process replay` every open is read-only.
     #[must_use]
     pub fn mode(self, mode: OpenMode) -> Self {
-        Self { mode: Some(mode), ..self }
+        Self { mode, ..self }
     }
 
     /// For `job branch`: writes a copy to the reserved `space`, as part of no worker.
     #[doc(hidden)]
     #[must_use]
     pub fn copy_target(self, space: SpaceId, last_call: LastCall) -> Self {
-        Self { copy_target: Some(CopyTarget { space, last_call }), ..self }
+        Self { copy_target: Some(CopyTarget { space, last_call }), ..self.external(true) }
     }
 
     /// Makes a blocking open or call invoke `is_interrupted` on the calling thread about every
@@ -185,66 +208,109 @@ impl OpenOptions {
             .is_none_or(|id| Some(id) == agent_id.or_else(|| read_id(default_path.as_ref()?)))
     }
 
+    /// Refuses what a worker opens beside its own process without [`Self::external`].
+    fn check_own_process(&self, variables: &Variables<'_>) -> Result<()> {
+        let find_other = |name: &Option<String>, variable| {
+            name.clone().filter(|name| Some(name) != variables(variable).as_ref())
+        };
+        let target = if let Some(name) = find_other(&self.name, environment::PROCESS) {
+            format!("process {name:?}")
+        } else if let Some(space) = find_other(&self.space, environment::SPACE) {
+            format!("space {space:?}")
+        } else if !self.is_cluster_of_agent(variables) {
+            "another cluster".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(Error::Configuration(format!(
+            "the worker of process {:?} cannot open {target}, which its recovery would not cover; \
+             declare a `stream_count` and open a `stream`, `spawn` another worker, or set \
+             `external` for a process that nothing recovers with this worker",
+            variables(environment::PROCESS).unwrap_or_default()
+        )))
+    }
+
+    /// A replay and a standby run beside the live worker, whose external processes they must not change.
+    fn check_external_write(variables: &Variables<'_>) -> Result<()> {
+        if variables(environment::READ_ONLY_REPLAY).is_some() {
+            return Err(Error::Configuration(format!(
+                "`process replay` changes nothing, so an external process can only be opened \
+                 `read_only`; omit its calls while {} is set",
+                environment::READ_ONLY_REPLAY
+            )));
+        }
+        if let Some(path) = find_standby_file(variables) {
+            end_standby(&path, "it cannot open an external process");
+        }
+        Ok(())
+    }
+
     fn resolve_session(
         &self,
         variables: &Variables<'_>,
     ) -> Result<(SessionOptions, WorkerEnvironment)> {
-        let variables = &|name: &str| variables(name).filter(|_| self.copy_target.is_none());
-        let (default_space, default_name) =
-            (variables(environment::SPACE), variables(environment::PROCESS));
-        let space = self.space.as_ref().or(default_space.as_ref());
-        let name = self.name.as_ref().or(default_name.as_ref());
-        // A worker may open further processes, and those are not the one that its agent assigned.
-        let is_own_process = (space, name) == (default_space.as_ref(), default_name.as_ref());
-        let own_variables = |variable: &str| variables(variable).filter(|_| is_own_process);
-        // No process of a standby may be changed before the promotion, whatever its name.
-        let is_standby =
-            variables(environment::STANDBY_FILE).is_some_and(|path| !is_promoted(path.as_ref()));
-        let rank = parse_variable(&own_variables, environment::RANK)?;
-        let size = parse_variable(&own_variables, environment::SIZE)?;
+        let is_in_worker = [environment::ASSIGNMENT, environment::REPLAY_RESULT_FILE]
+            .into_iter()
+            .any(|variable| variables(variable).is_some());
+        let space = self.space.clone().or_else(|| variables(environment::SPACE));
+        let space = space.ok_or_else(|| describe_missing("space", environment::SPACE))?;
+        if self.is_external && is_in_worker && self.name.is_none() {
+            let message = "an external process needs a `name` other than that of the worker";
+            return Err(Error::Configuration(message.into()));
+        }
+        let name = self.name.clone().or_else(|| variables(environment::PROCESS));
+        let name = name.ok_or_else(|| describe_missing("process name", environment::PROCESS))?;
+        match (self.is_external, self.mode) {
+            (false, _) if is_in_worker => self.check_own_process(variables)?,
+            (true, OpenMode::Recover) => Self::check_external_write(variables)?,
+            _ => {}
+        }
+        let is_default_process = variables(environment::SPACE).as_ref() == Some(&space)
+            && variables(environment::PROCESS).as_ref() == Some(&name);
+        let process_variables = |variable: &str| variables(variable).filter(|_| is_default_process);
+        // An external or read-only handle has no tie to the worker.
+        let is_worker = !self.is_external && self.mode == OpenMode::Recover;
+        let worker_variables = |variable: &str| process_variables(variable).filter(|_| is_worker);
+        let rank = parse_variable(&process_variables, environment::RANK)?;
+        let size = parse_variable(&process_variables, environment::SIZE)?;
+        let stream = StreamPosition { index: 0, count: 1 };
         // Not from a generator in memory, whose state the children of a fork would share.
         let seed = getrandom::u64().map_err(|cause| Error::Configuration(cause.to_string()))?;
-        let default_mode =
-            variables(environment::READ_ONLY_REPLAY).map(|_| OpenMode::ReadOnlyReplay);
-        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
-        let peer_config = PeerCheckpointConfig::new(unix_time);
+        let is_replay = variables(environment::READ_ONLY_REPLAY).is_some();
+        let peer_config = PeerCheckpointConfig::new(UNIX_EPOCH.elapsed().unwrap_or_default());
         let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
-        let launch_time = parse_variable(&own_variables, environment::LAUNCH_TIME)?;
-        let agent_socket = (variables(environment::AGENT_SOCKET).map(PathBuf::from))
-            .filter(|path| self.is_cluster_of_agent(variables) && check_agent_directory(path));
+        let launch_time = parse_variable(&worker_variables, environment::LAUNCH_TIME)?;
+        let agent_socket = (worker_variables(environment::AGENT_SOCKET).map(PathBuf::from))
+            .filter(|path| check_agent_directory(path));
         let has_peer_checkpoints = agent_socket.is_some()
             && parse_variable(variables, environment::PEER_CHECKPOINTS)?.unwrap_or(true);
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let worker_assignment = parse_variable::<AssignmentId>(variables, environment::ASSIGNMENT)?
-            .filter(|_| self.is_cluster_of_agent(variables));
+        let assignment =
+            parse_variable::<AssignmentId>(&worker_variables, environment::ASSIGNMENT)?;
         let options = SessionOptions {
             location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
-            assignment: worker_assignment.filter(|_| is_own_process),
-            worker: worker_assignment,
-            standby: worker_assignment.filter(|_| is_standby),
-            mode: self.mode.or(default_mode).unwrap_or_default(),
+            assignment,
+            worker: assignment,
+            standby: assignment.filter(|_| find_standby_file(variables).is_some()),
+            mode: if is_replay { OpenMode::ReadOnlyReplay } else { self.mode },
             has_agent: agent_socket.is_some(),
             peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
-            deadline: self.deadline.or(default_mode.map(|_| REPLAY_DEADLINE)),
+            deadline: self.deadline.or(is_replay.then_some(REPLAY_DEADLINE)),
             copy_target: self.copy_target,
             time_since_launch: now.saturating_sub(launch_time.map_or(now, Duration::from_millis)),
-            ..SessionOptions::new(
-                space.ok_or_else(|| describe_missing("space", environment::SPACE))?,
-                name.ok_or_else(|| describe_missing("process name", environment::PROCESS))?,
-                seed,
-            )
+            ..SessionOptions::new(space, name, seed)
         };
-        // Another cluster cannot promote a standby, and the open would fence the handle of its original.
-        if let Some(path) = variables(environment::STANDBY_FILE).filter(|_| is_standby)
-            && options.mode == OpenMode::Recover
-            && !self.is_cluster_of_agent(variables)
-        {
-            end_standby(path.as_ref(), "it cannot open a process in another cluster");
-        }
         let group_position = rank.zip(size).map(|(rank, size)| GroupPosition { rank, size });
-        Ok((options, WorkerEnvironment { group_position, agent_socket }))
+        let replay_reporter = worker_variables(environment::REPLAY_RESULT_FILE)
+            .map(|path| ReplayReporter::new(path.into(), stream));
+        Ok((options, WorkerEnvironment { group_position, agent_socket, replay_reporter }))
     }
+}
+
+/// Returns the file of a standby that has yet to be promoted.
+fn find_standby_file(variables: &Variables<'_>) -> Option<PathBuf> {
+    variables(environment::STANDBY_FILE).map(PathBuf::from).filter(|path| !is_promoted(path))
 }
 
 /// The default deadline under `tuplelog process replay`, for which a user is waiting.
@@ -308,14 +374,29 @@ mod tests {
             assert_eq!(session.assignment.map(|id| (id.process.0, id.epoch.0)), Some((7, 3)));
             assert_eq!(worker.group_position, Some(GroupPosition { rank: 7, size: 8 }));
         }
-        for options in [OpenOptions::new().name("observer"), OpenOptions::new().space("other")] {
-            let (session, worker) = options.resolve_session(&read_worker_variable).unwrap();
-            assert_eq!((session.assignment, worker.group_position), (None, None));
+        for options in
+            [OpenOptions::new().name("observer").external(true), OpenOptions::new().read_only(true)]
+        {
+            let (session, _) = options.resolve_session(&read_worker_variable).unwrap();
+            assert_eq!(session.assignment, None);
         }
     }
 
     #[test]
-    fn every_handle_is_a_standby_until_the_standby_file_is_removed() {
+    fn worker_is_refused_another_name_or_space_unless_it_is_external() {
+        for options in [OpenOptions::new().name("other"), OpenOptions::new().space("other")] {
+            let error = options.resolve_session(&read_worker_variable).unwrap_err().to_string();
+            assert!(
+                ["\"other\"", "`stream`", "`external`"].iter().all(|word| error.contains(word))
+            );
+            let options = options.name("other").external(true);
+            let (_, worker) = options.resolve_session(&read_worker_variable).unwrap();
+            assert_eq!(worker.group_position, None);
+        }
+    }
+
+    #[test]
+    fn worker_is_a_standby_until_the_standby_file_is_removed() {
         for (file_name, is_standby) in
             [("Cargo.toml", true), ("hidden/file", true), ("removed", false)]
         {
@@ -325,10 +406,8 @@ mod tests {
                 }
                 _ => read_worker_variable(variable),
             };
-            for options in [OpenOptions::new(), OpenOptions::new().name("observer")] {
-                let (session, _) = options.resolve_session(&variables).unwrap();
-                assert_eq!(session.standby.is_some(), is_standby, "{file_name}");
-            }
+            let (session, _) = OpenOptions::new().resolve_session(&variables).unwrap();
+            assert_eq!(session.standby.is_some(), is_standby, "{file_name}");
         }
     }
 
@@ -339,7 +418,7 @@ mod tests {
             _ => read_worker_variable(variable),
         };
         let get_deadline = |options: OpenOptions, variables: &Variables| {
-            options.resolve_session(variables).unwrap().0.deadline.map(|it| it.as_secs())
+            options.resolve_session(variables).unwrap().0.deadline.as_ref().map(Duration::as_secs)
         };
         assert_eq!(get_deadline(OpenOptions::new(), &variables), Some(60));
         let options = OpenOptions::new().deadline(Duration::from_secs(5));

@@ -73,10 +73,10 @@ impl Process {
         self.process.fail_session(Error::Interrupted);
     }
 
-    /// Does what a drop during a panic does. A binding calls it before an exception closes the handle.
+    /// Fails the handle instead of a `finish` that an exception causes, as in a destructor.
     #[doc(hidden)]
-    pub fn record_exception(&self) {
-        self.process.record_close(true);
+    pub fn refuse_finish(&mut self) -> Result<()> {
+        self.process.refuse_finish()
     }
 
     /// Returns the fatal error of the handle, if it has one.

@@ -12,18 +12,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::task::JoinHandle;
 use tracing::subscriber::NoSubscriber;
-use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::job::environment;
-use tuplelog_session::{CallOutput, Event, OpenMode, Session};
+use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
 use crate::agent_directory::{report_open, report_promotion};
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
-use crate::replay_result::{self, append_replay_result};
-use crate::standby_handles::ReplayRegistration;
-use crate::{Error, Result, closed_handles, finished_handles};
+use crate::replay_result::ReplayReporter;
+use crate::{Error, Result};
 
 /// How long closing a handle waits for the withdrawal of its call: the lowest deadline. Afterwards
 /// the leader withdraws the call, when it sees the connection close or starts its term.
@@ -43,11 +41,7 @@ pub(crate) struct State {
     driver: Driver<Session>,
     agent_link: Option<AgentLink>,
     progress: Progress,
-    replay_registration: ReplayRegistration,
-    /// The last call that `tuplelog process replay` awaits, until this further handle has repeated it.
-    awaited_call: Option<LastCall>,
-    /// Whether this is the process of that command, and has yet to report its frontier.
-    must_report_frontier: bool,
+    replay_reporter: Option<ReplayReporter>,
     is_caller_polling: bool,
     background_waker: Option<Waker>,
 }
@@ -72,19 +66,11 @@ impl State {
         }
     }
 
-    fn update_replay_registration(&mut self) {
-        self.replay_registration.update_session(self.driver.endpoint_mut());
-    }
-
     fn poll(&mut self, context: &mut Context<'_>) {
         if let Some(link) = &mut self.agent_link {
             link.deliver_events(&mut self.driver);
         }
-        // The stall monitor wakes a session that is in a call twice a second.
-        closed_handles::fail_orphaned_call(self.driver.endpoint_mut());
-        closed_handles::fence_replaced_call(self.driver.endpoint_mut());
         let outcome = self.driver.poll(context);
-        self.update_replay_registration();
         let session = self.driver.endpoint_mut();
         if let Some(link) = &mut self.agent_link {
             link.send_requests(session);
@@ -106,32 +92,21 @@ impl State {
             match event {
                 Event::Opened { restored_checkpoint } => {
                     self.progress.opened = Some(restored_checkpoint);
-                    self.must_report_frontier = session.options().mode == OpenMode::ReadOnlyReplay
-                        && replay_result::is_replayed_process(session.options());
-                    self.awaited_call =
-                        session.options().awaited_calls.get(&session.process_id()).copied();
+                    self.replay_reporter.iter_mut().for_each(ReplayReporter::record_open);
                 }
                 Event::Promoted => report_promotion(),
                 Event::CallCompleted(output) => {
                     if session.is_finished() {
-                        closed_handles::record_finish(session);
-                        finished_handles::record_finish(session);
                         report_open(session);
                     }
                     self.progress.output = Some(output);
                 }
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
-                Event::Failed(error) => {
-                    closed_handles::record_end(session, false);
-                    if let Err(cause) = append_replay_result(session.options(), &error) {
-                        report_warning(&format!("cannot report the result of the replay: {cause}"));
-                    }
-                    self.progress.failure = Some(error);
-                }
+                Event::Failed(error) => self.progress.failure = Some(error),
             }
-            self.must_report_frontier =
-                self.must_report_frontier && !replay_result::report_own_frontier(session);
-            self.awaited_call.take_if(|call| replay_result::report_replay_progress(session, *call));
+        }
+        if let Some(reporter) = &mut self.replay_reporter {
+            reporter.report_progress(session);
         }
     }
 }
@@ -169,6 +144,7 @@ impl SessionDriver {
     pub fn start(
         dialer: Dialer,
         agent_socket: Option<PathBuf>,
+        replay_reporter: Option<ReplayReporter>,
         session: Session,
         has_shared_runtime: bool,
     ) -> Self {
@@ -177,9 +153,7 @@ impl SessionDriver {
             driver: Driver::new(dialer, session),
             agent_link: agent_socket.map(|path| AgentLink::start(path, pool.clone())),
             progress: Progress::default(),
-            replay_registration: ReplayRegistration::default(),
-            awaited_call: None,
-            must_report_frontier: false,
+            replay_reporter,
             is_caller_polling: false,
             background_waker: None,
         }));
@@ -204,7 +178,6 @@ impl SessionDriver {
     pub fn fail_session(&self, error: Error) {
         let mut state = self.lock();
         state.session_mut().fail(error);
-        closed_handles::record_end(state.session(), false);
         if let Some(waker) = &state.background_waker
             && state.session().is_withdrawing()
         {
@@ -213,26 +186,33 @@ impl SessionDriver {
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
-        let state = lock_state(&self.state);
-        state.session().set_finished_handle_bytes(finished_handles::get_stored_bytes());
-        state
+        lock_state(&self.state)
+    }
+
+    /// Like [`Self::run_stream`], but the end of a replayed log waits for the other streams.
+    pub async fn run<S, T>(
+        &self,
+        start: impl FnOnce(&mut Session) -> Result<S>,
+        get_result: impl FnMut(&S, &mut Progress) -> Option<T>,
+    ) -> Result<T> {
+        let result = self.run_stream(start, get_result).await;
+        if matches!(result, Err(Error::ReplayComplete { .. })) {
+            // The box keeps the future of every call small.
+            Box::pin(self.wait_for_replayed_streams()).await;
+        }
+        result
     }
 
     /// Calls `start`, and then does the I/O of the session in the calling task until `get_result`
     /// returns a value. Dropping the future in between fails the session.
-    pub async fn run<S, T>(
+    pub async fn run_stream<S, T>(
         &self,
         start: impl FnOnce(&mut Session) -> Result<S>,
         mut get_result: impl FnMut(&S, &mut Progress) -> Option<T>,
     ) -> Result<T> {
         let started = {
             let mut state = self.lock();
-            state.update_replay_registration();
-            let started = start(state.driver.endpoint_mut());
-            if state.session().failure().is_some() {
-                closed_handles::record_end(state.session(), false);
-            }
-            let started = started?;
+            let started = start(state.driver.endpoint_mut())?;
             state.is_caller_polling = true;
             started
         };
@@ -257,11 +237,15 @@ impl SessionDriver {
             tokio::task::yield_now().await;
         }
         guard.is_complete = true;
-        if matches!(result, Err(Error::ReplayComplete { .. })) {
-            // The box keeps the future of every call small.
-            Box::pin(replay_result::wait_for_further_handles()).await;
-        }
         result
+    }
+
+    /// Under `tuplelog process replay`, waits until every stream has repeated its log or one has failed.
+    async fn wait_for_replayed_streams(&self) {
+        let wait = self.lock().replay_reporter.as_ref().map(ReplayReporter::wait_for_all_streams);
+        if let Some(wait) = wait {
+            wait.await;
+        }
     }
 
     /// If the session is withdrawing a call, returns a future that does the I/O for that.

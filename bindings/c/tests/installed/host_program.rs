@@ -46,21 +46,6 @@ fn variable_that_is_added_again_after_a_call_replaces_its_value() {
 
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
-fn worker_is_restarted_after_each_error_of_a_further_handle() {
-    for program in ["exception-cpp", "arguments-fortran"] {
-        let cluster = TestCluster::start();
-        let mut command = cluster.create_case_command("../prefix/bin/tuplelog", "run");
-        command.args(["run", "--space", "test", "--"]).current_dir(cluster.0.directory());
-        command.arg(BUILD_DIRECTORY.join("programs").join(program)).arg("further-handle");
-
-        Program::start(&mut command).expect_success();
-
-        wait_for_tuple(&mut cluster.open_process(), &template!["result"]);
-    }
-}
-
-#[test]
-#[ignore = "run it with `cargo xtask bindings`"]
 fn float_traps_do_not_fire_in_python() {
     const SCRIPT: &str = "import ctypes, tuplelog
 math_library = ctypes.CDLL('libm.so.6')
@@ -113,19 +98,12 @@ fn program_that_is_killed_before_its_open_is_restarted_although_its_launcher_exi
     let cluster = TestCluster::start();
     for library in ["shared", "static"] {
         let program = format!("programs/initialization-{library}");
-        for (case, script, is_opened) in [
-            ("killed", format!("{program} kill-once | cat"), true),
-            ("unopened", format!("{program} | cat"), false),
-        ] {
-            fs::write(BUILD_DIRECTORY.join("kill-once"), "").unwrap();
-            let mut command = cluster.create_command("../prefix/bin/tuplelog", "run");
-            command.args(["run", "--space", &format!("{case}-{library}")]);
-            command.args(["--", "sh", "-c", &script]).current_dir(&*BUILD_DIRECTORY);
+        fs::write(BUILD_DIRECTORY.join("kill-once"), "").unwrap();
+        let mut command = cluster.create_command("../prefix/bin/tuplelog", "run");
+        command.args(["run", "--space", library, "--", "sh", "-c"]).current_dir(&*BUILD_DIRECTORY);
+        command.arg(format!("{program} kill-once | cat"));
 
-            let output = Program::start(&mut command).expect_success();
-
-            assert_eq!(output.contains("opened"), is_opened, "{script}: {output}");
-        }
+        assert!(Program::start(&mut command).expect_success().contains("opened"));
     }
 }
 

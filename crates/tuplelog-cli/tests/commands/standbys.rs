@@ -4,7 +4,6 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tuplelog::{Error, OpenOptions, template, tuple};
 use tuplelog_local::{LocalOptions, Signal};
 use tuplelog_protocol::cluster::ClusterSettings;
 
@@ -189,7 +188,7 @@ fn standby_changes_nothing_in_a_second_cluster() {
     let (cluster, second) = (TestCluster::start(3), TestCluster::start(0));
     let path = cluster.0.directory().join("standby");
     let script = r#"if [ -n "$TUPLELOG_STANDBY_FILE" ]; then
-        TUPLELOG_CLUSTER=$2 "$1" tuple put second 2> "$0.error"; touch "$0.continued"
+        TUPLELOG_CLUSTER=$2 "$1" tuple put --external second 2> "$0.error"; touch "$0.continued"
     fi; shift 2; exec "$@""#;
     let mut command = cluster.build_command("run --space test --standby -- sh -c");
     command.arg(script).arg(&path).arg(EXECUTABLE).arg(second.0.cluster_file());
@@ -260,101 +259,4 @@ fn closed_worker_gets_a_standby_only_when_it_dies_whatever_its_agent_does() {
         worker.handle.send_signal(Signal::KILL);
         wait_until("a standby runs", || started_path.exists().then_some(()));
     }
-}
-
-/// Several times as long as a promotion takes.
-const REPLAY_DURATION: Duration = Duration::from_secs(3);
-
-/// A standby stops within the log of its own process, and creates the file `MARKER`.
-#[test]
-#[ignore = "this is the worker of another test"]
-fn run_worker_with_finished_and_blocked_handles() {
-    let mut process = tuplelog::open().unwrap();
-    let open_handle = |name| OpenOptions::new().name(name).open();
-    let mut loader = open_handle("loader").unwrap();
-    if loader.restored_checkpoint().is_none() {
-        loader.put(tuple!["input"]).unwrap();
-    }
-    loader.checkpoint_and_wait(vec![1]).unwrap();
-    loader.finish().unwrap();
-    assert!(matches!(open_handle("loader"), Err(Error::AlreadyFinished { .. })));
-    let mut listener = open_handle("listener").unwrap();
-    let mut stage = open_handle("stage").unwrap();
-    stage.checkpoint_and_wait(vec![2]).unwrap();
-    let thread = std::thread::spawn(move || {
-        listener.take(&template!["stop"]).unwrap();
-        listener.finish().unwrap();
-    });
-    if process.is_standby() {
-        std::thread::sleep(REPLAY_DURATION);
-        let marker_path = PathBuf::from(std::env::var("MARKER").unwrap());
-        std::fs::write(&marker_path, "").unwrap();
-        wait_until("the test has removed the file", || (!marker_path.exists()).then_some(()));
-    }
-    process.put(tuple!["step"]).unwrap();
-    thread.join().unwrap();
-    stage.finish().unwrap();
-    process.finish().unwrap();
-}
-
-#[test]
-fn neither_a_finished_nor_a_blocked_handle_promotes_a_standby_that_replays() {
-    let cluster = start_cluster();
-    let marker_path = cluster.0.directory().join("marker");
-    let mut command = cluster.build_command("run --space test --standby -- env");
-    command.arg(format!("MARKER={}", marker_path.display())).arg(std::env::current_exe().unwrap());
-    let job = Background::spawn(command.args([
-        "--exact",
-        "standbys::run_worker_with_finished_and_blocked_handles",
-        "--ignored",
-    ]));
-    let mut observer = cluster.open_process("observer");
-    observer.read(&template!["step"]).unwrap();
-    let get_agent = || cluster.get_json("process inspect worker-0")["agent"].clone();
-    let (agent, original) = (get_agent(), cluster.find_worker("worker-0"));
-
-    cluster.0.pause_node(agent.as_str().unwrap()).unwrap();
-    original.handle.send_signal(Signal::STOP);
-
-    wait_until("a standby replays", || marker_path.exists().then_some(()));
-    assert_eq!(get_agent(), agent);
-    std::fs::remove_file(&marker_path).unwrap();
-    wait_until("the listener has promoted the standby", || (get_agent() != agent).then_some(()));
-    original.handle.send_signal(Signal::CONT);
-    cluster.0.resume_node(agent.as_str().unwrap()).unwrap();
-    observer.put(tuple!["stop"]).unwrap();
-    job.expect_exit(0);
-}
-
-/// Skips a duplicate task when its name is refused. A standby crashes after that.
-#[test]
-#[ignore = "this is the worker of another test"]
-fn run_worker_with_a_duplicate_task() {
-    let mut process = tuplelog::open().unwrap();
-    let is_standby = process.is_standby();
-    let open_task = || OpenOptions::new().name("task").open();
-    if process.restored_checkpoint().is_none() {
-        open_task().unwrap().finish().unwrap();
-        process.put(tuple!["step"]).unwrap();
-        process.take(&template!["continue"]).unwrap();
-        process.checkpoint_and_wait(vec![1]).unwrap();
-    }
-    assert!(matches!(open_task(), Err(Error::AlreadyFinished { .. })));
-    assert!(!is_standby, "the promoted standby crashes");
-    process.finish().unwrap();
-}
-
-#[test]
-fn successor_of_a_promoted_standby_gets_the_same_refusal_of_a_finished_name() {
-    let cluster = start_cluster();
-    let mut command = cluster.build_command("run --space test --standby --");
-    command.arg(std::env::current_exe().unwrap());
-    let test_name = "standbys::run_worker_with_a_duplicate_task";
-    let job = Background::spawn(command.args(["--exact", test_name, "--ignored"]));
-    cluster.expect_exit("tuple read --space test step", 0);
-
-    cluster.0.kill_rack(&find_agent(&cluster).replace("agent", "rack")).unwrap();
-
-    cluster.expect_exit("tuple put --space test continue", 0);
-    job.expect_exit(0);
 }

@@ -49,18 +49,13 @@ pub mod environment {
     pub const LAST_OPEN_FILE: &str = "TUPLELOG_LAST_OPEN_FILE";
     /// If set, `open` replays the recorded log without fencing the process or changing anything.
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
-    /// A file to which each handle appends the error that ended it, or, for the end of the log of
-    /// [`PROCESS`], [`REPLAY_COMPLETE_LINE`](super::REPLAY_COMPLETE_LINE). See [`crate::replay_report`].
+    /// A file to which each stream appends its progress in a replay; see [`crate::replay_report`].
     pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
 }
 
 /// Starts the warning of a promoted standby that cannot remove its [`environment::STANDBY_FILE`]. Its
 /// shim takes these words in the output as the same signal.
 pub const PROMOTION_WARNING: &str = "this standby was promoted, but cannot remove";
-
-/// What the handle of the replayed process writes to [`environment::REPLAY_RESULT_FILE`] at the end of
-/// its log.
-pub const REPLAY_COMPLETE_LINE: &str = "complete";
 
 /// Returns the entry in the environment of a shim that names the process of its worker.
 pub fn format_shim_process(cluster_id: &str, space: &str, name: &str) -> String {
