@@ -1,0 +1,91 @@
+# Faults that are outside the model
+
+**Problem.** Five known wrong answers had an argument that no design can end them, and were to become
+[assumptions](../docs/concepts/guarantees.md#assumptions). A model that had not written those arguments attacked each in two ways: with a
+design that detects or refuses the case, and with an execution that needs only crashes, pauses and partitions.
+
+| Case | Verdict |
+|---|---|
+| A checkpoint omits state, or has addresses | Holds. |
+| An exception of a Python signal handler tears the state | **Failed** for two forms that the client can see. Holds for a suppressed exception. |
+| gfortran's undefined `span` | Holds. |
+| A sole replica is restored from a live copy | Holds. |
+| A virtual machine is resumed from a snapshot | Holds for majority quorums, not for every protocol as was claimed. |
+| Directories are restored by hand | Holds, but the assumption must include the former replicas of a shard. |
+
+## An incomplete checkpoint
+
+*Argument.* A correct program that rebuilds its pointers or omitted state passes the same bytes in the same calls.
+
+| Attack | Result |
+|---|---|
+| Restore every checkpoint in a second process, and compare its calls. | It doubles the computation, repeats output files, and misses a difference that reaches only those files. `process replay` does this on request. |
+| Save the address space, as CRIU does. | It ends the omission. But a checkpoint then fits only one executable, so `job update` and `job branch` are lost, and sockets of MPI need their own support. It is another product. |
+| A crash alone | It only reveals the omission. The program has broken its contract before. |
+
+## An exception of a signal handler
+
+*Argument.* It can fall between any two updates of the program's state, where no library runs.
+
+That shows that the *exception* is invisible. The *checkpoint* that follows it is a call of the library, which can look at its caller. And
+tuplelog itself sends SIGTERM, to a worker that is still assigned, whenever an agent stops. Two programs summed 8 tasks under release 0.6.0,
+with one `local stop` and `local start`:
+
+| Program | Result |
+|---|---|
+| The handler of SIGTERM calls `sys.exit`, and `except SystemExit` saves a checkpoint. | The sum was 7, and `run` exited with 0. |
+| The handler of SIGTERM saves a checkpoint itself. | The sum was 7, and `run` exited with 0. |
+
+Both are the usual way to survive a batch system, and the guard covered only `KeyboardInterrupt`. In the first, the exception is being handled at the
+checkpoint; in the second, the handler is on the stack. So these two are bugs, and not assumptions.
+
+Once the exception is suppressed, the interpreter keeps no trace of it. `signal.set_wakeup_fd` would show the signal, but `asyncio` replaces that
+descriptor, and a signal whose handler only sets a flag looks the same. Such a program is not deterministic between its calls, since its state depends on the
+instant of the signal. The same is true of a C or Fortran handler that saves a checkpoint.
+
+## The `span` of a Fortran pointer
+
+*Argument.* The caller computes the wrong elements, and the library receives a valid array.
+
+| Attack | Result |
+|---|---|
+| Repeat it without tuplelog. | With gfortran 12.2, at `-O0` and `-O2`, `sum(view(2:3, 1))` of `[1, 2, 3, 4]` was 2, and the same section of its target gave 5. |
+| tuplelog may itself return an array with an undefined `span`. | A search of the module found no allocation by `reshape`, `pack`, `spread`, `cshift`, `eoshift` or `matmul`. |
+| Refuse that compiler. | It would exclude the gfortran of every current enterprise distribution, and the program would still compute wrong values. |
+
+## A sole replica from a live copy
+
+*Argument.* One disk is a majority, and the copy equals the disk of a server that crashed at that time.
+
+| Attack | Result |
+|---|---|
+| Record the mark of the log outside the disk. | Before each acknowledgement, that is a second replica. At intervals, it narrows the window and ends nothing. |
+| Let clients carry the newest index that they saw. | They do for their last call. A client that has ended is no witness. |
+| Crashes and power losses alone | They lose only unsynced writes, which were not acknowledged. |
+
+## A resumed virtual machine
+
+*Argument.* A replica whose memory and disk go back equals a paused one, which must serve while another is down, "so no crash-tolerant protocol can refuse" it.
+
+The last clause is too strong. With 4 replicas and quorums of 3, any two quorums share two replicas, so one crash and one rollback are tolerated together.
+That takes a fourth rack and a third more disk, and a commit would no longer be that of a majority of 3. With 3 replicas, the quorums {A, B} and {B, C} share only B, and the argument holds.
+
+| Attack | Result |
+|---|---|
+| Compare the elapsed time of two peers, and verify a replica whose clock has stood still. | A hypervisor that advances the clock of its guest defeats it, and safety would depend on clocks. |
+| Read the generation id of the virtual machine. | Not every hypervisor has one, and Linux's `vmgenid` driver consumes it for its random generator. A notification would race with the first vote. |
+| Pauses alone | SIGSTOP and a suspended machine keep their state. A rollback takes an operator. |
+
+The second fault need not be a crash: it suffices that the replica that knows better is cut off for one election.
+
+## Directories that are restored by hand
+
+*Argument.* Older contents on a majority of a shard's disks destroy acknowledged writes, and equal a cluster that stopped at the time of the copy.
+
+| Attack | Result |
+|---|---|
+| Store the inode and birth time of the directory, and refuse a majority of copies. | It reveals `tar` and `cp` to a new directory, but no snapshot of a file system or a volume, and it refuses a cluster that was moved with `rsync`. It would be one more partial rule. |
+| Restore no current replica. | **This breaks the wording.** A shard has moved from {A, B, C} to {D, E, F}, and A, B and C are restored. No disk of the shard is overwritten, and both sets serve. They are a majority of an *earlier* membership, so the assumption must name those too. |
+| Return former replicas with intact disks. | Each has the membership change that follows its last entry, or is outvoted by one that has. This is a plain crash, which the simulator covers. |
+
+`restore` gives the copy a new cluster id, so neither set can reach the other.
