@@ -7,9 +7,11 @@ mod encoding;
 mod id_map;
 mod packed_set;
 mod paged_map;
+mod persistent_map;
 mod set_loader;
 
 pub use id_map::{DecodedIdMapChanges, IdMap, IdMapChanges};
 pub use packed_set::PackedSet;
 pub use paged_map::PagedMap;
+pub use persistent_map::{MapRange, PersistentMap};
 pub use set_loader::SetLoader;

@@ -31,6 +31,7 @@ mod standby_handles;
 mod standbys;
 mod supervision;
 mod suspensions;
+pub mod table;
 #[cfg(test)]
 mod tests;
 mod verification;
