@@ -51,7 +51,7 @@ instant of the signal. The same is true of a C or Fortran handler that saves a c
 |---|---|
 | Repeat it without tuplelog. | With gfortran 12.2, at `-O0` and `-O2`, `sum(view(2:3, 1))` of `[1, 2, 3, 4]` was 2, and the same section of its target gave 5. |
 | tuplelog may itself return an array with an undefined `span`. | A search of the module found no allocation by `reshape`, `pack`, `spread`, `cshift`, `eoshift` or `matmul`. |
-| Refuse that compiler. | It would exclude the gfortran of every current enterprise distribution, and the program would still compute wrong values. |
+| Refuse that compiler. | It would exclude the gfortran of Debian 12, and the program would still compute wrong values. |
 
 ## A sole replica from a live copy
 

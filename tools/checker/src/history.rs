@@ -44,6 +44,13 @@ pub enum Event {
         /// The machine, as [`Fault::suspected_machines`] names it.
         machine: String,
     },
+    /// The process is one of several streams of a worker. Each has its own name and its own files.
+    Stream {
+        /// The name of the worker, as [`Fault::killed_processes`] has it.
+        worker: String,
+        /// The number of streams that the worker has declared.
+        stream_count: u32,
+    },
     /// The open that follows is that of a standby, and fences nothing.
     Standby,
     /// The standby has been promoted. This precedes the first `return` that depends on it.
@@ -58,6 +65,8 @@ pub enum Event {
         /// The restored checkpoint.
         checkpoint: Option<Checkpoint>,
     },
+    /// The stream is about to call `complete_restore`.
+    CompleteRestore,
     /// The worker is about to make its next call.
     Invoke(Call),
     /// That call returned.

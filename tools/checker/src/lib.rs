@@ -12,16 +12,21 @@ mod presence;
 mod process;
 mod reader;
 mod report;
+mod streams;
 mod supervision;
 mod tuples;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 pub use reader::HistoryError;
 pub use report::{Check, Report, Violation};
 pub use writer::HistoryFile;
+
+/// The streams of each worker, by its name.
+type Workers<'a> = BTreeMap<&'a str, Vec<&'a process::Process>>;
 
 /// What a history is held to.
 #[derive(Clone, Copy, Debug)]
@@ -70,13 +75,18 @@ fn check_processes(
     options: CheckOptions,
     mut report: Report,
 ) -> Report {
+    let mut workers = Workers::new();
     for process in processes {
         process.check_incarnations(&mut report);
+        workers.entry(&process.worker_name).or_default().push(process);
+    }
+    for streams in workers.values().filter(|streams| streams[0].stream_count > 1) {
+        streams::check_streams(streams, &mut report);
     }
     let tuples = tuples::check_tuples(processes, &mut report);
     presence::check_omissions(processes, &tuples, &mut report);
     collectives::check_collectives(processes, &mut report);
-    supervision::check_supervision(processes, faults, options, &mut report);
+    supervision::check_supervision(&workers, faults, options, &mut report);
     report.verified = report.violation_counts.is_empty();
     report
 }

@@ -35,6 +35,9 @@ pub(crate) struct Incarnation {
     pub restored: Option<Checkpoint>,
     /// The times of the invocation and of the return of each of its calls.
     pub call_times: Vec<(u64, u64)>,
+    /// When it invoked `complete_restore`.
+    pub restore_completion_ns: Option<u64>,
+    pub checkpoint_count: u64,
     pub has_crashed: bool,
 }
 
@@ -77,6 +80,9 @@ impl Incarnation {
 #[derive(Default)]
 pub(crate) struct Process {
     pub name: String,
+    /// It differs from `name` only if the worker has several streams.
+    pub worker_name: String,
+    pub stream_count: u32,
     /// The workers whose open returned, in order of incarnation.
     pub incarnations: Vec<Incarnation>,
     /// The standbys that saw no promotion. They are not in `incarnations`.
@@ -86,6 +92,8 @@ pub(crate) struct Process {
     pub record_times: FxHashMap<(u64, i64), u64>,
     /// The first time that each checkpoint was written.
     pub checkpoint_times: FxHashMap<Checkpoint, u64>,
+    /// With several streams, the incarnations that wrote each part, and its index among their parts.
+    pub part_origins: FxHashMap<Checkpoint, Vec<(u64, u64)>>,
     /// The times at which checkpoints were known to be committed, and their call counts. A restored
     /// checkpoint may have been on agents alone, so it is not among them.
     pub commits: Vec<(u64, u64)>,
@@ -132,6 +140,14 @@ impl Process {
         self.incarnations.iter().chain(&self.standbys)
     }
 
+    pub fn find_incarnation(&self, number: u64) -> Option<&Incarnation> {
+        self.incarnations.iter().find(|incarnation| incarnation.number == number)
+    }
+
+    pub fn iterate_earlier_incarnations(&self, number: u64) -> impl Iterator<Item = &Incarnation> {
+        self.incarnations.iter().take_while(move |incarnation| incarnation.number < number)
+    }
+
     /// Adds the next event of the worker `incarnation`, or says why it cannot come next.
     pub fn add_event(
         &mut self,
@@ -145,6 +161,12 @@ impl Process {
             (Event::Open { incarnation: number, checkpoint }, false, _) => {
                 (incarnation.number, incarnation.open_ns) = (number, time_ns);
                 incarnation.restored = checkpoint;
+            }
+            (Event::Stream { worker, stream_count }, false, _) => {
+                (self.worker_name, self.stream_count) = (worker, stream_count)
+            }
+            (Event::CompleteRestore, true, false) => {
+                incarnation.restore_completion_ns = Some(time_ns)
             }
             (Event::Standby, false, _) => incarnation.promotion_ns = Some(NEVER),
             (Event::Promoted, true, _) if incarnation.promotion_ns == Some(NEVER) => {
@@ -165,6 +187,11 @@ impl Process {
             (Event::Checkpoint(checkpoint), true, false) => {
                 let first_ns = self.checkpoint_times.entry(checkpoint).or_insert(NEVER);
                 *first_ns = time_ns.min(*first_ns);
+                if self.stream_count > 1 {
+                    let origin = (incarnation.number, incarnation.checkpoint_count);
+                    self.part_origins.entry(checkpoint).or_default().push(origin);
+                    incarnation.checkpoint_count += 1;
+                }
             }
             (Event::CheckpointCommitted, true, false) => self.commits.push((time_ns, next_index)),
             _ => return Err("expected `start`, `open`, and then `invoke` and `return` in turn"),

@@ -105,9 +105,12 @@ impl Reader {
     /// only from an end that precedes a beginning, and the delayed end does so on any of the clocks.
     fn widen_time(&self, entry: &Entry) -> u64 {
         match entry.event {
-            Event::Start { .. } | Event::Standby | Event::Invoke(_) | Event::Checkpoint(_) => {
-                entry.time_ns
-            }
+            Event::Start { .. }
+            | Event::Stream { .. }
+            | Event::Standby
+            | Event::CompleteRestore
+            | Event::Invoke(_)
+            | Event::Checkpoint(_) => entry.time_ns,
             Event::Open { .. }
             | Event::Promoted
             | Event::PromotionCommitted
@@ -126,7 +129,12 @@ impl Reader {
             (Event::Fault(fault), _) => self.faults.push((fault, time_ns)),
             (Event::Start { process: name, machine }, None) => {
                 let process = self.processes.remove(&name);
-                let process = process.unwrap_or(Process { name, ..Process::default() });
+                let process = process.unwrap_or(Process {
+                    worker_name: name.clone(),
+                    name,
+                    stream_count: 1,
+                    ..Process::default()
+                });
                 let incarnation =
                     Incarnation { machine, start_ns: time_ns, ..Incarnation::default() };
                 self.worker = Some((process, incarnation));

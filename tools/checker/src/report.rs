@@ -34,6 +34,10 @@ pub enum Check {
     Fencing,
     /// P6: a restored checkpoint was written, and is not older than one known to be committed.
     LatestCheckpoint,
+    /// P6: the streams of an incarnation restore the parts of one checkpoint.
+    ConsistentCheckpoint,
+    /// No stream completes a new call before every stream of its incarnation has repeated its log.
+    ReplayBarrier,
     /// P6: only a process that was killed, or whose machine was suspected, is restarted.
     NoSurvivorRestart,
     /// P6: a killed process catches up, and a call that waits for no tuple returns, in time.

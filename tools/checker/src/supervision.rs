@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 
-use crate::CheckOptions;
 use crate::history::{Call, Fault, Wait};
 use crate::process::{Incarnation, LogicalCall, NEVER, Process};
 use crate::reader::HealedFault;
 use crate::report::{Check, Report};
+use crate::{CheckOptions, Workers};
 
 /// The last renewal of a worker can precede its last call by this, and its first one can follow the end of
 /// a fault by this. The kill of a replaced worker can follow the decision by as much.
@@ -31,17 +31,12 @@ impl DelayLimit {
     }
 }
 
-/// `processes` are in order of name.
 pub(crate) fn check_supervision(
-    processes: &[Process],
+    workers: &Workers,
     faults: &[HealedFault],
     options: CheckOptions,
     report: &mut Report,
 ) {
-    let find_process = |name: &String| {
-        let position = processes.binary_search_by_key(&name, |process| &process.name);
-        position.ok().map(|position| &processes[position])
-    };
     let outages = faults.iter().filter(|(fault, _)| fault.is_outage);
     let outages = outages.map(|(fault, end_ns)| fault.start_ns..*end_ns);
     let limit =
@@ -49,29 +44,44 @@ pub(crate) fn check_supervision(
     for (fault, _) in faults {
         report.fault_count += fault.descriptions.len() as u64;
         for (name, kill_ns) in &fault.killed_processes {
-            find_process(name).inspect(|process| check_recovery(process, *kill_ns, &limit, report));
+            for process in workers.get(&**name).into_iter().flatten() {
+                check_recovery(process, *kill_ns, &limit, report);
+            }
         }
     }
-    for process in processes {
-        check_restarts(process, faults, report);
-        check_call_delays(process, &limit, report);
-        for call in process.iterate_calls() {
-            if matches!(&call.logical.call, Call::Spawn(name) if find_process(name).is_none()) {
-                report.add_violation(Check::Completion, format!("{call} started no process"));
+    for streams in workers.values() {
+        for process in streams {
+            check_restarts(process, streams, faults, report);
+            check_call_delays(process, &limit, report);
+            for call in process.iterate_calls() {
+                if matches!(&call.logical.call, Call::Spawn(name) if !workers.contains_key(&**name))
+                {
+                    report.add_violation(Check::Completion, format!("{call} started no process"));
+                }
             }
         }
     }
 }
 
 /// Each kill explains one restart, so the successor of a killed worker is a survivor like any other.
-fn check_restarts(process: &Process, faults: &[HealedFault], report: &mut Report) {
+fn check_restarts(
+    process: &Process,
+    streams: &[&Process],
+    faults: &[HealedFault],
+    report: &mut Report,
+) {
     let mut kills = Vec::from_iter(faults.iter().flat_map(|(fault, end_ns)| {
-        let names = fault.killed_processes.iter().filter(|(name, _)| *name == process.name);
+        let names = fault.killed_processes.iter().filter(|(name, _)| *name == process.worker_name);
         names.map(|_| (*end_ns, fault.start_ns))
     }));
     kills.sort_unstable();
     for [older, newer] in process.incarnations.array_windows() {
-        if older.has_crashed || was_stalled(process, older, newer, faults) {
+        let siblings = streams.iter().filter_map(|stream| stream.find_incarnation(older.number));
+        // A stream that lacks its part of a checkpoint does not open, and restarts the worker.
+        if siblings.clone().count() < process.stream_count as usize
+            || siblings.clone().any(|sibling| sibling.has_crashed)
+            || was_stalled(streams, older, newer, faults)
+        {
             continue;
         }
         let position = kills.iter().position(|&(end_ns, start_ns)| {
@@ -89,20 +99,23 @@ fn check_restarts(process: &Process, faults: &[HealedFault], report: &mut Report
     }
 }
 
-/// Returns whether `older` went without a new call for long enough, while its machine had a
+/// Returns whether `older` went without a new call of any stream for long enough, while its machine had a
 /// fault and shortly before `newer` took over. A worker whose calls complete is a survivor, whatever its
 /// machine has.
 fn was_stalled(
-    process: &Process,
+    streams: &[&Process],
     older: &Incarnation,
     newer: &Incarnation,
     faults: &[HealedFault],
 ) -> bool {
-    let is_new = |&(index, _, return_ns): &(u64, u64, u64)| {
-        process.calls.get(&index).is_some_and(|call| call.return_ns == return_ns)
-    };
     let takeover_ns = newer.get_takeover_time();
-    let returns = older.iterate_calls().filter(is_new).map(|(.., return_ns)| return_ns);
+    let returns = streams.iter().flat_map(|stream| {
+        let is_new = |&(index, _, return_ns): &(u64, u64, u64)| {
+            stream.calls.get(&index).is_some_and(|call| call.return_ns == return_ns)
+        };
+        let calls = stream.find_incarnation(older.number).into_iter();
+        calls.flat_map(Incarnation::iterate_calls).filter(is_new).map(|(.., return_ns)| return_ns)
+    });
     let mut times = Vec::from_iter(
         [older.start_ns].into_iter().chain(returns.filter(|time| *time < takeover_ns)),
     );

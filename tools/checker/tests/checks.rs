@@ -25,6 +25,14 @@ impl Worker {
             .add_event(time_ms, Event::Open { incarnation, checkpoint })
     }
 
+    /// Opens stream `index` of two of the worker `a`, and completes its restore.
+    fn open_stream(index: u32, incarnation: u64, time_ms: u64, part: Option<Checkpoint>) -> Self {
+        let mut stream = Self::reopen(&format!("a/{index}"), incarnation, time_ms, part);
+        let event = Event::Stream { worker: "a".into(), stream_count: 2 };
+        stream.0.insert(1, Entry { event, ..stream.0[0] });
+        stream.add_event(time_ms, Event::CompleteRestore)
+    }
+
     fn add_event(mut self, time_ms: u64, event: Event) -> Self {
         self.0.push(Entry { time_ns: time_ms * 1_000_000, event });
         self
@@ -416,4 +424,60 @@ fn standby_has_recovered_only_once_it_is_promoted() {
     };
     assert_eq!(check(1000), []);
     assert_eq!(check(1100), [Check::BoundedDelay]);
+}
+
+#[test]
+fn streams_must_restore_the_parts_of_one_checkpoint() {
+    let check = |restored_digests: [Option<u32>; 2]| {
+        let create_part = |digest| Checkpoint { call_count: 0, digest };
+        let mut files = vec![create_kill("a", 50)];
+        for (index, digest) in (0..).zip(restored_digests) {
+            let first = (0..2).fold(Worker::open_stream(index, 1, 0, None), |stream, digest| {
+                stream.add_event(10, Event::Checkpoint(create_part(digest)))
+            });
+            let second = Worker::open_stream(index, 2, 100, digest.map(create_part));
+            files.extend([first, second.add_put([100, 110], index.into()).add_finish()]);
+        }
+        find_failures(&files)
+    };
+    for digest in [None, Some(0), Some(1)] {
+        assert_eq!(check([digest; 2]), []);
+    }
+    assert_eq!(check([Some(0), Some(1)]), [Check::ConsistentCheckpoint]);
+    assert_eq!(check([None, Some(1)]), [Check::ConsistentCheckpoint]);
+}
+
+#[test]
+fn new_call_must_follow_the_replay_of_every_stream() {
+    let check = |has_log, verification_ms| {
+        let mut first = Worker::open_stream(1, 1, 0, None);
+        let mut second =
+            Worker::open_stream(1, 2, if has_log { 100 } else { verification_ms }, None);
+        if has_log {
+            (first, second) = (first.add_put([10, 20], 1), second.add_put([verification_ms; 2], 1));
+        }
+        let caller = Worker::open_stream(0, 2, 100, None).add_put([100, 200], 2).add_finish();
+        let idle = Worker::open_stream(0, 1, 0, None);
+        find_failures(&[first, idle, create_kill("a", 50), second.add_finish(), caller])
+    };
+    for has_log in [false, true] {
+        assert_eq!(check(has_log, 190), []);
+        assert_eq!(check(has_log, 210), [Check::ReplayBarrier]);
+    }
+}
+
+#[test]
+fn call_of_another_stream_makes_a_stalled_worker_a_survivor() {
+    let check = |call_ms| {
+        let suspected_machines = vec!["machine".into()];
+        let fault = Fault { suspected_machines, lease_ms: 9_000, ..Fault::default() };
+        let mut files = vec![Worker::default().add_event(12_000, Event::Fault(fault))];
+        for (index, time_ms) in [(0, 1), (1, call_ms)] {
+            let first = Worker::open_stream(index, 1, 0, None).add_put([time_ms; 2], index.into());
+            let second = Worker::open_stream(index, 2, 11_000, None);
+            files.extend([first, second.add_put([11_000; 2], index.into()).add_finish()]);
+        }
+        find_failures(&files)
+    };
+    assert_eq!((check(4_000), check(5_500)), (vec![], vec![Check::NoSurvivorRestart]));
 }
