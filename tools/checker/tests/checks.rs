@@ -457,8 +457,8 @@ fn new_call_must_follow_the_replay_of_every_stream() {
             (first, second) = (first.add_put([10, 20], 1), second.add_put([verification_ms; 2], 1));
         }
         let caller = Worker::open_stream(0, 2, 100, None).add_put([100, 200], 2).add_finish();
-        let idle = Worker::open_stream(0, 1, 0, None);
-        find_failures(&[first, idle, create_kill("a", 50), second.add_finish(), caller])
+        let idle = Worker::open_stream(0, 1, 0, None).add_event(50, Event::Crash);
+        find_failures(&[first, idle, second.add_finish(), caller])
     };
     for has_log in [false, true] {
         assert_eq!(check(has_log, 190), []);
