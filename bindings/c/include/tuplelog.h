@@ -457,7 +457,8 @@ void tuplelog_free_matches(tuplelog_matches *matches);
 // Null `options` take everything from the environment, as `tuplelog run` sets it up.
 tuplelog_status tuplelog_open(const tuplelog_options *options, tuplelog_process **process);
 
-// Ends the logical process. Its name cannot be opened again. `tuplelog_close` must still follow.
+// Declares the work of this stream complete. A worker is finished once all its streams are, and it exits
+// with 0. It fails while a C++ exception unwinds the stack. `tuplelog_close` must still follow.
 tuplelog_status tuplelog_finish(tuplelog_process *process);
 
 // Makes the last error of this thread the fatal error of `process`, with the status `COLLECTIVE` or
@@ -487,6 +488,15 @@ int64_t tuplelog_rank(const tuplelog_process *process);
 
 // Returns the number of processes in the group, from `TUPLELOG_SIZE`, or -1.
 int64_t tuplelog_size(const tuplelog_process *process);
+
+// Sets `staging_path` to the path at which to write the file for `tuplelog_publish` of `path`. The
+// string is valid until the next call of this function. Calls must not depend on it.
+tuplelog_status tuplelog_create_staging_path(tuplelog_process *process,
+                                             const char *path,
+                                             const char **staging_path);
+
+// Renames the closed file at the staging path of `path` to `path`, durably and exactly once.
+tuplelog_status tuplelog_publish(tuplelog_process *process, const char *path);
 
 // Returns the message of the last error on this thread, or "". It is valid until the next error.
 const char *tuplelog_last_error(void);

@@ -18,6 +18,7 @@ mod field;
 mod matches;
 mod pointer;
 mod process;
+mod publish;
 mod status;
 mod stdio;
 mod suspension;

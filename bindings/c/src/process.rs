@@ -26,6 +26,8 @@ pub struct Handle {
     pub(crate) result_layout: Option<tuplelog::ResultLayout>,
     /// Keeps the result of `tuplelog_restart_path` valid.
     pub(crate) restart_path: Option<CString>,
+    /// Keeps the last result of `tuplelog_create_staging_path` valid.
+    pub(crate) staging_path: Option<CString>,
     /// The restored checkpoint, once a variable has been restored from it.
     pub(crate) variables: Option<Variables>,
     /// The outcome of a call that panicked is unknown, so no call may follow it.
@@ -124,6 +126,7 @@ pub unsafe extern "C" fn tuplelog_open(
             last_variable_sequence: Sequence(0),
             result_layout: None,
             restart_path: None,
+            staging_path: None,
             variables: None,
             has_panicked: false,
             failure: None,

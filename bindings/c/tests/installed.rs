@@ -7,6 +7,8 @@
 mod fortran_arguments;
 #[path = "installed/host_program.rs"]
 mod host_program;
+#[path = "installed/publish.rs"]
+mod publish;
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};

@@ -5,6 +5,7 @@ module tuplelog
   use tuplelog_checkpoints
   use tuplelog_collectives
   use tuplelog_errors
+  use tuplelog_output
   use tuplelog_tuples
   use tuplelog_int32_arrays
   use tuplelog_int64_arrays
@@ -26,6 +27,7 @@ module tuplelog
   public :: tuplelog_checkpoint_file, tuplelog_restore_file, tuplelog_restart_path
   public :: tuplelog_is_suspend_requested, tuplelog_suspend, tuplelog_suspend_variables
   public :: tuplelog_suspend_file
+  public :: tuplelog_create_staging_path, tuplelog_publish
   public :: tuplelog_start_exchange, tuplelog_wait_exchange
 
   public :: tuplelog_group, tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce

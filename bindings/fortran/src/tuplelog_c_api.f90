@@ -347,6 +347,18 @@ module tuplelog_c_api
       logical(c_bool), intent(out) :: is_restored
     end function
 
+    integer(c_int) function c_create_staging_path(process, path, staging_path) &
+        bind(c, name="tuplelog_create_staging_path")
+      import
+      type(c_ptr), value :: process, path
+      type(c_ptr), intent(out) :: staging_path
+    end function
+
+    integer(c_int) function c_publish(process, path) bind(c, name="tuplelog_publish")
+      import
+      type(c_ptr), value :: process, path
+    end function
+
     ! A specification expression calls it, so it must be pure. `path` is null after an error.
     pure subroutine c_restart_path(process, path) bind(c, name="tuplelog_restart_path")
       import

@@ -562,6 +562,24 @@ impl Process {
         })
     }
 
+    /// Return the path at which to write the file for `publish(path)`. Calls must not depend on it.
+    fn create_staging_path(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+    ) -> PyResult<PathBuf> {
+        self.run_call(py, |process| process.create_staging_path(path))
+    }
+
+    /// Rename the closed file at the staging path of `path` to `path`, durably and exactly once.
+    fn publish(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+    ) -> PyResult<()> {
+        self.run_call(py, |process| process.publish(path))
+    }
+
     /// Return whether to call `checkpoint` now. The answer must decide nothing else.
     fn is_checkpoint_due(&self, py: Python<'_>) -> PyResult<bool> {
         Ok(self.lock_process(py)?.is_checkpoint_due())

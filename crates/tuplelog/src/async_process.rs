@@ -16,6 +16,7 @@ use crate::agent_directory::{get_agent_directory, read_last_open, report_open};
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
+use crate::publish::StagedFiles;
 use crate::restart_file::{
     PredecessorWait, RestartFileReader, RestartFiles, SHARED_LIST_DIRECTORY,
 };
@@ -42,6 +43,7 @@ pub struct AsyncProcess {
     /// completes.
     pub(crate) exchange_start: Option<Sequence>,
     restart_files: ProcessLocal<Mutex<RestartFiles>>,
+    pub(crate) staged_files: ProcessLocal<StagedFiles>,
     is_read_only_replay: bool,
 }
 
@@ -72,6 +74,8 @@ impl AsyncProcess {
         WorkerEnvironment { group_position, agent_socket, replay_reporter }: WorkerEnvironment,
         has_shared_runtime: bool,
     ) -> Result<Self> {
+        let cluster_id = dialer.cluster().cluster_id().to_owned();
+        let is_read_only = options.mode != OpenMode::Recover;
         let shared_list_directory = (dialer.cluster().get_rendezvous_directory())
             .filter(|_| options.mode == OpenMode::Recover)
             .map(|directory| directory.join(SHARED_LIST_DIRECTORY));
@@ -109,6 +113,12 @@ impl AsyncProcess {
             identity,
             exchange_start: None,
             is_read_only_replay,
+            staged_files: ProcessLocal::new(StagedFiles::new(
+                &cluster_id,
+                id,
+                incarnation,
+                is_read_only,
+            )),
             restart_files: ProcessLocal::new(Mutex::new(restart_files)),
         })
     }

@@ -163,6 +163,20 @@ define_calls! {
         }
     }
 
+    /// Returns the path at which to write the file that [`publish`](Self::publish) then renames to
+    /// `path`. It has the same file name, in a hidden directory beside `path` that no other handle
+    /// uses. Calls must not depend on it.
+    fn create_staging_path(path: impl AsRef<Path>) -> PathBuf {
+        std::future::ready(process.stage_file(path.as_ref()))
+    }
+
+    /// Renames the closed file at the [staging path](Self::create_staging_path) of `path` to `path`, and
+    /// returns once that is durable. The call is logged: a replay deletes its own file instead, and a
+    /// fenced incarnation replaces nothing.
+    fn publish(path: impl AsRef<Path>) -> () {
+        process.publish_staged_file(path.as_ref())
+    }
+
     /// The wait of [`restore_file`](Self::restore_file), as a call that a binding can interrupt.
     #[doc(hidden)]
     fn wait_for_restart_path(path: &Path) -> () {

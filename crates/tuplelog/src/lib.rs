@@ -47,6 +47,7 @@ mod fork;
 mod host_program;
 mod options;
 mod process;
+mod publish;
 mod replay_result;
 #[doc(hidden)]
 pub mod restart_file;

@@ -26,6 +26,7 @@ use self::lock_list::LockList;
 pub(crate) use self::lock_list::SHARED_LIST_DIRECTORY;
 pub(crate) use self::predecessor_wait::PredecessorWait;
 use self::private_directory::PrivateDirectory;
+pub(crate) use self::stable_read::sync_closed_file;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
 use crate::{ArgumentError, Error, Result};
 

@@ -28,6 +28,11 @@ pub fn read_restart_file(path: &Path, buffer: &mut CheckpointBuffer) -> Result<(
     RestartFileReader::open(path.into())?.append_contents(buffer)
 }
 
+/// Makes the contents of `path` durable, unless it is no regular file or is open for writing.
+pub(crate) fn sync_closed_file(path: &Path) -> io::Result<()> {
+    StableReader::open(path)?.file.sync_all()
+}
+
 /// A restart file that has passed every check that needs no read.
 pub struct RestartFileReader {
     path: PathBuf,

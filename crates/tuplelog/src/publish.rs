@@ -1,0 +1,240 @@
+//! Output files that are logged, fenced and durable.
+//!
+//! The program writes each file in a *staging directory* with a unique name, beside its destination.
+//! `publish` syncs the file, logs that name, and only then renames the file. Any incarnation may do the
+//! rename, but it succeeds once, because it consumes its source. So a fenced incarnation cannot replace a
+//! newer file, and a replay repeats no publication.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use tempfile::TempDir;
+use tuplelog_protocol::ids::{Incarnation, ProcessId};
+use tuplelog_session::DivergenceCause;
+
+use crate::restart_file::sync_closed_file;
+use crate::{AsyncProcess, Bytes, Error, Result, Value};
+
+/// The start of the name of every staging directory. It continues with `CLUSTER-PROCESS-INCARNATION-RANDOM`.
+const STAGING_PREFIX: &str = ".tuplelog-";
+
+/// The files that one handle has staged and not yet published.
+pub(crate) struct StagedFiles {
+    /// The part of the name of a staging directory that is the same in every incarnation.
+    process_prefix: String,
+    incarnation: Incarnation,
+    /// Whether the handle must not change the directories of the destinations.
+    is_read_only: bool,
+    /// By absolute destination. A drop deletes them.
+    staging_directories: BTreeMap<PathBuf, TempDir>,
+    /// The directories from which the staging directories of earlier incarnations have been deleted.
+    cleaned_directories: BTreeSet<PathBuf>,
+}
+
+impl StagedFiles {
+    pub fn new(
+        cluster_id: &str,
+        process: ProcessId,
+        incarnation: Incarnation,
+        is_read_only: bool,
+    ) -> Self {
+        let cluster_hash = xxhash_rust::xxh3::xxh3_64(cluster_id.as_bytes());
+        Self {
+            process_prefix: format!("{STAGING_PREFIX}{cluster_hash:016x}-{process}-"),
+            incarnation,
+            is_read_only,
+            staging_directories: BTreeMap::new(),
+            cleaned_directories: BTreeSet::new(),
+        }
+    }
+
+    fn create_staging_path(&mut self, destination: &Destination) -> io::Result<PathBuf> {
+        let path = destination.get_path();
+        if !self.staging_directories.contains_key(&path) {
+            let prefix = format!("{}{}-", self.process_prefix, self.incarnation);
+            let parent = if self.is_read_only {
+                std::env::temp_dir()
+            } else {
+                destination.directory.clone()
+            };
+            let directory =
+                tempfile::Builder::new().prefix(&prefix).rand_bytes(12).tempdir_in(parent)?;
+            self.staging_directories.insert(path.clone(), directory);
+        }
+        Ok(self.staging_directories[&path].path().join(&destination.file_name))
+    }
+}
+
+struct Destination {
+    /// It is absolute, so the program may change its working directory before it publishes.
+    directory: PathBuf,
+    file_name: PathBuf,
+}
+
+impl Destination {
+    fn resolve(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        match (path.parent(), path.file_name()) {
+            (Some(directory), Some(file_name)) if !path.is_dir() => {
+                Ok(Self { directory: directory.into(), file_name: file_name.into() })
+            }
+            _ => Err(io::Error::other("it is a directory; give the path of a file")),
+        }
+    }
+
+    fn get_path(&self) -> PathBuf {
+        self.directory.join(&self.file_name)
+    }
+
+    /// Makes the file in `staging_directory` durable under its present name.
+    fn sync_staged_file(&self, staging_directory: &Path) -> io::Result<()> {
+        sync_closed_file(&staging_directory.join(&self.file_name))?;
+        sync_directory(staging_directory)?;
+        sync_directory(&self.directory)
+    }
+
+    /// Returns the logged value: the path of the staged file, relative to `directory`.
+    fn encode_record(&self, staging_directory: &Path) -> Value {
+        let name = staging_directory.file_name().expect("a staging directory has a name");
+        let path = Path::new(name).join(&self.file_name);
+        Value::Bytes(Bytes::copy_from_slice(path.as_os_str().as_bytes()))
+    }
+
+    /// Returns the staging directory of `record`, unless another call or another file has logged that.
+    fn decode_record(&self, record: &Value) -> Option<PathBuf> {
+        let Value::Bytes(bytes) = record else { return None };
+        let (name, file_name) = bytes.split_at(bytes.iter().position(|&byte| byte == b'/')?);
+        let is_match = name.starts_with(STAGING_PREFIX.as_bytes())
+            && &file_name[1..] == self.file_name.as_os_str().as_bytes();
+        is_match.then(|| self.directory.join(OsStr::from_bytes(name)))
+    }
+
+    /// Renames the file in `logged_directory`, unless an incarnation has done so.
+    ///
+    /// If both that file and the destination are missing, `replacement_directory` supplies the file. A link
+    /// replaces nothing, so even a fenced incarnation may create it.
+    fn complete_publication(
+        &self,
+        logged_directory: &Path,
+        replacement_directory: Option<&Path>,
+    ) -> io::Result<()> {
+        let path = self.get_path();
+        match fs::rename(logged_directory.join(&self.file_name), &path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                if let Some(directory) = replacement_directory.filter(|_| !path.exists()) {
+                    match fs::hard_link(directory.join(&self.file_name), &path) {
+                        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                        result => result?,
+                    }
+                }
+            }
+            result => result?,
+        }
+        sync_directory(&self.directory)?;
+        // The file is published even if its staging directory remains.
+        let _ = fs::remove_dir_all(logged_directory);
+        Ok(())
+    }
+
+    /// Deletes the staging directories of the incarnations before `incarnation`, as far as possible. The
+    /// caller has repeated all their calls, so each of their logged files is published.
+    fn delete_abandoned_files(&self, process_prefix: &str, incarnation: Incarnation) {
+        let parse_incarnation = |name: &OsStr| {
+            let (number, _) = name.to_str()?.strip_prefix(process_prefix)?.split_once('-')?;
+            number.parse().ok().map(Incarnation)
+        };
+        for entry in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
+            if parse_incarnation(&entry.file_name()).is_some_and(|owner| owner < incarnation) {
+                let _ = fs::remove_dir_all(entry.path());
+            }
+        }
+    }
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Runs `action` on another thread, so that the session renews its lease meanwhile.
+async fn run_blocking<T: Send + 'static>(action: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(action).await.expect("a file operation does not panic")
+}
+
+impl AsyncProcess {
+    pub(crate) fn stage_file(&mut self, path: &Path) -> Result<PathBuf> {
+        let files = self.staged_files.get_mut()?;
+        let result = Destination::resolve(path).and_then(|path| files.create_staging_path(&path));
+        result.map_err(|cause| self.fail_publication(path, &cause))
+    }
+
+    pub(crate) async fn publish_staged_file(&mut self, path: &Path) -> Result<()> {
+        self.check_no_exchange()?;
+        let destination =
+            Destination::resolve(path).map_err(|cause| self.fail_publication(path, &cause))?;
+        let files = self.staged_files.get_mut()?;
+        let is_read_only = files.is_read_only;
+        let staging_directory = files.staging_directories.remove(&destination.get_path());
+        let (destination, mut staging_directory) = run_blocking(move || {
+            let message = "it is not staged; write it to the result of `staging_path` first";
+            let staging_directory = staging_directory.ok_or_else(|| io::Error::other(message))?;
+            if !is_read_only {
+                destination.sync_staged_file(staging_directory.path())?;
+            }
+            Ok((destination, staging_directory))
+        })
+        .await
+        .map_err(|cause| self.fail_publication(path, &cause))?;
+
+        // A call that fails may be logged all the same, and a successor then needs the file.
+        staging_directory.disable_cleanup(!is_read_only);
+        let record = self.record(destination.encode_record(staging_directory.path())).await?;
+        let Some(logged_directory) = destination.decode_record(&record) else {
+            staging_directory.disable_cleanup(false);
+            return Err(self.fail_with_divergence());
+        };
+        if is_read_only {
+            return Ok(());
+        }
+        let is_live_call = logged_directory == staging_directory.path();
+        staging_directory.disable_cleanup(is_live_call);
+        // If a later call is logged, this publication has completed, and a consumer may have moved the file.
+        let is_frontier_call = !is_live_call && !self.is_replaying();
+        let files = self.staged_files.get_mut()?;
+        let must_clean = is_live_call
+            && files.incarnation > Incarnation(1)
+            && files.cleaned_directories.insert(destination.directory.clone());
+        let (process_prefix, incarnation) = (files.process_prefix.clone(), files.incarnation);
+        run_blocking(move || {
+            let replacement_directory = is_frontier_call.then(|| staging_directory.path());
+            destination.complete_publication(&logged_directory, replacement_directory)?;
+            if must_clean {
+                destination.delete_abandoned_files(&process_prefix, incarnation);
+            }
+            Ok(())
+        })
+        .await
+        .map_err(|cause| self.fail_publication(path, &cause))
+    }
+
+    /// The error is fatal, because a replay need not repeat it (I1).
+    fn fail_publication(&mut self, path: &Path, cause: &io::Error) -> Error {
+        let error = Error::Configuration(format!("cannot publish {path:?}: {cause}"));
+        self.fail_session(error.clone());
+        error
+    }
+
+    fn fail_with_divergence(&mut self) -> Error {
+        let error = Error::Divergence {
+            process: self.identity.name.clone(),
+            first_sequence: self.sequence(),
+            last_sequence: self.sequence(),
+            cause: DivergenceCause::DifferentCall,
+        };
+        self.fail_session(error.clone());
+        error
+    }
+}
