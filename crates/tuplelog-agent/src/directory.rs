@@ -1,7 +1,7 @@
 //! The data directory of an agent: its id, its lock, and one record and FIFO per worker.
 
 use std::fs;
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -9,11 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tuplelog_protocol::flush::{
-    CRASHED_HANDLES_EXTENSION, FINISHED_HANDLES_EXTENSION, PROGRAM_MARKERS_EXTENSION,
-};
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
-use tuplelog_protocol::job::{AssignmentId, Launch};
+use tuplelog_protocol::job::{AgentEpoch, AssignmentId, Launch};
 use tuplelog_transport::DirectoryLock;
 
 use crate::error::AgentError;
@@ -27,6 +25,8 @@ const ISOLATION_DIRECTORY: &str = "isolated-workers";
 const ID_FILE: &str = "id";
 /// Names the directory and the agent that last used the id, so that a copy can be recognized.
 const ORIGIN_FILE: &str = "origin";
+/// Counts the agents that have started in the directory, or in the one that it was copied from.
+const START_COUNT_FILE: &str = "start-count";
 const SOCKET_FILE: &str = "checkpoints";
 /// Names the boot of the last holder of the lock.
 const BOOT_FILE: &str = "boot";
@@ -63,11 +63,23 @@ pub struct WorkerMetadata {
     /// Whether the job of the process uses standbys.
     #[serde(default)]
     pub uses_standbys: bool,
+    /// The number of streams of the worker.
+    #[serde(default)]
+    pub stream_count: u32,
+    /// What the worker inherits from the submitter of its job.
+    #[serde(default)]
+    pub context: SubmitterContext,
 }
 
 impl WorkerMetadata {
     pub(crate) fn get_assignment_id(&self) -> AssignmentId {
         AssignmentId { process: self.process, epoch: self.epoch }
+    }
+
+    /// Returns a variable that the agent or the job sets. A later variable overrides an earlier one.
+    pub(crate) fn get_variable(&self, name: &str) -> Option<&str> {
+        let mut variables = self.launch.environment.iter();
+        variables.rfind(|(own_name, _)| own_name == name).map(|(_, value)| value.as_str())
     }
 }
 
@@ -77,7 +89,7 @@ pub struct DataDirectory {
     root: HeldDirectory,
     /// The records.
     pub(crate) workers: HeldDirectory,
-    /// The FIFOs, the standby files, the files of the last opens, and the socket.
+    /// The FIFOs, the standby files, and the sockets of the agent and the shims.
     pub(crate) fifos: HeldDirectory,
     /// A worker that reaches no server creates a file here, named by its assignment.
     pub(crate) isolation: HeldDirectory,
@@ -177,6 +189,30 @@ impl DataDirectory {
         load_id().map_err(AgentError::for_path(self.path()))
     }
 
+    /// Records a start, and returns its epoch. Must follow [`Self::load_agent_id`].
+    pub(crate) fn advance_epoch(&self) -> Result<AgentEpoch, AgentError> {
+        let path = self.root.descriptor_path().join(START_COUNT_FILE);
+        let increment_count = || {
+            let last_count = read_if_present(&path)?.and_then(|text| text.parse::<u64>().ok());
+            let start_count = last_count.unwrap_or(0) + 1;
+            // The text never gets shorter, and an overwrite needs no free space.
+            let mut file =
+                fs::File::options().write(true).create(true).truncate(false).open(&path)?;
+            file.write_all(start_count.to_string().as_bytes())?;
+            file.sync_data()?;
+            self.state.lock().files.push((START_COUNT_FILE, start_count.to_string()));
+            Ok(AgentEpoch { start_count, token: fastrand::u64(..) })
+        };
+        increment_count().map_err(AgentError::for_path(self.path()))
+    }
+
+    /// Makes the next agent take a new id. With this one, it would fence the agent that has fenced this.
+    pub(crate) fn discard_agent_id(&self) -> Result<(), AgentError> {
+        self.state.lock().files.clear();
+        let path = self.root.descriptor_path().join(ID_FILE);
+        fs::write(path, "").map_err(AgentError::for_path(self.path()))
+    }
+
     /// Returns the path, for this process, of the record of the worker of `process`.
     pub(crate) fn get_record_path(&self, process: ProcessId) -> PathBuf {
         self.workers.descriptor_path().join(process.to_string())
@@ -192,9 +228,9 @@ impl DataDirectory {
         self.get_fifo_path(process).with_extension("standby")
     }
 
-    /// Returns the path, for this process, of the file in which that worker records its last `open`.
-    pub(crate) fn get_last_open_path(&self, process: ProcessId) -> PathBuf {
-        self.get_fifo_path(process).with_extension("open")
+    /// Returns the path, for this process, of the socket of the shim of that worker.
+    pub(crate) fn get_shim_socket_path(&self, process: ProcessId) -> PathBuf {
+        self.get_fifo_path(process).with_extension("socket")
     }
 
     /// Returns the path, for this process, of the socket on which workers save and restore peer
@@ -208,19 +244,10 @@ impl DataDirectory {
         self.fifos.path().join(own_path.file_name().unwrap_or_default())
     }
 
-    /// Removes the files that the last worker of `process` has created.
-    pub(crate) fn remove_worker_files(&self, process: ProcessId) {
-        let path = self.get_last_open_path(process);
-        let _ = fs::remove_file(path.with_extension(FINISHED_HANDLES_EXTENSION));
-        let _ = fs::remove_dir_all(path.with_extension(CRASHED_HANDLES_EXTENSION));
-        let _ = fs::remove_dir_all(path.with_extension(PROGRAM_MARKERS_EXTENSION));
-        let _ = fs::remove_file(path);
-    }
-
     pub(crate) fn remove_record(&self, process: ProcessId) {
         let _ = fs::remove_file(self.get_fifo_path(process));
         let _ = fs::remove_file(self.get_standby_path(process));
-        self.remove_worker_files(process);
+        let _ = fs::remove_file(self.get_shim_socket_path(process));
         let _ = fs::remove_file(self.get_record_path(process));
     }
 

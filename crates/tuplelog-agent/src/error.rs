@@ -14,6 +14,11 @@ pub enum AgentError {
     File { path: PathBuf, source: io::Error },
     #[error("another agent uses the data directory {0:?}; stop it, or choose another --data-dir")]
     Locked(PathBuf),
+    #[error(
+        "another agent has registered with the id in {0:?}, so one directory is a copy of the \
+         other; this agent has killed its workers, and takes a new id when it is started again"
+    )]
+    Fenced(PathBuf),
     #[error("cannot set up the event loop")]
     Runtime(#[source] io::Error),
     #[error("the cluster does not accept the agent")]

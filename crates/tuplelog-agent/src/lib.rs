@@ -8,6 +8,7 @@
 //! This crate depends on `tuplelog-bulk`, `tuplelog-protocol`, `tuplelog-router` and `tuplelog-transport`.
 
 pub mod checkpoint_store;
+pub mod context;
 pub mod core;
 mod directory;
 mod error;

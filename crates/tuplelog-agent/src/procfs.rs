@@ -1,7 +1,6 @@
 //! Reads the processes of this machine from `/proc`.
 
 use std::collections::{HashMap, HashSet};
-use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::{fs, io};
 
@@ -101,12 +100,6 @@ pub fn is_reading_pipe(pid: u32) -> bool {
     target.is_ok_and(|target| target.to_string_lossy().starts_with("pipe:"))
 }
 
-/// Returns whether the standard input of the process `pid` is a file or `/dev/null`, as for a background command.
-pub fn has_file_input(pid: u32) -> bool {
-    let metadata = fs::metadata(format!("/proc/{pid}/fd/0"));
-    metadata.is_ok_and(|it| it.is_file() || it.file_type().is_char_device())
-}
-
 /// Returns the bytes and the packets that each network interface but loopback has received and sent.
 pub fn read_network_counters() -> io::Result<HashMap<String, [u64; 2]>> {
     let parse_line = |line: &str| {
@@ -133,25 +126,5 @@ pub fn read_if_present(path: &Path) -> io::Result<Option<String>> {
             Ok(None)
         }
         Err(error) => Err(error),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn file_input_excludes_only_a_pipe() {
-        use std::process::{Command, Stdio};
-
-        let file = fs::File::open("/proc/self/exe").unwrap();
-        for (input, expected) in
-            [(file.into(), true), (Stdio::null(), true), (Stdio::piped(), false)]
-        {
-            let mut child = Command::new("sleep").arg("600").stdin(input).spawn().unwrap();
-            let result = has_file_input(child.id());
-            child.kill().and_then(|()| child.wait()).unwrap();
-            assert_eq!(result, expected);
-        }
     }
 }

@@ -9,5 +9,5 @@ mod stored;
 pub mod version;
 mod wire;
 
-pub use self::stored::{event, format, group, ids, key, lineage, space, tuple, value};
+pub use self::stored::{context, event, format, group, ids, key, lineage, space, tuple, value};
 pub use self::wire::*;

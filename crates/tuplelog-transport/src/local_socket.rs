@@ -23,7 +23,7 @@ use tuplelog_protocol::codec;
 
 use crate::shared_memory::SharedBytes;
 
-const MAX_MESSAGE_BYTES: usize = 512;
+pub(crate) const MAX_MESSAGE_BYTES: usize = 512;
 
 /// One end of a connection.
 #[derive(Debug)]
@@ -33,17 +33,24 @@ pub struct LocalSocket(AsyncFd<Socket>);
 #[derive(Debug)]
 pub struct LocalListener(AsyncFd<Socket>);
 
-/// Creates a socket, and passes it to `attach` with an address for `path`. An address holds only 107
-/// bytes, so it names the directory by a descriptor.
+/// Passes an address for `path` to `attach`. An address holds only 107 bytes, so it names the directory
+/// by a descriptor.
+pub(crate) fn run_with_address(
+    path: &Path,
+    attach: impl FnOnce(&SockAddr) -> io::Result<()>,
+) -> io::Result<()> {
+    let (parent, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
+    let directory = rustix::fs::open(parent, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let short_path = Path::new("/proc/self/fd").join(directory.as_raw_fd().to_string()).join(name);
+    attach(&SockAddr::unix(short_path)?)
+}
+
 fn create_socket(
     path: &Path,
     attach: impl FnOnce(&Socket, &SockAddr) -> io::Result<()>,
 ) -> io::Result<AsyncFd<Socket>> {
-    let (parent, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
-    let directory = rustix::fs::open(parent, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    let short_path = Path::new("/proc/self/fd").join(directory.as_raw_fd().to_string()).join(name);
     let socket = Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)?;
-    attach(&socket, &SockAddr::unix(short_path)?)?;
+    run_with_address(path, |address| attach(&socket, address))?;
     register_socket(socket)
 }
 

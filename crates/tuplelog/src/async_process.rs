@@ -12,7 +12,7 @@ use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_session::{Call, CallOutput, Durability, OpenMode, Session, SessionOptions};
 use tuplelog_transport::Dialer;
 
-use crate::agent_directory::{get_agent_directory, read_last_open, report_open};
+use crate::agent_directory::get_agent_directory;
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
@@ -21,6 +21,7 @@ use crate::restart_file::{
     PredecessorWait, RestartFileReader, RestartFiles, SHARED_LIST_DIRECTORY,
 };
 use crate::session_driver::{Progress, SessionDriver};
+use crate::shim_connection::ShimConnection;
 use crate::{ArgumentError, CheckpointBuffer, Error, Result};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
@@ -82,11 +83,12 @@ impl AsyncProcess {
         let (space, name) = (options.space.clone(), options.name.clone());
         let is_read_only_replay = options.mode == OpenMode::ReadOnlyReplay;
         let is_writable = !is_read_only_replay && options.standby.is_none();
-        let read_last_open = if options.worker.is_some() { read_last_open } else { || None };
-        let session = Session::with_last_open_reader(options, Instant::now(), read_last_open)?;
+        let shim = ShimConnection::open(&options)?;
+        let session = Session::new(options, Instant::now())?;
         let driver = SessionDriver::start(
             dialer,
             agent_socket,
+            shim,
             replay_reporter,
             session,
             has_shared_runtime,
@@ -95,7 +97,6 @@ impl AsyncProcess {
             driver.run(|_| Ok(()), |_, progress| progress.opened.take()).await?;
         let (id, incarnation) = {
             let state = driver.lock();
-            report_open(state.session());
             (state.session().process_id(), state.session().incarnation())
         };
         let identity =

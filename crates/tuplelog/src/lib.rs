@@ -52,7 +52,7 @@ mod replay_result;
 #[doc(hidden)]
 pub mod restart_file;
 mod session_driver;
-mod standby;
+mod shim_connection;
 mod variables;
 
 #[doc(hidden)]

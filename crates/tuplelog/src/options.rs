@@ -20,7 +20,7 @@ use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 use crate::agent_directory::{check_agent_directory, is_promoted};
 use crate::fork::ProcessLocal;
 use crate::replay_result::ReplayReporter;
-use crate::standby::end_standby;
+use crate::shim_connection::end_standby;
 use crate::{AsyncProcess, Error, Process, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -239,8 +239,8 @@ impl OpenOptions {
                 environment::READ_ONLY_REPLAY
             )));
         }
-        if let Some(path) = find_standby_file(variables) {
-            end_standby(&path, "it cannot open an external process");
+        if find_standby_file(variables).is_some() {
+            end_standby("it cannot open an external process");
         }
         Ok(())
     }

@@ -17,10 +17,10 @@ use tuplelog_protocol::job::environment;
 use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
-use crate::agent_directory::{report_open, report_promotion};
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
 use crate::replay_result::ReplayReporter;
+use crate::shim_connection::ShimConnection;
 use crate::{Error, Result};
 
 /// How long closing a handle waits for the withdrawal of its call: the lowest deadline. Afterwards
@@ -40,6 +40,7 @@ pub(crate) struct Progress {
 pub(crate) struct State {
     driver: Driver<Session>,
     agent_link: Option<AgentLink>,
+    shim: Option<ShimConnection>,
     progress: Progress,
     replay_reporter: Option<ReplayReporter>,
     is_caller_polling: bool,
@@ -92,21 +93,31 @@ impl State {
             match event {
                 Event::Opened { restored_checkpoint } => {
                     self.progress.opened = Some(restored_checkpoint);
+                    self.shim.iter_mut().for_each(ShimConnection::confirm_open);
                     self.replay_reporter.iter_mut().for_each(ReplayReporter::record_open);
                 }
-                Event::Promoted => report_promotion(),
-                Event::CallCompleted(output) => {
-                    if session.is_finished() {
-                        report_open(session);
-                    }
-                    self.progress.output = Some(output);
-                }
+                Event::Promoted => self.shim.iter().for_each(ShimConnection::report_promotion),
+                Event::CallCompleted(output) => self.progress.output = Some(output),
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
                 Event::Failed(error) => self.progress.failure = Some(error),
             }
         }
         if let Some(reporter) = &mut self.replay_reporter {
             reporter.report_progress(session);
+        }
+        self.report_end();
+    }
+
+    fn check_incarnation(&mut self) {
+        if let Some(shim) = &self.shim {
+            shim.check_incarnation(self.driver.endpoint_mut());
+        }
+    }
+
+    /// Must precede each return to the program after the session may have ended.
+    fn report_end(&mut self) {
+        if let Some(shim) = &mut self.shim {
+            shim.report_end(self.driver.endpoint());
         }
     }
 }
@@ -144,6 +155,7 @@ impl SessionDriver {
     pub fn start(
         dialer: Dialer,
         agent_socket: Option<PathBuf>,
+        shim: Option<ShimConnection>,
         replay_reporter: Option<ReplayReporter>,
         session: Session,
         has_shared_runtime: bool,
@@ -152,6 +164,7 @@ impl SessionDriver {
         let state = Arc::new(Mutex::new(State {
             driver: Driver::new(dialer, session),
             agent_link: agent_socket.map(|path| AgentLink::start(path, pool.clone())),
+            shim,
             progress: Progress::default(),
             replay_reporter,
             is_caller_polling: false,
@@ -178,6 +191,7 @@ impl SessionDriver {
     pub fn fail_session(&self, error: Error) {
         let mut state = self.lock();
         state.session_mut().fail(error);
+        state.report_end();
         if let Some(waker) = &state.background_waker
             && state.session().is_withdrawing()
         {
@@ -212,7 +226,8 @@ impl SessionDriver {
     ) -> Result<T> {
         let started = {
             let mut state = self.lock();
-            let started = start(state.driver.endpoint_mut())?;
+            state.check_incarnation();
+            let started = start(state.driver.endpoint_mut()).inspect_err(|_| state.report_end())?;
             state.is_caller_polling = true;
             started
         };
@@ -276,6 +291,8 @@ impl SessionDriver {
 impl Drop for SessionDriver {
     fn drop(&mut self) {
         self.background_task.abort();
+        // The aborted task keeps the state until its runtime runs again.
+        self.lock().shim = None;
     }
 }
 
@@ -291,6 +308,7 @@ impl Drop for CallerGuard<'_> {
         if !self.is_complete {
             // The call may still take effect, and the program would go on without its result (I1).
             state.driver.endpoint_mut().fail(Error::Interrupted);
+            state.report_end();
         }
         state.resume_background_task();
     }

@@ -227,6 +227,7 @@ impl Machine {
                 store.handle_control_result(environment.now, purpose, *result);
             }
             Action::ReleaseOutput(_) => {}
+            Action::ExitFenced => unreachable!("no agent shares the id of another"),
             Action::Exit(result) => {
                 ensure!(result.is_ok(), "agent {} failed: {result:?}", self.index);
                 self.kill_agent(environment, self.start_at);

@@ -1,7 +1,7 @@
 //! What an agent and its runtime tell each other.
 
 use tuplelog_protocol::ids::ProcessId;
-use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, OpenRecord};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlResult;
@@ -25,6 +25,8 @@ pub enum Action {
     StoreResult(StorePurpose, Box<ControlResult>),
     /// End the agent: it has shut down, or the cluster refused to register it.
     Exit(Result<(), Refusal>),
+    /// End the agent, whose workers have ended: another one has registered with its id and a higher epoch.
+    ExitFenced,
 }
 
 /// How to stop a worker, in order of increasing force.
@@ -43,12 +45,10 @@ pub struct WorkerExit {
     pub cause: ExitCause,
     /// The last 4 KiB of its output, at most.
     pub output_tail: String,
-    /// Its last `open`.
-    pub last_open: Option<OpenRecord>,
 }
 
 impl From<ExitCause> for WorkerExit {
     fn from(cause: ExitCause) -> Self {
-        Self { cause, output_tail: String::new(), last_open: None }
+        Self { cause, output_tail: String::new() }
     }
 }

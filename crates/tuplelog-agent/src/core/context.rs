@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{ProcessId, ShardId};
+use tuplelog_protocol::job::AgentEpoch;
 use tuplelog_protocol::message::{Refusal, RequestId, Response};
 use tuplelog_router::{Completion, Router};
 
@@ -26,16 +27,17 @@ pub type ControlResult = Result<Option<ControlResponse>, Refusal>;
 pub(super) struct Context {
     pub now: Instant,
     pub config: AgentConfig,
+    pub epoch: AgentEpoch,
     pub router: Router,
     pub actions: VecDeque<Action>,
     purposes: BTreeMap<RequestId, Purpose>,
 }
 
 impl Context {
-    pub fn new(now: Instant, config: AgentConfig, seed: u64) -> Self {
+    pub fn new(now: Instant, config: AgentConfig, epoch: AgentEpoch, seed: u64) -> Self {
         let mut router = Router::new(seed);
         router.probe_servers(now, Vec::new());
-        Self { now, config, router, actions: VecDeque::new(), purposes: BTreeMap::new() }
+        Self { now, config, epoch, router, actions: VecDeque::new(), purposes: BTreeMap::new() }
     }
 
     /// Sends `request`, which the router retries through every transient fault.

@@ -15,7 +15,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{ProcessId, ShardId, StoreId};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, AssignmentList};
 use tuplelog_protocol::message::{Channel, RequestId, ServerMessage};
@@ -38,6 +38,8 @@ enum Phase {
     },
     /// It is stopping, and waits only for its workers.
     Stopping,
+    /// Another agent has its id, and it waits for its killed workers.
+    Fenced,
     Stopped,
 }
 
@@ -68,7 +70,7 @@ impl Agent {
             (worker.process, Supervisor::adopt_worker(now, worker, token))
         };
         Self {
-            context: Context::new(now, config, seed),
+            context: Context::new(now, config, descriptor.epoch, seed),
             registration: Registration::new(now, descriptor),
             supervisors: recorded_workers.iter().copied().map(adopt).collect(),
             recorded_workers: recorded_workers.into_iter().map(|(worker, _)| worker).collect(),
@@ -161,9 +163,25 @@ impl Agent {
         if matches!(self.phase, Phase::Withdrawing { deadline } if deadline <= now) {
             self.phase = Phase::Stopping;
         }
-        if self.phase == Phase::Stopping && !self.supervisors.values().any(Supervisor::is_running) {
+        let action = match self.phase {
+            Phase::Stopping => Action::Exit(Ok(())),
+            Phase::Fenced => Action::ExitFenced,
+            Phase::Running | Phase::Withdrawing { .. } | Phase::Stopped => return,
+        };
+        if !self.supervisors.values().any(Supervisor::is_running) {
             self.phase = Phase::Stopped;
-            context.actions.push_back(Action::Exit(Ok(())));
+            context.actions.push_back(action);
+        }
+    }
+
+    /// The other agent starts the same assignments, so each of these workers is a duplicate.
+    fn handle_fence(&mut self) {
+        if self.phase != Phase::Stopped {
+            self.phase = Phase::Fenced;
+        }
+        self.registration.stop_polling(&mut self.context);
+        for supervisor in self.supervisors.values_mut() {
+            supervisor.target = Target::Shutdown { kill_at: self.context.now };
         }
     }
 
@@ -171,6 +189,9 @@ impl Agent {
         while let Some((purpose, result)) = self.context.poll_response() {
             let context = &mut self.context;
             match purpose {
+                _ if matches!(result, Ok(Some(ControlResponse::AgentFenced))) => {
+                    self.handle_fence()
+                }
                 Purpose::Poll => {
                     if let Some(update) = self.registration.handle_poll_response(context, result) {
                         self.handle_list_update(update);

@@ -137,11 +137,15 @@ impl Registration {
         self.poll = PollState::Due(context.now + context.config.poll_retry_delay);
     }
 
-    /// Stops polling, and keeps new processes from being assigned until the lease expires.
-    pub fn withdraw_slots(&mut self, context: &mut Context) {
+    pub fn stop_polling(&mut self, context: &mut Context) {
         if let PollState::Sent(id) = std::mem::replace(&mut self.poll, PollState::Stopped) {
             context.cancel_request(id);
         }
+    }
+
+    /// Stops polling, and keeps new processes from being assigned until the lease expires.
+    pub fn withdraw_slots(&mut self, context: &mut Context) {
+        self.stop_polling(context);
         let agent =
             AgentDescriptor { slot_count: 0, spare_slot_count: 0, ..self.descriptor.clone() };
         let request = ControlRequest::PollAssignments { agent, known_version: None };

@@ -7,9 +7,7 @@
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::job::{
-    Assignment, AssignmentId, ExitCause, ExitReport, OpenRecord, WorkerHistory,
-};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport, WorkerHistory};
 
 use super::context::{Context, ControlResult, Purpose};
 use super::{Action, StopSignal, WorkerExit};
@@ -39,7 +37,6 @@ enum WorkerState {
     /// The report is due at `send_at`, or in flight if that is `None`.
     Exited {
         report: ExitReport,
-        last_open: Option<OpenRecord>,
         send_at: Option<Instant>,
     },
     /// The reply to the report had the next assignment.
@@ -107,10 +104,9 @@ impl Supervisor {
         };
         let is_quick = context.now - started_at < context.config.quick_failure_duration;
         self.quick_failure_count = if is_quick { self.quick_failure_count + 1 } else { 0 };
-        let (AssignmentId { process, epoch }, WorkerExit { cause, output_tail, last_open }) =
-            (worker, exit);
+        let (AssignmentId { process, epoch }, WorkerExit { cause, output_tail }) = (worker, exit);
         let report = ExitReport { process, epoch, cause, output_tail };
-        self.state = WorkerState::Exited { report, last_open, send_at: Some(context.now) };
+        self.state = WorkerState::Exited { report, send_at: Some(context.now) };
     }
 
     pub fn handle_report_response(&mut self, context: &Context, result: ControlResult) {
@@ -173,12 +169,12 @@ impl Supervisor {
             (_, Target::Assigned(listed)) if listed.placement_token != self.placement_token => {
                 self.restart_worker(context, listed.clone());
             }
-            (WorkerState::Exited { report, last_open, send_at }, _) => {
+            (WorkerState::Exited { report, send_at }, _) => {
                 if send_at.take_if(|time| *time <= now).is_some() {
                     let history = WorkerHistory {
                         placement_token: self.placement_token,
-                        last_open: *last_open,
-                        agent_epoch: Default::default(),
+                        last_open: None,
+                        agent_epoch: context.epoch,
                     };
                     let request = ControlRequest::ReportExit(report.clone(), history);
                     context.send_control(request, Purpose::ExitReport(report.process));
@@ -207,7 +203,7 @@ impl Supervisor {
                     cause: ExitCause::Unknown,
                     output_tail: String::new(),
                 };
-                self.state = WorkerState::Exited { report, last_open: None, send_at: Some(now) };
+                self.state = WorkerState::Exited { report, send_at: Some(now) };
                 self.reconcile_worker(context);
             }
             (WorkerState::Restarting { .. } | WorkerState::Reported(_), _) => {}

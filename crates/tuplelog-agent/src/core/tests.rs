@@ -55,7 +55,7 @@ struct Fixture {
 impl Fixture {
     /// Adopts a running worker of epoch 1.
     fn new() -> Self {
-        let context = Context::new(Instant::now(), AgentConfig::default(), 0);
+        let context = Context::new(Instant::now(), AgentConfig::default(), Default::default(), 0);
         let mut supervisor = Supervisor::adopt_worker(context.now, build_assignment(1).get_id(), 1);
         supervisor.target = Target::Assigned(build_assignment(1));
         Self { context, supervisor }

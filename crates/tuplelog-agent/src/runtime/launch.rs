@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::{Assignment, Launch, environment};
 use tuplelog_transport::Dialer;
@@ -30,8 +31,12 @@ pub struct Launcher {
 
 impl Launcher {
     /// Returns what is recorded about the worker of `assignment`, and what its shim starts.
-    pub fn describe_worker(&self, assignment: Assignment) -> WorkerMetadata {
-        let mut environment = self.build_environment(&assignment);
+    pub fn describe_worker(
+        &self,
+        assignment: Assignment,
+        context: SubmitterContext,
+    ) -> WorkerMetadata {
+        let mut environment = self.build_environment(&assignment, &context);
         let standby_path =
             assignment.is_standby.then(|| self.directory.get_standby_path(assignment.process));
         let standby_path = standby_path.map(|path| self.directory.export_path(&path));
@@ -40,7 +45,7 @@ impl Launcher {
         if let Some(path) = &standby_path {
             environment.push((environment::STANDBY_FILE.into(), path.to_string_lossy().into()));
         }
-        let Assignment { placement_token, uses_standbys, .. } = assignment;
+        let Assignment { placement_token, uses_standbys, stream_count, .. } = assignment;
         let Assignment { process, epoch, space, name, launch, output_directory, .. } = assignment;
         let output_directory = match output_directory {
             Some(directory) => PathBuf::from(directory),
@@ -59,16 +64,22 @@ impl Launcher {
             standby_path,
             agent: Some(self.agent),
             uses_standbys,
+            stream_count,
+            context,
         }
     }
 
     /// A later variable overrides an earlier one.
-    fn build_environment(&self, assignment: &Assignment) -> Vec<(String, String)> {
+    fn build_environment(
+        &self,
+        assignment: &Assignment,
+        context: &SubmitterContext,
+    ) -> Vec<(String, String)> {
         let defaults = UNBUFFERED_OUTPUT_VARIABLES.map(|(name, value)| (name.into(), value.into()));
         let isolation_path = self.directory.isolation.path().join(assignment.get_id().to_string());
         let socket_path = self.directory.export_path(&self.directory.get_socket_path());
-        let last_open_path =
-            self.directory.export_path(&self.directory.get_last_open_path(assignment.process));
+        let shim_socket_path =
+            self.directory.export_path(&self.directory.get_shim_socket_path(assignment.process));
         let identity = [
             (environment::CLUSTER, self.client_file.to_string_lossy().into_owned()),
             (environment::AGENT_CLUSTER_ID, self.cluster_id.clone()),
@@ -76,8 +87,10 @@ impl Launcher {
             (environment::PROCESS, assignment.name.clone()),
             (environment::RANK, assignment.rank.to_string()),
             (environment::SIZE, assignment.size.to_string()),
+            (environment::STREAM_COUNT, assignment.stream_count.to_string()),
+            (environment::PROGRAM_FILES, assignment.program_files.join("\n")),
             (environment::ISOLATION_FILE, isolation_path.to_string_lossy().into_owned()),
-            (environment::LAST_OPEN_FILE, last_open_path.to_string_lossy().into_owned()),
+            (environment::SHIM_SOCKET, shim_socket_path.to_string_lossy().into_owned()),
             (environment::AGENT_SOCKET, socket_path.to_string_lossy().into_owned()),
             (environment::PEER_CHECKPOINTS, self.has_peer_checkpoints.to_string()),
             (environment::ASSIGNMENT, assignment.get_id().to_string()),
@@ -87,6 +100,7 @@ impl Launcher {
             self.dialer.export_addresses().map(|text| (environment::SERVER_ADDRESSES, text));
         let identity = identity.into_iter().chain(source_ip).chain(addresses);
         (defaults.into_iter())
+            .filter(|(name, _)| context.environment.iter().all(|(other, _)| other != name))
             .chain(assignment.launch.environment.iter().cloned())
             .chain(identity.map(|(name, value)| (name.into(), value)))
             .collect()

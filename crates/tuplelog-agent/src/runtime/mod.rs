@@ -210,7 +210,7 @@ impl Runtime<'_> {
     fn execute_action(&mut self, action: Action) -> Option<Result<(), AgentError>> {
         match action {
             Action::Spawn(assignment) => {
-                let metadata = self.launcher.describe_worker(assignment);
+                let metadata = self.launcher.describe_worker(assignment, Default::default());
                 let directory = self.launcher.directory.clone();
                 // `exec` can be slow on a shared file system, and must not delay the lease renewals.
                 self.watch_worker(metadata.clone(), async {
@@ -229,6 +229,11 @@ impl Runtime<'_> {
             Action::RemoveRecord(process) => self.launcher.directory.remove_record(process),
             Action::StoreResult(purpose, result) => {
                 drop(self.store.results.send((purpose, *result)))
+            }
+            Action::ExitFenced => {
+                let directory = &self.launcher.directory;
+                let error = AgentError::Fenced(directory.path().into());
+                return Some(directory.discard_agent_id().and(Err(error)));
             }
             Action::Exit(result) => {
                 return Some(result.map_err(|refusal| AgentError::Registration(refusal.into())));

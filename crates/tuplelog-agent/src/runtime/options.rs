@@ -92,7 +92,7 @@ impl AgentOptions {
             rack,
             slot_count,
             spare_slot_count: self.spare_slots,
-            epoch: Default::default(),
+            epoch: directory.advance_epoch()?,
         })
     }
 }

@@ -4,12 +4,12 @@
 //! together with the agent, and its other threads may go on.
 
 use std::fs;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use rustix::process::RawPid;
 
-use super::read_last_open;
-use crate::directory::WorkerMetadata;
+use super::connections::HAS_OPENED_STREAM;
 
 /// Two heartbeat intervals of an agent.
 const HANG_TIMEOUT: Duration = Duration::from_millis(400);
@@ -54,9 +54,9 @@ pub(super) struct AgentMonitor {
 
 impl AgentMonitor {
     /// Returns whether the agent `pid` is stopped, or has blocked or spun since an earlier call. Until
-    /// `worker` has opened a handle, which renews its lease, a starved agent counts too.
-    pub fn detect_hang(&mut self, pid: RawPid, worker: &WorkerMetadata) -> bool {
-        let is_unopened = || read_last_open(worker).is_none();
+    /// the worker has opened a stream, which renews its lease, a starved agent counts too.
+    pub fn detect_hang(&mut self, pid: RawPid) -> bool {
+        let is_unopened = || !HAS_OPENED_STREAM.load(Ordering::Relaxed);
         ThreadSample::read(pid).is_some_and(|sample| self.record_sample(sample, is_unopened))
     }
 

@@ -1,4 +1,4 @@
-//! What the main thread of a shim waits for: its agent, its descendants and their output.
+//! What the main thread of a shim waits for: its agent, its streams, its descendants and their output.
 
 use std::io::{self, PipeReader, Read, Write};
 use std::net::Shutdown;
@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{self, Pid, WaitOptions};
@@ -23,7 +22,20 @@ use crate::process::convert_wait_status;
 /// The delay after a thread could not be created. The output waits in its pipe meanwhile.
 const THREAD_RETRY_DELAY: Duration = Duration::from_millis(10);
 
+/// The signals with which a batch system or a shutdown stops, or warns, every process of a job.
+const STOP_SIGNALS: [Signal; 7] = [
+    Signal::SIGHUP,
+    Signal::SIGINT,
+    Signal::SIGQUIT,
+    Signal::SIGTERM,
+    Signal::SIGUSR1,
+    Signal::SIGUSR2,
+    Signal::SIGXCPU,
+];
+
 pub(super) enum Event {
+    /// The descriptor of the stream server is readable.
+    Request,
     Signal(StopSignal),
     Exited(ExitCause),
     /// The agent that started the shim has died.
@@ -43,16 +55,10 @@ enum RelayState {
 
 pub(super) struct EventSource {
     sigchld: SignalFd,
-    sigterm: SignalFd,
+    stop_signals: SignalFd,
     /// Present from the start of the worker until it is reaped, when its id may be reused.
     pub worker_pid: Option<Pid>,
     pub has_descendants: bool,
-    /// When a detached descendant last failed, other than by a signal with which a script stops a daemon. A filter
-    /// of the output is not detached, and `grep` exits with 1 if no line matches.
-    pub descendant_failed_at: Option<Instant>,
-    /// The descendants that count as detached although they are in the session of the worker.
-    pub background_pids: Vec<u32>,
-    worker_session: Option<Pid>,
     /// Present until [`Event::Orphaned`]. The parent death signal must be `SIGCHLD`.
     pub agent_pid: Option<Pid>,
     output: PipeReader,
@@ -69,12 +75,9 @@ impl EventSource {
         let (relay_socket, thread_socket) = UnixStream::pair()?;
         Ok(Self {
             sigchld: SignalFd::with_flags(&Signal::SIGCHLD.into(), flags)?,
-            sigterm: SignalFd::with_flags(&Signal::SIGTERM.into(), flags)?,
+            stop_signals: SignalFd::with_flags(&SigSet::from_iter(STOP_SIGNALS), flags)?,
             worker_pid: None,
             has_descendants: true,
-            descendant_failed_at: None,
-            background_pids: Vec::new(),
-            worker_session: None,
             agent_pid: None,
             output: relay.pipe.try_clone()?,
             relay_state: if relay.is_withholding() { RelayState::Due } else { RelayState::Idle },
@@ -88,12 +91,17 @@ impl EventSource {
         self.relay.lock().0.append_bytes(text.as_bytes());
     }
 
-    pub fn is_sigterm_pending(&self) -> bool {
-        matches!(self.sigterm.read_signal(), Ok(Some(_)))
+    /// Returns whether the shim has received one of the [`STOP_SIGNALS`], and consumes it.
+    pub fn take_stop_signal(&self) -> bool {
+        matches!(self.stop_signals.read_signal(), Ok(Some(_)))
     }
 
     /// Returns `None` once `timeout` has passed.
-    pub fn wait_for_event(&mut self, timeout: Duration) -> Option<Event> {
+    pub fn wait_for_event(
+        &mut self,
+        timeout: Duration,
+        server: Option<BorrowedFd<'_>>,
+    ) -> Option<Event> {
         let (start_time, fifo) = (Instant::now(), io::stdin());
         loop {
             if let Some(cause) = self.reap_descendants() {
@@ -110,8 +118,9 @@ impl EventSource {
                 RelayState::Idle => self.output.as_fd(),
                 RelayState::Due | RelayState::Running => self.relay_socket.as_fd(),
             };
-            let [has_signal, has_relay_event, _] = wait_until_readable(
-                [fifo.as_fd(), relay_descriptor, self.sigchld.as_fd()],
+            let sigchld = self.sigchld.as_fd();
+            let [has_signal, has_relay_event, has_request, _] = wait_until_readable(
+                [fifo.as_fd(), relay_descriptor, server.unwrap_or(sigchld), sigchld],
                 remaining,
             );
             let mut byte = [0];
@@ -130,6 +139,9 @@ impl EventSource {
                 if byte == [RelayEnd::Stopped as u8] {
                     return Some(Event::Drained);
                 }
+            }
+            if has_request && server.is_some() {
+                return Some(Event::Request);
             }
         }
     }
@@ -154,38 +166,17 @@ impl EventSource {
     }
 
     /// Reaps the children that have exited, up to the worker, whose exit it returns.
-    pub fn reap_descendants(&mut self) -> Option<ExitCause> {
+    fn reap_descendants(&mut self) -> Option<ExitCause> {
         let _ = self.sigchld.read_signal();
-        self.worker_session = self.worker_session.or_else(|| process::getsid(self.worker_pid).ok());
         while self.has_descendants {
-            // A child has a session only until it is reaped.
-            let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
-            let exited_pid = match waitid(Id::All, flags) {
-                Ok(status) => Pid::from_raw(status.pid()?.as_raw()),
-                Err(_) => None,
-            };
-            let is_in_worker_session =
-                exited_pid.is_some() && process::getsid(exited_pid).ok() == self.worker_session;
-            let child = match exited_pid {
-                Some(_) => process::waitpid(exited_pid, WaitOptions::NOHANG),
-                // `waitid` also fails for a child that a real-time signal has killed.
-                None => process::wait(WaitOptions::NOHANG),
-            };
-            let Ok(child) = child else {
+            let Ok(child) = process::wait(WaitOptions::NOHANG) else {
                 self.has_descendants = false;
                 let _ = self.relay_socket.shutdown(Shutdown::Write);
                 break;
             };
             let (pid, status) = child?;
-            let cause = convert_wait_status(status);
             if self.worker_pid.take_if(|worker_pid| *worker_pid == pid).is_some() {
-                return Some(cause);
-            }
-            let is_stopped = cause.is_external() || cause == ExitCause::Signal(libc::SIGPIPE);
-            let is_detached = !is_in_worker_session
-                || self.background_pids.contains(&pid.as_raw_pid().cast_unsigned());
-            if cause != ExitCause::Code(0) && !is_stopped && is_detached {
-                self.descendant_failed_at = Some(Instant::now());
+                return Some(convert_wait_status(status));
             }
         }
         None
@@ -198,7 +189,8 @@ pub(super) fn wait_until_readable<const COUNT: usize>(
     descriptors: [BorrowedFd<'_>; COUNT],
     timeout: Duration,
 ) -> [bool; COUNT] {
-    let mut descriptors = descriptors.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+    let mut descriptors =
+        descriptors.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
     // A timeout that does not fit is none.
     let timeout = Timespec::try_from(timeout).ok();
     let _ = rustix::io::retry_on_intr(|| poll(&mut descriptors, timeout.as_ref()));

@@ -19,7 +19,7 @@ use tuplelog_protocol::ids::{AgentId, ProcessId};
 use tuplelog_protocol::job::{ExitCause, environment};
 
 use super::spawn::spawn_process;
-use super::{CAUSE_KEY, LAST_OPEN_KEY, SHIM_NAME, TAIL_KEY};
+use super::{CAUSE_KEY, SHIM_NAME, TAIL_KEY};
 use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
@@ -46,7 +46,6 @@ pub fn spawn_shim(
         directory.restore_files()?;
         let record = create_record(&directory.get_record_path(metadata.process), metadata)?;
         let fifo = create_fifo(&directory.get_fifo_path(metadata.process))?;
-        directory.remove_worker_files(metadata.process);
         if metadata.standby_path.is_some() {
             File::create(directory.get_standby_path(metadata.process))?;
         }
@@ -54,7 +53,7 @@ pub fn spawn_shim(
     };
     let (record, fifo, handle) = create_files()
         .map_err(|error| format!("cannot record the worker in {:?}: {error}", directory.path()))?;
-    let pid = spawn_process(&fifo, &record, metadata)
+    let pid = spawn_process(&fifo, &record)
         .map_err(|error| format!("cannot start a process: {error}"))?;
     Ok(ShimHandle { child: Some(pid), ..handle })
 }
@@ -144,7 +143,7 @@ impl ShimHandle {
             return ExitCause::Unknown.into();
         };
         let output_tail = read_field(&record, TAIL_KEY).unwrap_or_default();
-        WorkerExit { cause, output_tail, last_open: read_field(&record, LAST_OPEN_KEY) }
+        WorkerExit { cause, output_tail }
     }
 }
 

@@ -3,7 +3,7 @@
 //! It is a child subreaper, so every descendant of the worker stays below it, in whatever session,
 //! and it kills them when the worker ends. It copies the output to its file, so that a full disk
 //! does not fail the writes of the worker. It appends the exit status to the record of the worker,
-//! where this agent or a later one reads it.
+//! where this agent or a later one reads it. Each stream of the worker holds a [connection](connections) to it.
 //!
 //! Its standard input is a FIFO, of which it is the only reader. An agent writes a [`StopSignal`]
 //! there, and gets `POLLERR` when the shim has exited. Its standard output is the record.
@@ -13,36 +13,40 @@
 //! stopped or hung, another one [renews the lease](renewals).
 
 mod agent_monitor;
+mod connections;
+mod descendants;
 mod events;
 mod handle;
 mod relay;
 mod renewals;
 mod spawn;
+mod streams;
 mod withheld;
 mod worker;
 
 use std::ffi::CStr;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::os::fd::AsFd;
-use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use nix::sys::signal::SigSet;
 use rustix::process::{RawPid, getpid, getppid};
-use tuplelog_protocol::flush::PROGRAM_MARKERS_EXTENSION;
-use tuplelog_protocol::job::{ExitCause, OpenRecord, environment};
+use tuplelog_protocol::job::ExitCause;
 
 use self::agent_monitor::AgentMonitor;
+use self::connections::StreamServer;
+use self::descendants::list_descendants;
 use self::events::{Event, EventSource, wait_until_readable};
 pub use self::handle::kill_workers;
 pub(crate) use self::handle::{ShimHandle, spawn_shim};
 use self::relay::OutputTail;
+use self::streams::IncarnationEnd;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
 use crate::process::{ProcessHandle, ProcessRecord, Signal};
-use crate::procfs::{has_file_input, is_reading_pipe, list_process_trees};
+use crate::procfs::is_reading_pipe;
 
 /// The hidden subcommand under which the executable of an agent must call [`run_shim`].
 pub const SHIM_SUBCOMMAND: &str = "shim";
@@ -52,7 +56,6 @@ const SHIM_NAME: &CStr = c"tuplelog-shim";
 
 /// The prefixes of the lines of JSON that a shim appends to the record.
 const CAUSE_KEY: &str = "cause=";
-const LAST_OPEN_KEY: &str = "last_open=";
 const TAIL_KEY: &str = "output_tail=";
 
 /// Set to 0 for a shim and not for its worker. It lowers the memory of a shim from 9 MB to 2 MB.
@@ -64,9 +67,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(30);
 const START_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a filter such as `| grep` may take to write its buffer, once its input has been killed.
 const FILTER_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long the descendants of a worker that exits with 0 without opening its process may take to end by
-/// themselves. The failure of one counts from as long before that exit.
-const DESCENDANT_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a worker may take to print its error and exit, once one of several streams has failed. Its calls
+/// are fenced meanwhile, but it may be blocked in one, or in MPI.
+const FAILURE_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the exit report waits for descendants and output that are stuck on a file system.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// The interval of the scans for descendants, which may fork while they are being killed.
@@ -89,46 +92,18 @@ pub fn run_shim() -> io::Result<()> {
     let tail = OutputTail::default();
     let start_worker = || worker::start_worker(&metadata, &record, tail.clone());
     let cause = match run_with_watchdog(&record, start_worker) {
-        Ok(Ok((worker, mut events))) => {
+        Ok(Ok((worker, mut events, mut server))) => {
             events.agent_pid = agent_pid;
-            let cause = wait_for_worker(&worker, &mut events, &metadata);
-            // Code 0 would finish the process, although a wrapper may only have detached its program.
-            let is_unopened = cause == ExitCause::Code(0)
-                && read_last_open(&metadata).is_none_or(|open| !open.has_opened_own_process);
-            let delay = if is_unopened { DESCENDANT_EXIT_TIMEOUT } else { Duration::ZERO };
-            events.descendant_failed_at.take_if(|time| time.elapsed() > DESCENDANT_EXIT_TIMEOUT);
-            events.reap_descendants();
-            if is_unopened && events.has_descendants {
-                let pids = list_descendants().map(|process| process.pid());
-                events.background_pids = pids.filter(|&pid| has_file_input(pid)).collect();
-            }
-            let has_killed = kill_descendants(&mut events, delay);
-            let is_incomplete = has_killed
-                || events.descendant_failed_at.is_some()
-                || has_program_marker(&metadata);
-            if is_unopened && is_incomplete { ExitCause::KilledDescendants } else { cause }
+            let cause = wait_for_worker(worker, &mut events, &mut server, &metadata);
+            // What the worker has left behind can open no stream, and waits for no reply.
+            drop(server);
+            kill_descendants(&mut events);
+            cause
         }
         Ok(Err(cause)) => cause,
         Err(error) => ExitCause::MachineFault(format!("cannot start a thread: {error}")),
     };
-    // It precedes the cause, so that no record has the cause without it.
-    if let Some(open) = read_last_open(&metadata) {
-        record
-            .write_all(format!("\n{LAST_OPEN_KEY}{}", serde_json::to_string(&open)?).as_bytes())?;
-    }
     record_exit(&record, &cause, &tail)
-}
-
-fn read_last_open(metadata: &WorkerMetadata) -> Option<OpenRecord> {
-    let path = renewals::get_variable(metadata, environment::LAST_OPEN_FILE)?;
-    OpenRecord::from_bytes(&fs::read(path).ok()?)
-}
-
-/// Returns whether a program of the worker has loaded the C library, and has not called `exit`.
-fn has_program_marker(metadata: &WorkerMetadata) -> bool {
-    renewals::get_variable(metadata, environment::LAST_OPEN_FILE)
-        .and_then(|path| Path::new(&path).with_extension(PROGRAM_MARKERS_EXTENSION).read_dir().ok())
-        .is_some_and(|entries| entries.flatten().next().is_some())
 }
 
 fn record_exit(mut record: &File, cause: &ExitCause, tail: &OutputTail) -> io::Result<()> {
@@ -175,68 +150,92 @@ fn run_with_watchdog<T>(record: &File, start: impl FnOnce() -> T) -> io::Result<
 }
 
 fn wait_for_worker(
-    worker: &ProcessHandle,
+    mut worker: ProcessHandle,
     events: &mut EventSource,
+    server: &mut StreamServer,
     metadata: &WorkerMetadata,
 ) -> ExitCause {
-    let (mut is_terminated, mut needs_renewals, mut is_renewing) = (false, false, false);
+    let (mut is_stopped, mut needs_renewals, mut is_renewing) = (false, false, false);
     let (mut monitor, check_interval) =
         (AgentMonitor::default(), renewals::get_check_interval(metadata));
+    let mut kill_at: Option<Instant> = None;
     // Later checks compare with this sample.
     if let Some(pid) = events.agent_pid {
-        monitor.detect_hang(pid.as_raw_pid(), metadata);
+        monitor.detect_hang(pid.as_raw_pid());
     }
-    loop {
+    let cause = loop {
         if needs_renewals && !is_renewing {
             is_renewing =
                 renewals::start_renewals(metadata, worker.pid() as RawPid, monitor).is_ok();
         }
-        let timeout = if is_renewing { Duration::MAX } else { check_interval };
-        let Some(event) = events.wait_for_event(timeout) else {
-            needs_renewals |=
-                events.agent_pid.is_some_and(|pid| monitor.detect_hang(pid.as_raw_pid(), metadata));
-            continue;
+        let timeout = match kill_at {
+            Some(time) => time.saturating_duration_since(Instant::now()),
+            None if is_renewing => Duration::MAX,
+            None => check_interval,
         };
-        match event {
-            Event::Signal(StopSignal::Kill) => worker.send_signal(Signal::KILL),
-            Event::Signal(StopSignal::Terminate) => {
-                is_terminated = true;
-                list_descendants().for_each(|process| process.send_signal(Signal::TERM));
+        match events.wait_for_event(timeout, Some(server.as_fd())) {
+            None if kill_at.is_some() => {
+                worker.send_signal(Signal::KILL);
+                break None;
             }
-            // The exit code of a SIGTERM handler must neither finish nor fail the process.
-            Event::Exited(ExitCause::Code(_)) if is_terminated || events.is_sigterm_pending() => {
-                return ExitCause::Signal(libc::SIGTERM);
+            None => {
+                needs_renewals |=
+                    events.agent_pid.is_some_and(|pid| monitor.detect_hang(pid.as_raw_pid()));
             }
-            Event::Exited(cause) => return cause,
-            Event::Orphaned => needs_renewals = true,
-            Event::Drained => unreachable!("the worker is running"),
+            Some(Event::Request) => {
+                server.serve_requests();
+                if let Some(program) = server.suspended_program.take() {
+                    (events.worker_pid, kill_at) = (Some(program.0.pid), None);
+                    worker = program;
+                }
+                is_stopped |= events.take_stop_signal();
+                // An agent that stops the worker has its own timeout.
+                if let Some(IncarnationEnd::Failed(_)) = server.get_incarnation_end()
+                    && !is_stopped
+                {
+                    kill_at.get_or_insert_with(|| Instant::now() + FAILURE_EXIT_TIMEOUT);
+                }
+            }
+            Some(Event::Signal(signal)) => {
+                is_stopped = true;
+                match signal {
+                    StopSignal::Kill => worker.send_signal(Signal::KILL),
+                    StopSignal::Terminate => {
+                        list_descendants().for_each(|process| process.send_signal(Signal::TERM));
+                    }
+                }
+            }
+            Some(Event::Exited(cause)) => break Some(cause),
+            Some(Event::Orphaned) => needs_renewals = true,
+            // An ancestor that was stuck on a file system has reaped the suspended program.
+            Some(Event::Drained) => break Some(ExitCause::Unknown),
         }
+    };
+    server.serve_requests();
+    match (cause, server.get_incarnation_end()) {
+        // The exit code of a signal handler must neither finish nor fail the process.
+        (Some(ExitCause::Code(_)), _) if is_stopped || events.take_stop_signal() => {
+            ExitCause::Stopped
+        }
+        // Any other status of the worker says more, as for a kill from outside.
+        (None | Some(ExitCause::Code(0)), Some(IncarnationEnd::Failed(cause))) => cause.clone(),
+        (cause, _) => cause.unwrap_or(ExitCause::Unknown),
     }
 }
 
-/// Kills what the worker left behind after `delay`, and waits until its output is written. Returns
-/// whether it has killed a process.
-fn kill_descendants(events: &mut EventSource, delay: Duration) -> bool {
-    let (start_time, mut has_killed) = (Instant::now(), false);
-    while !matches!(events.wait_for_event(SCAN_INTERVAL), Some(Event::Drained)) {
+/// Kills what is left of the worker, and waits until its output is written.
+fn kill_descendants(events: &mut EventSource) {
+    let start_time = Instant::now();
+    while !matches!(events.wait_for_event(SCAN_INTERVAL, None), Some(Event::Drained)) {
         let elapsed = start_time.elapsed();
         // A scan reads every process of the machine, and mostly only the output is left.
-        if events.has_descendants && elapsed >= delay {
+        if events.has_descendants {
             list_descendants()
                 .filter(|process| elapsed >= FILTER_TIMEOUT || !is_reading_pipe(process.pid()))
-                .for_each(|process| {
-                    process.send_signal(Signal::KILL);
-                    has_killed = true;
-                });
+                .for_each(|process| process.send_signal(Signal::KILL));
         }
         if elapsed >= CLEANUP_TIMEOUT {
             break;
         }
     }
-    has_killed
-}
-
-fn list_descendants() -> impl Iterator<Item = ProcessHandle> {
-    let shim = getpid().as_raw_pid();
-    list_process_trees(move |process| process.parent == shim).into_iter().map(ProcessHandle)
 }

@@ -11,11 +11,9 @@ use parking_lot::Mutex;
 use rustix::fs::Advice;
 
 use super::events::wait_until_readable;
-use super::list_descendants;
 use super::withheld::WithheldOutput;
 use crate::directory::WorkerMetadata;
 use crate::output::{TAIL_BYTES, decode_tail, open_output_file};
-use crate::process::Signal;
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -104,12 +102,6 @@ impl Relay {
                 self.append_bytes(&buffer[..length]);
             }
             let output = &mut self.output;
-            if output.withheld.as_ref().is_some_and(WithheldOutput::is_kill_requested) {
-                // No program may react to the death of another.
-                for signal in [Signal::STOP, Signal::KILL] {
-                    list_descendants().for_each(|process| process.send_signal(signal));
-                }
-            }
             if let Some(withheld) = output.withheld.take_if(|withheld| withheld.is_promoted()) {
                 // The file shows the restart even if it stays empty. A write reports the error.
                 let _ = output.open_file();

@@ -50,7 +50,7 @@ async fn renew_without_agent(
     worker_pid: RawPid,
     mut monitor: AgentMonitor,
 ) {
-    let socket_path = get_variable(metadata, environment::AGENT_SOCKET).unwrap_or_default();
+    let socket_path = metadata.get_variable(environment::AGENT_SOCKET).unwrap_or_default();
     let holder = LeaseHolder::Shim(metadata.process, metadata.epoch);
     let check_interval = get_check_interval(metadata);
     let mut ticks = interval(check_interval.min(RENEWAL_INTERVAL));
@@ -61,7 +61,7 @@ async fn renew_without_agent(
         let tick_time = ticks.tick().await;
         agent = agent.or_else(|| LocalSocket::connect(Path::new(socket_path)).ok());
         if let Some(socket) = &agent
-            && !socket.read_peer_process_id().is_ok_and(|pid| monitor.detect_hang(pid, metadata))
+            && !socket.read_peer_process_id().is_ok_and(|pid| monitor.detect_hang(pid))
         {
             // An agent has adopted the worker. It sends nothing, and closes the socket when it dies.
             client = None;
@@ -97,17 +97,10 @@ async fn renew_without_agent(
 }
 
 fn create_client(metadata: &WorkerMetadata) -> Option<ClusterClient> {
-    let cluster = ClusterFile::load(get_variable(metadata, environment::CLUSTER)?).ok()?;
-    let source_ip = get_variable(metadata, environment::SOURCE_IP).and_then(|ip| ip.parse().ok());
+    let cluster = ClusterFile::load(metadata.get_variable(environment::CLUSTER)?).ok()?;
+    let source_ip = metadata.get_variable(environment::SOURCE_IP).and_then(|ip| ip.parse().ok());
     let dialer = Dialer::new(cluster, source_ip);
-    dialer.import_addresses(
-        get_variable(metadata, environment::SERVER_ADDRESSES).unwrap_or_default(),
-    );
+    dialer
+        .import_addresses(metadata.get_variable(environment::SERVER_ADDRESSES).unwrap_or_default());
     Some(ClusterClient::new(dialer))
-}
-
-/// A later variable overrides an earlier one.
-pub(super) fn get_variable<'a>(metadata: &'a WorkerMetadata, name: &str) -> Option<&'a str> {
-    let mut variables = metadata.launch.environment.iter();
-    variables.rfind(|(own_name, _)| own_name == name).map(|(_, value)| value.as_str())
 }

@@ -12,18 +12,13 @@ use std::{env, io};
 
 use nix::spawn::{PosixSpawnAttr, PosixSpawnFileActions, PosixSpawnFlags, posix_spawn};
 use rustix::process::Pid;
-use tuplelog_protocol::job::{environment, format_shim_process};
+use tuplelog_protocol::job::environment;
 
 use super::{EAGER_COMMIT_VARIABLE, SHIM_SUBCOMMAND};
-use crate::directory::WorkerMetadata;
 
 /// Starts a shim with `fifo` as its standard input and `record` as its standard output. The caller
 /// must reap it.
-pub(super) fn spawn_process(
-    fifo: &File,
-    record: &File,
-    metadata: &WorkerMetadata,
-) -> io::Result<Pid> {
+pub(super) fn spawn_process(fifo: &File, record: &File) -> io::Result<Pid> {
     let null = File::options().write(true).open("/dev/null")?;
     let mut actions = PosixSpawnFileActions::init()?;
     for (descriptor, file) in (0..).zip([fifo, record, &null]) {
@@ -32,22 +27,15 @@ pub(super) fn spawn_process(
     let mut attributes = PosixSpawnAttr::init()?;
     attributes.set_flags(PosixSpawnFlags::from_bits_retain(libc::POSIX_SPAWN_SETSID.into()))?;
     let arguments = [c"tuplelog".into(), CString::new(SHIM_SUBCOMMAND)?];
-    let variables = list_variables(metadata)?;
+    let variables = list_variables()?;
     // This path works even after an upgrade has replaced the executable.
     let pid = posix_spawn("/proc/self/exe", &actions, &attributes, &arguments, &variables)?;
     Pid::from_raw(pid.as_raw()).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 
-fn list_variables(metadata: &WorkerMetadata) -> io::Result<Vec<CString>> {
-    let WorkerMetadata { launch, space, name, .. } = metadata;
-    let cluster_id = launch.environment.iter().rfind(|it| it.0 == environment::AGENT_CLUSTER_ID);
-    let process = cluster_id.map(|(_, id)| format_shim_process(id, space, name));
-    let removed_names = [
-        environment::READ_ONLY_REPLAY,
-        environment::STANDBY_FILE,
-        environment::SHIM_PROCESS,
-        EAGER_COMMIT_VARIABLE,
-    ];
+fn list_variables() -> io::Result<Vec<CString>> {
+    let removed_names =
+        [environment::READ_ONLY_REPLAY, environment::STANDBY_FILE, EAGER_COMMIT_VARIABLE];
     let format_variable = |(name, value): (OsString, OsString)| {
         Ok(CString::new([name.into_vec(), value.into_vec()].join(&b'='))?)
     };
@@ -55,6 +43,5 @@ fn list_variables(metadata: &WorkerMetadata) -> io::Result<Vec<CString>> {
         .filter(|(name, _)| !removed_names.iter().any(|removed| name == removed))
         .chain([(EAGER_COMMIT_VARIABLE.into(), "0".into())])
         .map(format_variable)
-        .chain(process.map(|entry| Ok(CString::new(entry)?)))
         .collect()
 }

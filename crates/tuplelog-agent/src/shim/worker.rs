@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::SigSet;
@@ -14,8 +14,10 @@ use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::job::{ExitCause, Launch, environment};
 
 use super::EAGER_COMMIT_VARIABLE;
+use super::connections::StreamServer;
 use super::events::EventSource;
 use super::relay::{OutputTail, Relay};
+use crate::context::{ProcessSettings, create_input};
 use crate::directory::WorkerMetadata;
 use crate::output::find_moved_default_directory;
 use crate::process::{ProcessHandle, Signal};
@@ -27,7 +29,7 @@ pub(super) fn start_worker(
     metadata: &WorkerMetadata,
     record: &File,
     tail: OutputTail,
-) -> Result<(ProcessHandle, EventSource), ExitCause> {
+) -> Result<(ProcessHandle, EventSource, StreamServer), ExitCause> {
     // Creating the output directory could create the working directory too, below the mount point of
     // a file system that is away.
     check_working_directory(&metadata.launch).map_err(ExitCause::MachineFault)?;
@@ -39,10 +41,14 @@ pub(super) fn start_worker(
     let (output, mut events) = open_output().map_err(|error| {
         ExitCause::MachineFault(format!("cannot open the output file {path:?}: {error}"))
     })?;
-    let worker = spawn_worker(&metadata.launch, record, &output)
+    let server = StreamServer::bind(metadata).map_err(|error| {
+        ExitCause::MachineFault(format!("cannot create the socket of the shim: {error}"))
+    })?;
+    let settings = ProcessSettings::new(&metadata.context, |line| events.append_output(line));
+    let worker = spawn_worker(metadata, settings, record, &output)
         .map_err(|error| report_error(&metadata.launch, &error, &events))?;
     events.worker_pid = Some(worker.0.pid);
-    Ok((worker, events))
+    Ok((worker, events, server))
 }
 
 /// Returns the children of the shim `pid` if its start is blocked. It is not if it only lacks a processor, or
@@ -66,28 +72,36 @@ pub(super) fn find_blocked_start(pid: RawPid) -> Option<Vec<ProcessHandle>> {
 
 /// The original of a restored cluster directory may be gone, or belong to a cluster that still runs.
 fn find_moved_output_path(metadata: &WorkerMetadata) -> Option<PathBuf> {
-    let WorkerMetadata { launch, space, output_path, .. } = metadata;
-    let (_, cluster_path) =
-        launch.environment.iter().rfind(|(name, _)| name == environment::CLUSTER)?;
+    let WorkerMetadata { space, output_path, .. } = metadata;
+    let cluster_path = metadata.get_variable(environment::CLUSTER)?;
     let moved = find_moved_default_directory(cluster_path.as_ref(), space, output_path.parent()?)?;
     Some(moved.join(output_path.file_name()?))
 }
 
-fn spawn_worker(launch: &Launch, record: &File, output: &PipeWriter) -> io::Result<ProcessHandle> {
+fn spawn_worker(
+    WorkerMetadata { launch, context, .. }: &WorkerMetadata,
+    settings: ProcessSettings,
+    record: &File,
+    output: &PipeWriter,
+) -> io::Result<ProcessHandle> {
     let (program, arguments) = launch.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
     let launch_time = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
     let mut command = Command::new(program);
     command
         .args(arguments)
         .env_remove(EAGER_COMMIT_VARIABLE)
-        .env_remove(environment::SHIM_PROCESS)
+        .envs(context.environment.iter().cloned())
         .envs(launch.environment.iter().cloned())
         .env(environment::LAUNCH_TIME, launch_time.as_millis().to_string());
-    command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output.try_clone()?);
+    command
+        .stdin(create_input(&context.input)?)
+        .stdout(output.try_clone()?)
+        .stderr(output.try_clone()?);
     if let Some(directory) = &launch.working_directory {
-        command.current_dir(directory);
+        command.current_dir(directory).env("PWD", directory);
     }
-    let prepare_child = || {
+    let prepare_child = move || {
+        settings.apply_to_process()?;
         SigSet::empty().thread_set_mask()?;
         Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?)
     };
@@ -136,6 +150,7 @@ fn report_error(launch: &Launch, error: &io::Error, events: &EventSource) -> Exi
 #[cfg(test)]
 mod tests {
     use std::io::Read;
+    use std::process::Stdio;
 
     use super::*;
 

@@ -1,7 +1,6 @@
 //! `status`, and the commands for spaces, tuples, processes and nodes.
 
 use serde_json::json;
-use tuplelog::tuple;
 use tuplelog_local::{LocalOptions, Signal};
 
 use crate::support::{Background, TestCluster, expect_exit, get_worker_arguments, wait_until};

@@ -8,6 +8,7 @@
 pub mod call;
 pub mod chunk;
 pub mod cluster;
+pub mod context;
 pub mod control;
 pub mod event;
 pub mod format;

@@ -27,13 +27,15 @@ pub mod environment {
     pub const SIZE: &str = "TUPLELOG_SIZE";
     /// The number of streams that the worker must open.
     pub const STREAM_COUNT: &str = "TUPLELOG_STREAM_COUNT";
+    /// The `program_files` of the group, as absolute paths with a newline between them.
+    pub const PROGRAM_FILES: &str = "TUPLELOG_PROGRAM_FILES";
     /// The [`AssignmentId`](super::AssignmentId), which the client passes to `open`.
     pub const ASSIGNMENT: &str = "TUPLELOG_ASSIGNMENT";
-    /// Set in the shim, and not in its worker: see [`format_shim_process`](super::format_shim_process).
-    pub const SHIM_PROCESS: &str = "TUPLELOG_SHIM_PROCESS";
+    /// The path of the socket on which each stream holds a connection to the shim; see [`crate::shim`].
+    pub const SHIM_SOCKET: &str = "TUPLELOG_SHIM_SOCKET";
     /// When the worker was launched, in milliseconds of `CLOCK_MONOTONIC`.
     pub const LAUNCH_TIME: &str = "TUPLELOG_MONOTONIC_LAUNCH_TIME";
-    /// Set if the worker starts as a standby. The client removes this file when the worker is promoted,
+    /// Set if the worker starts as a standby. The shim removes this file when the worker is promoted,
     /// which releases its output.
     pub const STANDBY_FILE: &str = "TUPLELOG_STANDBY_FILE";
     /// The path of the socket on which the agent takes and restores peer checkpoints.
@@ -51,15 +53,6 @@ pub mod environment {
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
     /// A file to which each stream appends its progress in a replay; see [`crate::replay_report`].
     pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
-}
-
-/// Starts the warning of a promoted standby that cannot remove its [`environment::STANDBY_FILE`]. Its
-/// shim takes these words in the output as the same signal.
-pub const PROMOTION_WARNING: &str = "this standby was promoted, but cannot remove";
-
-/// Returns the entry in the environment of a shim that names the process of its worker.
-pub fn format_shim_process(cluster_id: &str, space: &str, name: &str) -> String {
-    format!("{}={cluster_id}\t{space}\t{name}", environment::SHIM_PROCESS)
 }
 
 /// Returns the name of the process that a `tuplelog tuple` command opens, from a random `token`.

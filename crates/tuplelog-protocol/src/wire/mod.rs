@@ -17,4 +17,5 @@ pub mod message;
 pub mod peer;
 pub mod recovery_time;
 pub mod replay_report;
+pub mod shim;
 pub mod verification;

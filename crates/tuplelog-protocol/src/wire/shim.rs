@@ -1,0 +1,49 @@
+//! The messages between a stream and the shim of its worker. The shim answers each request, and closes
+//! the connections of all streams when their incarnation ends.
+
+use serde::{Deserialize, Serialize};
+
+use crate::job::AssignmentId;
+
+/// The most bytes in the text of [`ShimRequest::Fail`].
+pub const MAX_REASON_BYTES: usize = 480;
+
+/// What a program asks of its shim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShimRequest {
+    /// Makes this connection the holder of a stream. It precedes the open on the control shard.
+    Open {
+        /// The assignment in the environment of the program.
+        assignment: AssignmentId,
+        /// The index of the stream.
+        stream_index: u32,
+    },
+    /// The open has completed, so the stream renews the lease of its worker.
+    ConfirmOpen,
+    /// The `finish` of the stream has committed.
+    Finish,
+    /// The stream makes no further call, for this reason.
+    Fail(String),
+    /// The checkpoint of `suspend` has committed. The shim kills the ancestors of the program.
+    Suspend,
+    /// The standby has been promoted. The shim removes its file, and releases its output.
+    Promote,
+    /// Kills the whole worker, unless it has been promoted.
+    EndStandby,
+}
+
+/// The answer of a shim. Only [`ShimRequest::Open`] can be refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShimReply {
+    /// The request has taken effect.
+    Done,
+    /// The stream is held by, or was opened by, the OS process `pid`.
+    AlreadyOpened {
+        /// The id of that process, in the PID namespace of the shim.
+        pid: i32,
+    },
+    /// The stream has finished under this assignment.
+    Finished,
+    /// The incarnation or the assignment has ended.
+    Fenced,
+}

@@ -1,0 +1,141 @@
+//! The connection of a stream to the shim of its worker, which ends the incarnation of all streams when one
+//! of several fails, and admits one OS process to a stream.
+//!
+//! Each request blocks until the shim has acted, so the program learns of an error, a `finish` or a `suspend`
+//! only after the shim. No other stream can then make a call that depends on an unlogged failure (I1).
+
+use std::env;
+use std::io;
+use std::path::Path;
+
+use tuplelog_protocol::job::environment;
+use tuplelog_protocol::shim::{MAX_REASON_BYTES, ShimReply, ShimRequest};
+use tuplelog_session::{OpenMode, Session, SessionOptions};
+use tuplelog_transport::ShimSocket;
+
+use crate::agent_directory::{BIND_ADVICE, is_trusted_user};
+use crate::session_driver::print_warning;
+use crate::{Error, Result};
+
+/// What the shim has been told about the stream.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StreamState {
+    Opening,
+    Open,
+    /// It has finished, failed or been suspended.
+    Ended,
+}
+
+/// The hold of one stream. Dropping it before `finish` is a failure of the stream.
+pub(crate) struct ShimConnection {
+    socket: ShimSocket,
+    state: StreamState,
+}
+
+impl ShimConnection {
+    /// Takes the stream of `options`. Returns `None` unless that opens a stream of a worker under a shim.
+    pub fn open(options: &SessionOptions) -> Result<Option<Self>> {
+        let (Some(assignment), OpenMode::Recover, Some(path)) =
+            (options.assignment, options.mode, env::var_os(environment::SHIM_SOCKET))
+        else {
+            return Ok(None);
+        };
+        let (name, stream_index) = (&options.name, 0);
+        let request = ShimRequest::Open { assignment, stream_index };
+        let (socket, reply) = send_first_request(path.as_ref(), &request).map_err(|cause| {
+            Error::Configuration(format!(
+                "cannot reach the shim of this worker at {path:?}: {cause}; {BIND_ADVICE}"
+            ))
+        })?;
+        match reply {
+            ShimReply::Done => Ok(Some(Self { socket, state: StreamState::Opening })),
+            ShimReply::AlreadyOpened { pid } => Err(Error::Configuration(format!(
+                "stream {stream_index} of process {name:?} has already been opened by OS process \
+                 {pid}; a child that inherits the TUPLELOG_* variables must open a stream of its \
+                 own, or open with `read_only` or `external`"
+            ))),
+            ShimReply::Finished => Err(Error::AlreadyFinished { process: name.into() }),
+            ShimReply::Fenced => {
+                Err(Error::Fenced { process: name.into(), current: Default::default() })
+            }
+        }
+    }
+
+    /// Fails `session` if another stream has ended its incarnation. Must precede each call.
+    pub fn check_incarnation(&self, session: &mut Session) {
+        if env::var(environment::STREAM_COUNT).map_or(1, |text| text.parse().unwrap_or(1)) > 1
+            && self.state == StreamState::Open
+            && self.socket.is_closed()
+        {
+            let process = session.options().name.clone();
+            session.fail(Error::Fenced { process, current: session.incarnation().next() });
+        }
+    }
+
+    /// Reports that the open has completed.
+    pub fn confirm_open(&mut self) {
+        if self.state == StreamState::Opening {
+            self.state = StreamState::Open;
+            self.send_request(&ShimRequest::ConfirmOpen);
+        }
+    }
+
+    /// Reports that the standby has been promoted.
+    pub fn report_promotion(&self) {
+        self.send_request(&ShimRequest::Promote);
+    }
+
+    /// Reports the end of `session`, if it has ended. Must precede each return to the program.
+    pub fn report_end(&mut self, session: &Session) {
+        if self.state == StreamState::Ended {
+            return;
+        }
+        let request = match session.failure() {
+            _ if session.is_finished() => ShimRequest::Finish,
+            Some(Error::Suspended { .. }) => ShimRequest::Suspend,
+            Some(error) => {
+                let reason = error.to_string();
+                ShimRequest::Fail(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into())
+            }
+            None => return,
+        };
+        self.state = StreamState::Ended;
+        self.send_request(&request);
+    }
+
+    /// A closed connection needs no report: the incarnation has ended, or the worker dies with its shim.
+    fn send_request(&self, request: &ShimRequest) {
+        let _ = self.socket.send(request).and_then(|()| self.socket.receive::<ShimReply>());
+    }
+}
+
+impl Drop for ShimConnection {
+    fn drop(&mut self) {
+        if self.state != StreamState::Ended {
+            self.send_request(&ShimRequest::Fail("it was closed before its `finish`".into()));
+        }
+    }
+}
+
+fn send_first_request(path: &Path, request: &ShimRequest) -> io::Result<(ShimSocket, ShimReply)> {
+    let socket = ShimSocket::connect(path)?;
+    let user_id = socket.read_peer_credentials()?.uid();
+    if !is_trusted_user(user_id) {
+        let message = format!("the socket belongs to user id {user_id}");
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+    }
+    socket.send(request)?;
+    let reply = socket.receive()?;
+    Ok((socket, reply))
+}
+
+/// Makes the shim kill the whole standby. An error would end only one thread or program, and the others
+/// could be promoted without its work. Returns only if the standby has been promoted meanwhile.
+pub(crate) fn end_standby(cause: &str) {
+    print_warning(&format!("this standby ends before its promotion, because {cause}"));
+    let path = env::var_os(environment::SHIM_SOCKET).unwrap_or_default();
+    if send_first_request(path.as_ref(), &ShimRequest::EndStandby).is_err() {
+        // SAFETY: `_exit` runs no code of the program, which could finish its process.
+        unsafe { libc::_exit(libc::EXIT_FAILURE) }
+    }
+}
