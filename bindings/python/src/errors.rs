@@ -23,6 +23,8 @@ pub fn convert_error(py: Python<'_>, error: &Error) -> PyErr {
         Error::LogTrimmed { .. }
         | Error::Suspended { .. }
         | Error::Refused(_)
+        | Error::ProgramChanged { .. }
+        | Error::OutputSync(_)
         | Error::Interrupted
         | Error::InvalidResponse(_) => "Error",
     };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId};
+use tuplelog_protocol::ids::{CheckpointId, ProcessId};
 use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyQuery, TransferCost};
 
 /// A request to the agent. The driver answers each `Save` and `Restore` with one [`AgentEvent`], in
@@ -18,9 +18,6 @@ pub enum AgentRequest {
     Discard(ProcessId, CheckpointId),
     /// Get the newest match. The answer is `Restored` or `Disconnected`.
     Restore(CopyQuery),
-    /// Ask the control shard whether the `finish` of this incarnation has committed. If so, the answer is
-    /// `Finished`.
-    Finish(ProcessId, Incarnation),
 }
 
 /// An answer or a notification from the agent.
@@ -47,8 +44,6 @@ pub enum AgentEvent {
     StopSharing,
     /// It has enough memory again.
     ResumeSharing,
-    /// The `finish` has committed.
-    Finished,
     /// The agent is not running, and has lost its copies. This may also come without a request.
     Disconnected,
 }

@@ -45,10 +45,10 @@ pub enum Call {
     /// Logs whether the job is suspending. The output is `Value`, a bool. From then on the suspension
     /// waits for a checkpoint with `Durability::Final`, and for no other.
     IsSuspendRequested,
-    /// Adds the process `name` to the job of the caller. The output is `Done`.
-    Spawn { name: String, command: Vec<String> },
-    /// Ends the logical process, and drops a checkpoint that is still uploading. The output is
-    /// `Done`, for a repeated `Finish` too.
+    /// Adds the worker `name` to the job of the caller. The output is `Done`.
+    Spawn { name: String, command: Vec<String>, stream_count: u32 },
+    /// Ends an external process. A stream of a worker flushes its newest checkpoint if that fits, and is
+    /// marked as finished for this incarnation. The output is `Done`, for a repeated `Finish` too.
     Finish,
 }
 

@@ -9,7 +9,7 @@ use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::health::Reporter;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId};
-use tuplelog_protocol::job::{AssignmentId, OpenRecord};
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, RequestId, Response, ServerRequest};
 use tuplelog_router::{Router, Stall};
 
@@ -19,6 +19,7 @@ use crate::event::Event;
 use crate::execution::backpressure::Backpressure;
 use crate::fetch::Fetch;
 use crate::options::{OpenMode, SessionOptions};
+use crate::output_sync::OutputSync;
 use crate::recovery::rollback::{RollbackDetector, find_logged_sequence};
 
 /// Why a request was sent, and so which part of the session gets its response.
@@ -38,12 +39,10 @@ pub(crate) enum Purpose {
     /// Asks whether a payload that no replica has was trimmed by someone else.
     TrimCheck,
     Checkpoint(CheckpointRequest),
-    /// Asks for the disk space of the flush before a `finish`.
-    FlushRoom,
     Finish,
     Lease,
-    /// Waits for the other processes of a resumed job (R26).
-    Verification,
+    /// Waits until the replay barrier opens (R26).
+    ReplayBarrier,
     /// Waits for the other members of a group.
     Join,
     /// The incarnation waits for its commit, so that no call precedes it (R19).
@@ -93,11 +92,13 @@ pub(crate) struct Context {
     pub space: SpaceId,
     pub process: ProcessId,
     pub incarnation: Incarnation,
+    /// The number of streams of the worker, or 0 before the open has committed.
+    pub stream_count: u32,
     /// Present until the promotion, which starts `incarnation`.
     pub standby: Option<AssignmentId>,
     pub open_token: u64,
-    /// Whether nothing may go beyond the log, because the job has not been verified yet (R26).
-    pub is_held: bool,
+    /// Whether nothing may go beyond the log, because a stream has yet to be verified (R26).
+    pub is_barrier_closed: bool,
     /// Whether the timeout of every take and read counts as expired.
     pub are_timeouts_expired: bool,
     /// Whether the program has asked for `is_suspend_requested`, and so will call `suspend`.
@@ -109,8 +110,7 @@ pub(crate) struct Context {
     pub router: Router,
     pub backpressure: Backpressure,
     pub rollback_detector: RollbackDetector,
-    /// See [`Session::with_last_open_reader`](crate::Session::with_last_open_reader).
-    pub read_last_open: fn() -> Option<OpenRecord>,
+    pub output_sync: OutputSync,
     pub random: fastrand::Rng,
     pub events: VecDeque<Event>,
     pub agent_requests: VecDeque<AgentRequest>,
@@ -135,22 +135,18 @@ impl Context {
         let mut random = fastrand::Rng::with_seed(options.seed);
         let mut router = Router::new(random.u64(..));
         let client = Reporter::Client(random.u64(..));
-        router.report_failures_as(
-            options
-                .worker
-                .or(options.assignment)
-                .or(options.standby)
-                .map_or(client, Reporter::Worker),
-        );
+        let worker = options.assignment.or(options.standby);
+        router.report_failures_as(worker.map_or(client, Reporter::Worker));
         Self {
             now,
             created_at: now,
             space: SpaceId::default(),
             process: ProcessId::default(),
             incarnation: Incarnation::default(),
+            stream_count: 0,
             standby: options.standby.filter(|_| options.mode == OpenMode::Recover),
             open_token: 0,
-            is_held: false,
+            is_barrier_closed: false,
             are_timeouts_expired: false,
             is_cooperative: false,
             is_stoppable: false,
@@ -158,7 +154,7 @@ impl Context {
             router,
             backpressure: Backpressure::default(),
             rollback_detector: RollbackDetector::default(),
-            read_last_open: || None,
+            output_sync: OutputSync::default(),
             options,
             random,
             events: VecDeque::new(),
@@ -172,14 +168,15 @@ impl Context {
     pub fn adopt_identity(&mut self, opened: &Opened) {
         self.space = opened.space.id;
         self.process = opened.process;
+        self.stream_count = opened.stream.count;
         self.open_token = opened.lineage.get_current_token();
         self.rollback_detector.opened_incarnation = Some(opened.incarnation);
         self.incarnation =
             if self.is_standby() { opened.incarnation.next() } else { opened.incarnation };
-        if opened.is_held && !self.is_read_only() {
-            self.is_held = true;
-            let request = ControlRequest::AwaitVerification(self.process, self.incarnation);
-            self.send_control(request, Purpose::Verification);
+        if opened.is_barrier_closed && !self.is_read_only() {
+            self.is_barrier_closed = true;
+            let request = ControlRequest::AwaitReplayBarrier(self.process, self.incarnation);
+            self.send_control(request, Purpose::ReplayBarrier);
         }
     }
 
@@ -193,7 +190,13 @@ impl Context {
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.options.mode == OpenMode::ReadOnlyReplay || self.is_standby()
+        self.options.mode != OpenMode::Recover || self.is_standby()
+    }
+
+    /// Returns whether a checkpoint of this session is one part of the checkpoint of its worker. A branch
+    /// copies each part by itself.
+    pub fn has_other_streams(&self) -> bool {
+        self.stream_count > 1 && self.options.copy_target.is_none()
     }
 
     pub fn get_name(&self) -> String {
@@ -212,7 +215,7 @@ impl Context {
             _ => matches!(
                 purpose,
                 Purpose::Watch { .. }
-                    | Purpose::Verification
+                    | Purpose::ReplayBarrier
                     | Purpose::Join
                     | Purpose::Checkpoint(CheckpointRequest::Admission)
             ),
@@ -234,9 +237,8 @@ impl Context {
 
     pub fn send_describe(&mut self, purpose: Purpose) {
         let (process, space, name) = (self.process, self.space, self.get_name());
-        let last_open = (self.read_last_open)();
         self.send_control(
-            ControlRequest::DescribeById { process, space, name, last_open },
+            ControlRequest::DescribeById { process, space, name, last_open: None },
             purpose,
         );
     }

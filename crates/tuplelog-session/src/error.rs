@@ -36,6 +36,14 @@ pub enum Error {
         cause: DivergenceCause,
     },
 
+    /// The program differs from the one that its job has pinned.
+    #[error("process {process:?} was not opened: {cause}")]
+    ProgramChanged { process: String, cause: String },
+
+    /// The files that the program has written may not be durable, so its checkpoint or `finish` does not count.
+    #[error("cannot sync the output files before a checkpoint or `finish`: {0}")]
+    OutputSync(String),
+
     /// The members of a group called different collectives, or their values cannot be combined.
     #[error("a collective of group {group:?} failed: {cause}")]
     Collective { group: String, cause: String },
@@ -97,7 +105,9 @@ pub enum Error {
     Interrupted,
 
     /// The handle belongs to the parent of this OS process.
-    #[error("this handle was opened before a fork; open a process with another name in the child")]
+    #[error(
+        "this handle was opened before a fork; the child must open its own stream or an external process"
+    )]
     Forked,
 
     /// A server sent a response of the wrong kind, or bytes that fail their digest.
@@ -129,6 +139,4 @@ pub enum DivergenceCause {
     TimeoutRemoved,
     #[error("the program finished or suspended before it had repeated these calls")]
     EarlyFinish,
-    #[error("the earlier execution called `finish` here")]
-    LateFinish,
 }

@@ -20,6 +20,9 @@ pub enum Event {
     CallCompleted(CallOutput),
     /// This checkpoint is committed. It supersedes every checkpoint with a lower id.
     CheckpointCommitted(CheckpointId),
+    /// The driver must make every file write of the program so far durable, and then call
+    /// [`Session::handle_output_sync`](crate::Session::handle_output_sync). One is outstanding at a time.
+    SyncOutput,
     /// The session has failed. This is its last event, and it sends nothing more.
     Failed(Error),
 }

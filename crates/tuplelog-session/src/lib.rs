@@ -2,7 +2,7 @@
 //!
 //! A [`Session`] does no I/O and reads no clock. A transport or the simulator carries its messages
 //! through [`Endpoint`], starts one [`Call`] at a time, and collects the results as [`Event`]s.
-//! `docs/internals/recovery-rules.md` explains the protocol, with its rules I1-I5 and R1-R30.
+//! `docs/internals/recovery-rules.md` explains the protocol and numbers its rules.
 //!
 //! This crate depends on `tuplelog-protocol` and `tuplelog-router`.
 
@@ -15,6 +15,7 @@ mod event;
 mod execution;
 mod fetch;
 mod options;
+mod output_sync;
 mod process;
 mod recovery;
 mod session;

@@ -1,11 +1,10 @@
 //! What to open, and how.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
-use tuplelog_protocol::ids::{ProcessId, SpaceId};
+use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::space::SpaceSettings;
 
@@ -19,6 +18,9 @@ pub enum OpenMode {
     Recover,
     /// Replays the log without changing anything, and fails with `ReplayComplete` at its end.
     ReadOnlyReplay,
+    /// Returns the durable checkpoint without changing anything. It refuses calls and checkpoints, and its
+    /// `finish` only ends the session.
+    ReadOnly,
 }
 
 /// Where a session stores the copy of a process, or of tuples, for a branch.
@@ -39,22 +41,21 @@ pub struct SessionOptions {
     pub name: String,
     /// The settings of the space, if the open creates it.
     pub space_settings: SpaceSettings,
-    /// The assignment of a worker that an agent started.
+    /// The stream of the process to open. An external process has only stream 0.
+    pub stream_index: u32,
+    /// The assignment of the worker, or `None` for an external process.
     pub assignment: Option<AssignmentId>,
-    /// The assignment of a worker that was started as a standby, for every process that it opens. In the
-    /// mode `Recover`, the session then replays without a fence, and promotes the worker before it
-    /// changes anything.
+    /// The assignment of a worker that was started as a standby. In the mode `Recover`, the session then
+    /// replays without a fence, and promotes the worker before it changes anything.
     pub standby: Option<AssignmentId>,
-    /// The assignment of the worker, also if this session opens another process.
-    pub worker: Option<AssignmentId>,
+    /// Whether the driver answers [`Event::SyncOutput`](crate::Event::SyncOutput).
+    pub syncs_output: bool,
     /// Present if the session writes a branch.
     pub copy_target: Option<CopyTarget>,
-    /// Whether the driver can reach an agent, which finds peer checkpoints and confirms a `finish`.
+    /// Whether the driver can reach an agent, which finds peer checkpoints.
     pub has_agent: bool,
     /// Whether this worker has closed the process itself, so that the open is no recovery from a crash.
     pub is_reopened: bool,
-    /// The last call of each further handle at the start of `tuplelog process replay`, which compares its hash.
-    pub awaited_calls: BTreeMap<ProcessId, LastCall>,
     /// Present if that agent also keeps peer checkpoints.
     pub peer_checkpoints: Option<PeerCheckpointConfig>,
     /// How long the worker has run before this open, which each recovery repeats.
@@ -77,24 +78,19 @@ pub struct SessionOptions {
 }
 
 impl SessionOptions {
-    /// Returns whether a worker opens a process other than the one that it was assigned.
-    pub(crate) fn is_further_handle(&self) -> bool {
-        self.worker.is_some() && self.assignment.is_none()
-    }
-
     /// Returns the default options for the process `name` in `space`.
     pub fn new(space: impl Into<String>, name: impl Into<String>, seed: u64) -> Self {
         Self {
             space: space.into(),
             name: name.into(),
             space_settings: SpaceSettings::default(),
+            stream_index: 0,
             assignment: None,
             standby: None,
-            worker: None,
+            syncs_output: false,
             copy_target: None,
             has_agent: false,
             is_reopened: false,
-            awaited_calls: BTreeMap::new(),
             peer_checkpoints: None,
             time_since_launch: Duration::ZERO,
             location: WorkerLocation::default(),

@@ -1,21 +1,16 @@
 //! The life of an incarnation after its open has committed: restore, calls, and finish.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::control::{
-    ControlRequest, ControlResponse, FinishState, Opened, RecoveryProgress,
-};
-use tuplelog_protocol::ids::{
-    CheckpointId, Digest, DigestBuilder, Incarnation, ProcessId, Sequence, ShardId,
-};
-use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, RecoveryProgress};
+use tuplelog_protocol::ids::{CheckpointId, Digest, DigestBuilder, Incarnation, Sequence, ShardId};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::peer::CheckpointLabel;
+use tuplelog_protocol::tuple::ArgumentError;
 use tuplelog_protocol::value::Value;
 
-use crate::agent::{AgentEvent, AgentRequest};
+use crate::agent::AgentEvent;
 use crate::call::{Call, CallOutput};
 use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::{Context, Purpose, Reply, expect_control, expect_done, reject_response};
@@ -23,19 +18,12 @@ use crate::error::Error;
 use crate::event::Event;
 use crate::execution::executor::CallExecutor;
 use crate::execution::long_strings::LongStringReporter;
-use crate::options::OpenMode;
+use crate::options::{OpenMode, SessionOptions};
+use crate::output_sync::SyncNumber;
 use crate::recovery::gather::GatheredLog;
 use crate::recovery::promotion::{PendingPromotion, PromotionCause};
 use crate::recovery::restore::{Restore, Source};
 use crate::supervision::Supervision;
-
-/// At this interval the agent is asked whether an unanswered `finish` has committed. It may have, just
-/// before the worker was cut off, and a finished process is never moved to another machine.
-const FINISH_RELAY_INTERVAL: Duration = Duration::from_secs(2);
-/// The `finish` of a further handle waits this long at most for a flush, which a full cluster may refuse.
-const FINISH_FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
-/// How often a call of a standby tests whether the other handles have replayed their logs.
-const PROMOTION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -45,12 +33,10 @@ pub(crate) enum Stage {
     Idle,
     Calling,
     Promoting(PromotionCause),
-    /// A `finish` waits for the other processes of a resumed job (R26).
-    Held,
     /// The checkpoint of `suspend` is being flushed.
     Suspending,
-    /// The `finish` of a further handle waits for the flush of its checkpoint, until that time (R31).
-    Flushing(Instant),
+    /// A `finish` waits for the replay barrier (R26), the last flush (R31) and this sync (R32).
+    PreparingFinish(SyncNumber),
     Finishing,
     Finished,
 }
@@ -59,12 +45,6 @@ pub(crate) struct Process {
     pub stage: Stage,
     pub executor: CallExecutor,
     pub resume_count: Option<u64>,
-    pub finish_state: FinishState,
-    /// See [`Session::set_earlier_replay_time`](crate::Session::set_earlier_replay_time).
-    pub earlier_replay_time: Duration,
-    /// See [`Session::set_closed_handles`](crate::Session::set_closed_handles).
-    pub closed_handles: Vec<ProcessId>,
-    finish_started_at: Option<Instant>,
     checkpointer: Checkpointer,
     supervision: Supervision,
     long_strings: LongStringReporter,
@@ -81,24 +61,20 @@ pub(crate) struct Process {
     /// The last call that the newest checkpoint includes.
     saved_sequence: Sequence,
     has_reported_live: bool,
-    has_reported_waiting: bool,
+    /// Whether the program has accepted its restored state.
+    is_restore_complete: bool,
+    has_reported_verified: bool,
     /// A suspension with a lower revision ended before the open.
     job_revision: u64,
     is_suspend_requested: bool,
-    /// Present in the stage `Finishing`, if the session has an agent.
-    relay_finish_at: Option<Instant>,
     /// From this time on, a standby that has replayed its log is promoted without a call.
     promote_at: Instant,
-    /// See [`Session::set_worker_replaying`](crate::Session::set_worker_replaying).
-    pub is_worker_replaying: bool,
-    /// When to test again whether the promotion for a call must wait for that.
-    promotion_check_at: Option<Instant>,
     /// Whether the replay has returned from a waited checkpoint that is not durable yet (R8).
     has_unflushed_wait: bool,
     /// Whether the last call that was started follows the frontier call.
     is_call_new: bool,
     /// The output of the call that waits for that checkpoint.
-    held_output: Option<CallOutput>,
+    deferred_output: Option<CallOutput>,
 }
 
 impl Process {
@@ -111,10 +87,6 @@ impl Process {
             stage: Stage::Restoring,
             executor,
             resume_count: opened.resume_count,
-            finish_state: opened.finish_state,
-            earlier_replay_time: Duration::ZERO,
-            closed_handles: Vec::new(),
-            finish_started_at: None,
             checkpointer: Checkpointer::new(context, opened),
             supervision,
             long_strings: LongStringReporter::default(),
@@ -125,22 +97,20 @@ impl Process {
             restored_label: None,
             saved_sequence: Sequence(0),
             has_reported_live: false,
-            has_reported_waiting: false,
+            is_restore_complete: false,
+            has_reported_verified: false,
             job_revision: opened.job_revision,
             is_suspend_requested: false,
-            relay_finish_at: None,
             promote_at: context.now + opened.lease,
-            is_worker_replaying: false,
-            promotion_check_at: None,
             has_unflushed_wait: false,
             is_call_new: false,
-            held_output: None,
+            deferred_output: None,
         }
     }
 
     pub fn is_replaying(&self, context: &Context) -> bool {
         self.stage == Stage::Restoring
-            || context.options.mode == OpenMode::ReadOnlyReplay
+            || context.options.mode != OpenMode::Recover
             || !self.executor.has_completed_frontier()
     }
 
@@ -167,19 +137,9 @@ impl Process {
 
     /// Makes `cause` wait for the promotion, which may have started or ended in the background.
     pub fn start_promotion(&mut self, context: &mut Context, cause: PromotionCause) {
-        self.promotion_check_at = None;
         if context.is_standby() && self.promotion.is_none() {
-            // No logged call can depend on a call that the log cannot answer.
-            if cause == PromotionCause::Call
-                && self.is_worker_replaying
-                && context.now < self.promote_at
-            {
-                self.promotion_check_at =
-                    Some(self.promote_at.min(context.now + PROMOTION_CHECK_INTERVAL));
-            } else {
-                self.promotion =
-                    Some(Box::new(PendingPromotion::start(context, self.executor.last_call())));
-            }
+            let promotion = PendingPromotion::start(context, self.executor.last_call());
+            self.promotion = Some(Box::new(promotion));
         }
         self.stage = Stage::Promoting(cause);
     }
@@ -189,23 +149,57 @@ impl Process {
         match self.stage {
             Stage::Idle => self.supervision.is_in_call(),
             Stage::Calling => {
-                !context.is_held
+                !context.is_barrier_closed
                     && self.executor.groups.requested.is_none()
-                    && self.executor.is_beyond_log()
+                    && self.executor.is_step_unsent()
             }
-            stage => stage == Stage::Suspending,
+            stage => matches!(stage, Stage::Suspending | Stage::PreparingFinish(_)),
         }
     }
 
+    pub fn complete_restore(&mut self) {
+        self.is_restore_complete = true;
+    }
+
+    /// Refuses `operation` if the program may not start it yet, or ever. With one stream, it implies
+    /// `complete_restore` (R26).
+    pub fn begin_operation(
+        &mut self,
+        context: &Context,
+        operation: &str,
+    ) -> Result<(), ArgumentError> {
+        if self.is_restore_complete && context.options.mode != OpenMode::ReadOnly {
+            return Ok(());
+        }
+        let SessionOptions { name, stream_index, mode, .. } = &context.options;
+        if *mode == OpenMode::ReadOnly {
+            return Err(ArgumentError::Other(format!(
+                "process {name:?} is open read-only, which permits no {operation}; open an external \
+                 process for that"
+            )));
+        }
+        if context.has_other_streams() {
+            return Err(ArgumentError::Other(format!(
+                "stream {stream_index} of process {name:?} must call `complete_restore` before its \
+                 first {operation}, because stream_count is {}",
+                context.stream_count
+            )));
+        }
+        self.complete_restore();
+        Ok(())
+    }
+
     pub fn start_call(&mut self, context: &mut Context, mut call: Call) -> Result<(), Error> {
+        if matches!(call, Call::Finish) && context.options.mode == OpenMode::ReadOnly {
+            self.complete_finish(context);
+            return Ok(());
+        }
+        self.begin_operation(context, "call")?;
         if matches!(call, Call::Finish) {
-            self.finish_started_at = Some(context.now);
             return self.start_finish(context);
         }
-        // The thread of a further handle cannot stop its worker, which would go on to its `finish`.
-        if call == Call::IsSuspendRequested && context.options.is_further_handle() {
-            call = Call::Record(Value::Bool(false));
-        } else if call == Call::IsSuspendRequested {
+        if matches!(call, Call::IsSuspendRequested) {
+            check_first_stream(context, "is_suspend_requested")?;
             if !std::mem::replace(&mut context.is_cooperative, true) && self.resume_count.is_some()
             {
                 report_progress(context, RecoveryProgress::Cooperative, Purpose::LiveReport);
@@ -227,84 +221,33 @@ impl Process {
     }
 
     fn start_finish(&mut self, context: &mut Context) -> Result<(), Error> {
-        // A repeated `finish` is part of the log, and the replay of the worker goes on after it (R31).
-        let is_logged = self.executor.has_logged_finish;
-        if is_logged
-            && context.options.mode == OpenMode::ReadOnlyReplay
-            && self.executor.has_completed_frontier()
-        {
-            self.complete_finish(context);
-            return Ok(());
-        }
         self.executor.check_finish(context)?;
-        // The log answers this `finish`, and the other handles of the standby may be far behind.
-        if self.finish_state == FinishState::Retained
-            && !self.is_promoting_in_background()
-            && let Some(standby) = context.standby
-        {
-            context.cancel(|_| true);
-            let request = ControlRequest::RepeatFinish { standby, process: context.process };
-            context.send_control(request, Purpose::Finish);
-            self.stage = Stage::Finishing;
-            return Ok(());
-        }
         self.supervision.handle_call_start(context);
         if context.is_standby() || self.is_promoting_in_background() {
             self.start_promotion(context, PromotionCause::Finish);
             return Ok(());
         }
-        if context.is_held && !is_logged {
-            self.stage = Stage::Held;
-            return Ok(());
-        }
         assert!(!self.is_replaying(context), "a finish would drop logged calls (R9)");
-        // A successor may replay the handle, and agents drop the peer checkpoints of a finished process.
-        let length = self.checkpointer.get_final_flush_length(context, self.earlier_replay_time);
-        match (
-            length.filter(|_| context.options.is_further_handle()),
-            context.router.get_pressure(context.now),
-        ) {
-            (None, _) | (_, Pressure::Depleted) => self.send_finish(context),
-            (Some((..=SMALL_CHECKPOINT_BYTES, _)), Pressure::Normal) => {
-                self.checkpointer.await_newest();
-                self.stage = Stage::Flushing(context.now + FINISH_FLUSH_TIMEOUT);
-            }
-            (Some((length, spare_bytes)), _) => {
-                let request = ControlRequest::ReserveFlushRoom {
-                    process: context.process,
-                    length,
-                    spare_bytes,
-                };
-                context.send_control(request, Purpose::FlushRoom);
-                self.stage = Stage::Flushing(context.now + FINISH_FLUSH_TIMEOUT);
-            }
+        // The `finish` of an external process frees its checkpoint.
+        if context.options.assignment.is_some() {
+            self.checkpointer.start_finish();
         }
+        self.stage = Stage::PreparingFinish(context.request_output_sync());
         Ok(())
     }
 
-    /// Cancels everything else, because the shards will refuse it once the finish has committed.
+    /// Cancels everything else, because the finish ends the session.
     fn send_finish(&mut self, context: &mut Context) {
         context.cancel(|_| true);
         let Context { process, incarnation, .. } = *context;
-        let missed_polls = self.executor.missed_polls.hashes.clone();
-        let closed_handles = std::mem::take(&mut self.closed_handles);
-        let request = if !closed_handles.is_empty() {
-            ControlRequest::FinishAfterCloses { process, incarnation, closed_handles }
-        } else if !missed_polls.is_empty() {
-            ControlRequest::FinishAfterPolls { process, incarnation, missed_polls }
-        } else {
-            ControlRequest::Finish { process, incarnation }
-        };
-        context.send_control(request, Purpose::Finish);
+        context.send_control(ControlRequest::Finish { process, incarnation }, Purpose::Finish);
         self.stage = Stage::Finishing;
-        self.relay_finish_at =
-            context.options.has_agent.then(|| context.now + FINISH_RELAY_INTERVAL);
     }
 
     fn complete_finish(&mut self, context: &mut Context) {
         context.cancel(|_| true);
         context.events.push_back(Event::CallCompleted(CallOutput::Done));
-        (self.stage, self.relay_finish_at) = (Stage::Finished, None);
+        self.stage = Stage::Finished;
     }
 
     pub fn start_checkpoint(
@@ -331,22 +274,14 @@ impl Process {
             self.checkpointer.keep_replayed(context, last_call, data, durability);
             return Ok(None);
         }
-        // The hold may await a log that this thread replays next (R26).
-        if context.is_held && self.is_repeated_checkpoint(&data, durability) {
-            return Ok(None);
-        }
         self.saved_sequence = last_call.sequence;
-        // A program that saves its state has read the old one, whether or not it waits (R26).
-        if context.is_held {
-            report_progress(context, RecoveryProgress::Waiting, Purpose::LiveReport);
-        }
         if durability == Durability::Immediate {
             self.supervision.handle_call_start(context);
         }
         Ok(Some(self.checkpointer.start(context, last_call, data, durability)))
     }
 
-    /// Returns whether an earlier incarnation has gone on past such a checkpoint, or has made it durable.
+    /// Returns whether an earlier incarnation has made such a checkpoint durable.
     pub fn is_repeated_checkpoint(&self, data: &[u8], durability: Durability) -> bool {
         let is_durable = || {
             let mut digest = DigestBuilder::default();
@@ -356,7 +291,6 @@ impl Process {
         };
         match durability {
             Durability::Final => false,
-            _ if self.executor.has_logged_finish => true,
             Durability::Eventual | Durability::Immediate => {
                 self.executor.last_call().sequence == self.saved_sequence
                     && self.checkpointer.is_flushed()
@@ -365,41 +299,21 @@ impl Process {
         }
     }
 
-    pub fn try_postpone_checkpoint(&self, context: &Context) -> bool {
-        let schedule = &self.checkpointer.schedule;
-        let is_postponed =
-            context.is_held && self.can_checkpoint(context) && !schedule.is_trim_due();
-        if is_postponed {
-            schedule.record_answer(false);
-        }
-        is_postponed
-    }
-
-    pub fn measure_stored_bytes(&self) -> u64 {
-        let schedule = &self.checkpointer.schedule;
-        schedule.get_retained_bytes() + schedule.checkpoint_bytes()
-    }
-
-    pub fn estimate_replay_time(&self, now: Instant) -> Duration {
-        let schedule = &self.checkpointer.schedule;
-        schedule
-            .describe_untrimmed_log(schedule.get_usage(self.finish_started_at.unwrap_or(now)))
-            .replay_time
-    }
-
-    pub fn set_finished_handle_bytes(&self, total_bytes: u64) {
-        self.checkpointer.set_finished_handle_bytes(total_bytes);
-    }
-
     pub fn release_checkpoint(&mut self, context: &Context) {
         self.checkpointer.release_newest(context);
     }
 
-    pub fn is_checkpoint_due(&self, context: &Context, now: Instant) -> bool {
+    pub fn is_checkpoint_due(&mut self, context: &Context) -> Result<bool, ArgumentError> {
+        if context.options.mode == OpenMode::ReadOnly {
+            return Ok(false);
+        }
+        check_first_stream(context, "is_checkpoint_due")?;
+        self.begin_operation(context, "`is_checkpoint_due`")?;
         context.uses_checkpoints.set(true);
         if !self.is_idle() || context.options.mode == OpenMode::ReadOnlyReplay {
-            return false;
+            return Ok(false);
         }
+        let now = context.now;
         let is_due = match self.can_checkpoint(context) {
             _ if self.is_promoting_in_background() => false,
             true => self.checkpointer.is_due(context, now),
@@ -408,7 +322,7 @@ impl Process {
             }
         };
         self.checkpointer.schedule.record_answer(is_due);
-        is_due
+        Ok(is_due)
     }
 
     /// The progress timeout runs while the program computes, whatever its outstanding call does.
@@ -437,9 +351,6 @@ impl Process {
     }
 
     pub fn handle_agent_event(&mut self, context: &mut Context, event: AgentEvent) {
-        if self.stage == Stage::Finishing && event == AgentEvent::Finished {
-            return self.complete_finish(context);
-        }
         let Some(restore) = &mut self.restore else {
             return self.checkpointer.handle_agent_event(context, event);
         };
@@ -461,9 +372,6 @@ impl Process {
                     return Err(context.convert_refusal(Refusal::Fenced { current }));
                 }
                 self.checkpointer.handle_promotion(&opened);
-                self.finish_state = opened.finish_state;
-                self.executor.has_logged_finish = opened.finish_state != FinishState::Unfinished;
-                self.executor.missed_polls.logged_hashes = opened.missed_polls;
                 self.executor.groups.memberships = opened.memberships;
             }
             Purpose::Gather => match (&mut self.restore, &mut self.promotion) {
@@ -516,11 +424,6 @@ impl Process {
                     self.checkpointer.schedule.discard_flush_wait(context.now);
                 }
             }
-            Purpose::FlushRoom => match expect_control(response)? {
-                ControlResponse::FlushRoom(true) => self.checkpointer.await_newest(),
-                ControlResponse::FlushRoom(false) => self.send_finish(context),
-                _ => return Err(reject_response(shard, "the result of a reservation")),
-            },
             Purpose::Finish => {
                 expect_done(shard, &response)?;
                 self.complete_finish(context);
@@ -537,12 +440,9 @@ impl Process {
                     self.checkpointer.handle_suspension(revision);
                 }
             }
-            Purpose::Verification => {
+            Purpose::ReplayBarrier => {
                 expect_done(shard, &response)?;
-                context.is_held = false;
-                if self.stage == Stage::Held {
-                    self.start_finish(context)?;
-                }
+                context.is_barrier_closed = false;
             }
         }
         Ok(())
@@ -572,14 +472,6 @@ impl Process {
         if self.get_promotion_time(context).is_some_and(|time| time <= context.now) {
             self.start_promotion(context, PromotionCause::Timeout);
         }
-        if self.promotion_check_at.is_some_and(|time| time <= context.now) {
-            self.start_promotion(context, PromotionCause::Call);
-        }
-        if self.relay_finish_at.is_some_and(|due_at| due_at <= context.now) {
-            self.relay_finish_at = Some(context.now + FINISH_RELAY_INTERVAL);
-            let request = AgentRequest::Finish(context.process, context.incarnation);
-            context.agent_requests.push_back(request);
-        }
     }
 
     pub fn poll_timeout(&self, context: &Context) -> Option<Instant> {
@@ -591,10 +483,8 @@ impl Process {
             self.restore.as_ref().and_then(|restore| restore.poll_timeout()),
             self.checkpointer
                 .poll_timeout()
-                .filter(|_| self.stage != Stage::Finishing && !context.is_held),
+                .filter(|_| self.stage != Stage::Finishing && !context.is_barrier_closed),
             self.long_strings.poll_timeout(),
-            self.relay_finish_at,
-            self.promotion_check_at,
             self.get_promotion_time(context),
         ];
         timeouts.into_iter().flatten().min()
@@ -606,27 +496,24 @@ impl Process {
         let event = match self.stage {
             Stage::Restoring => self.poll_restore(context)?,
             Stage::Calling => {
-                if self.held_output.is_none() {
-                    self.held_output =
+                if self.deferred_output.is_none() {
+                    self.deferred_output =
                         self.executor.poll_output(context, &mut self.checkpointer)?;
                 }
                 if self.executor.needs_promotion {
                     self.start_promotion(context, PromotionCause::Call);
                 }
-                if self.has_reported_live && self.held_output.is_some() {
+                if self.has_reported_live && self.deferred_output.is_some() {
                     if self.is_call_new && !context.is_read_only() {
                         self.has_unflushed_wait |= self.checkpointer.handle_new_call(context);
                     }
                     self.has_unflushed_wait &= self.checkpointer.has_awaited_checkpoint();
                 }
-                let is_held = self.has_unflushed_wait && self.has_reported_live && !context.is_held;
-                self.held_output.take_if(|_| !is_held).map(Event::CallCompleted)
+                let is_deferred =
+                    self.has_unflushed_wait && self.has_reported_live && !context.is_barrier_closed;
+                self.deferred_output.take_if(|_| !is_deferred).map(Event::CallCompleted)
             }
-            Stage::Flushing(end) if self.checkpointer.is_flushed() || context.now >= end => {
-                self.send_finish(context);
-                return Ok(());
-            }
-            Stage::Idle | Stage::Held | Stage::Suspending | Stage::Flushing(_) => None,
+            Stage::Idle | Stage::Suspending | Stage::PreparingFinish(_) => None,
             Stage::Promoting(_) | Stage::Finishing | Stage::Finished => return Ok(()),
         };
         if let Some(event) = event {
@@ -649,11 +536,15 @@ impl Process {
                 }
             }
         }
-        if context.is_held && !self.has_reported_waiting && self.is_waiting_for_hold() {
-            self.has_reported_waiting = true;
-            report_progress(context, RecoveryProgress::Waiting, Purpose::LiveReport);
-        }
+        self.report_verification(context);
         self.checkpointer.advance(context);
+        if let Stage::PreparingFinish(sync) = self.stage
+            && !context.is_barrier_closed
+            && context.is_output_synced(sync)
+            && self.checkpointer.poll_finish(context)
+        {
+            self.send_finish(context);
+        }
         context.is_stoppable = self.has_reported_live
             && !context.is_cooperative
             && self.checkpointer.is_flushed()
@@ -662,9 +553,16 @@ impl Process {
         Ok(())
     }
 
-    /// Returns whether a call of a held process is blocked until the hold ends.
-    fn is_waiting_for_hold(&self) -> bool {
-        self.stage == Stage::Held || (self.stage == Stage::Calling && self.executor.is_beyond_log())
+    /// Tells the replay barrier once the program has accepted its checkpoint and its whole log (R26).
+    pub fn report_verification(&mut self, context: &mut Context) {
+        if context.is_barrier_closed
+            && self.has_reported_live
+            && self.is_restore_complete
+            && !self.has_reported_verified
+        {
+            self.has_reported_verified = true;
+            report_progress(context, RecoveryProgress::Verified, Purpose::LiveReport);
+        }
     }
 
     /// Continues what the promotion has held up, once that is complete.
@@ -731,9 +629,20 @@ impl Process {
             replay_bytes: log.measure_match_bytes(),
             restore_point: log.restore_point.sequence,
             restored: self.restored,
-            trailing_miss_count: log.count_trailing_misses(),
+            trailing_miss_count: 0,
         };
         report_progress(context, progress, Purpose::FrontierReport);
+    }
+}
+
+/// Streams that decided for themselves would save their parts at different points of the program (R33).
+fn check_first_stream(context: &Context, function: &str) -> Result<(), ArgumentError> {
+    match context.options.stream_index {
+        0 => Ok(()),
+        index => Err(ArgumentError::Other(format!(
+            "stream {index} called `{function}`; only stream 0 may, and the program must send the \
+             answer to the other streams"
+        ))),
     }
 }
 
@@ -745,7 +654,7 @@ fn report_progress(context: &mut Context, progress: RecoveryProgress, purpose: P
     let Context { process, incarnation, .. } = *context;
     let is_recovery = incarnation > Incarnation(1);
     if (is_recovery
-        || matches!(progress, RecoveryProgress::Waiting | RecoveryProgress::Cooperative))
+        || matches!(progress, RecoveryProgress::Verified | RecoveryProgress::Cooperative))
         && !context.is_read_only()
     {
         let request = ControlRequest::ReportRecovery { process, incarnation, progress };

@@ -1,15 +1,14 @@
 //! The entry point of the crate: it takes the inputs, and turns a fatal error into the last event.
 
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::control::{FinishState, GroupOrigin};
+use tuplelog_protocol::control::GroupOrigin;
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{
     CheckpointId, Incarnation, JobId, ProcessId, Sequence, SpaceId, StoreId,
 };
-use tuplelog_protocol::job::OpenRecord;
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Channel, Refusal, ServerMessage};
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
@@ -22,13 +21,13 @@ use crate::context::{Context, Purpose};
 use crate::error::Error;
 use crate::event::{Event, RecoveryStatistics};
 use crate::execution::plan::check_length;
-use crate::options::SessionOptions;
+use crate::options::{OpenMode, SessionOptions};
 use crate::process::{Process, Stage};
 use crate::recovery::open::Opening;
 use crate::recovery::promotion::PromotionCause;
 use crate::stall::StallMonitor;
 
-/// One incarnation of one process.
+/// One incarnation of one stream of a worker, or of an external process.
 ///
 /// After every `start_*` and `handle_*` call, the driver drains [`Endpoint::poll_transmit`] and
 /// [`Self::poll_event`]. A replayed call usually has its event ready when `start_call` returns.
@@ -43,24 +42,21 @@ pub struct Session {
 impl Session {
     /// Starts to open the process. [`Event::Opened`] or [`Event::Failed`] follows.
     pub fn new(options: SessionOptions, now: Instant) -> Result<Self, Error> {
-        Self::with_last_open_reader(options, now, || None)
-    }
-
-    /// Like [`Self::new`]. `read_last_open` returns the newest record of any handle of the worker, and the
-    /// session fails before it writes to restored servers that lack that.
-    pub fn with_last_open_reader(
-        options: SessionOptions,
-        now: Instant,
-        read_last_open: fn() -> Option<OpenRecord>,
-    ) -> Result<Self, Error> {
         validate_name(&options.space)?;
         validate_name(&options.name)?;
         let mut context = Context::new(options, now);
-        context.read_last_open = read_last_open;
         let opening = Opening::start(&mut context);
         let mut stall_monitor = StallMonitor::default();
         stall_monitor.start_checking(now);
         Ok(Self { context, opening, process: None, stall_monitor, failure: None })
+    }
+
+    /// Declares that the program has accepted its restored state. A stream without logged calls is then
+    /// verified (R26). With several streams, nothing else may precede it.
+    pub fn complete_restore(&mut self, now: Instant) -> Result<(), Error> {
+        self.get_idle_process(now)?.0.complete_restore();
+        self.advance(now, |_| {});
+        Ok(())
     }
 
     /// Starts a call. If it returns `Ok`, [`Event::CallCompleted`] or [`Event::Failed`] follows.
@@ -95,28 +91,6 @@ impl Session {
             && self.process.as_ref().is_some_and(|it| !it.is_repeated_checkpoint(data, durability))
     }
 
-    /// Returns whether the call of a finished handle waits without a request, and so learns of no fence.
-    pub fn is_waiting_past_finish(&self) -> bool {
-        self.is_in_call()
-            && self.process.as_ref().is_some_and(|it| it.executor.is_waiting_past_finish())
-    }
-
-    /// Returns whether this is a standby that has logged calls left to replay.
-    pub fn is_standby_behind_log(&self) -> bool {
-        self.is_standby()
-            && self.is_active()
-            && self.is_replaying()
-            && !matches!(self.get_stage(), Stage::Promoting(_))
-    }
-
-    /// Declares whether [`Self::is_standby_behind_log`] holds for any handle of the worker. A call then waits,
-    /// for at most a lease from the open, before it promotes the standby.
-    pub fn set_worker_replaying(&mut self, is_replaying: bool) {
-        if let Some(process) = &mut self.process {
-            process.is_worker_replaying = is_replaying;
-        }
-    }
-
     /// Starts to promote a session that [needs it](Self::needs_promotion). It completes as a call does.
     /// A call that the log cannot answer promotes the session by itself, and so does the end of a lease.
     pub fn start_promotion(&mut self, now: Instant) -> Result<(), Error> {
@@ -141,6 +115,7 @@ impl Session {
         assert!(!self.needs_promotion_for(&data, durability), "R24 is violated");
         let (process, context) = self.get_idle_process(now)?;
         check_length("checkpoint", data.len(), MAX_CHECKPOINT_BYTES)?;
+        process.begin_operation(context, "checkpoint")?;
         let result = process.start_checkpoint(context, data, durability);
         self.stall_monitor.start_checking(now);
         let id = result.inspect_err(|error| self.fail(error.clone()))?;
@@ -172,16 +147,26 @@ impl Session {
         self.advance(now, |context| context.are_timeouts_expired = true);
     }
 
-    /// Returns whether the program should call `checkpoint` now.
-    pub fn is_checkpoint_due(&self, now: Instant) -> bool {
-        let process = self.process.as_ref().filter(|_| self.is_active());
-        process.is_some_and(|process| process.is_checkpoint_due(&self.context, now))
+    /// Returns whether the program should call `checkpoint` now. Only stream 0 may ask, and after `true`
+    /// every stream must save its part. The only error is `InvalidArgument`.
+    ///
+    /// The first such call may imply [`Self::complete_restore`], and so have a message to transmit.
+    pub fn is_checkpoint_due(&mut self, now: Instant) -> Result<bool, Error> {
+        let is_active = self.is_active();
+        let Some(process) = self.process.as_mut().filter(|_| is_active) else { return Ok(false) };
+        self.context.now = now;
+        let is_due = process.is_checkpoint_due(&self.context)?;
+        process.report_verification(&mut self.context);
+        Ok(is_due)
     }
 
-    /// Returns whether a checkpoint could not be stored before the end of a hold, and is not needed to trim
-    /// the log. It is then not due, because waiting for it would keep its thread from the logs of other handles (R26).
-    pub fn try_postpone_checkpoint(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.try_postpone_checkpoint(&self.context))
+    /// Handles the answer to [`Event::SyncOutput`]. A failure is fatal.
+    pub fn handle_output_sync(&mut self, now: Instant, result: Result<(), String>) {
+        match result {
+            Ok(()) => self.advance(now, Context::complete_output_sync),
+            Err(cause) => self.fail(Error::OutputSync(cause)),
+        }
+        self.stall_monitor.start_checking(now);
     }
 
     /// Returns `true` about once a second while the session reaches no server. Its driver then tells
@@ -257,40 +242,6 @@ impl Session {
         self.failure.as_ref()
     }
 
-    /// Returns the bytes of its log and its checkpoint that the servers keep.
-    pub fn measure_stored_bytes(&self) -> u64 {
-        self.process.as_ref().map_or(0, Process::measure_stored_bytes)
-    }
-
-    /// Returns how long a replay from the durable checkpoint would take at most.
-    pub fn estimate_replay_time(&self) -> Duration {
-        self.process.as_ref().map_or(Duration::ZERO, |it| it.estimate_replay_time(self.context.now))
-    }
-
-    /// Tells a further handle, before its `finish`, how long a successor would replay those that have finished
-    /// already. The `finish` flushes the last checkpoint if the sum is too long (R31).
-    pub fn set_earlier_replay_time(&mut self, replay_time: Duration) {
-        if let Some(process) = &mut self.process {
-            process.earlier_replay_time = replay_time;
-        }
-    }
-
-    /// Tells the own process of a worker, before its `finish`, which further handles were closed unfinished.
-    pub fn set_closed_handles(&mut self, closed_handles: Vec<ProcessId>) {
-        if let Some(process) = &mut self.process {
-            process.closed_handles = closed_handles;
-        }
-    }
-
-    /// Tells the own process of a worker the sum of [`Self::measure_stored_bytes`] over its finished further
-    /// handles, which must not decrease. It makes checkpoints due that free those (R31).
-    pub fn set_finished_handle_bytes(&self, total_bytes: u64) {
-        if let Some(process) = self.process.as_ref().filter(|_| self.options().assignment.is_some())
-        {
-            process.set_finished_handle_bytes(total_bytes);
-        }
-    }
-
     /// Returns whether a call other than `finish` is outstanding.
     pub fn is_in_call(&self) -> bool {
         self.get_stage() == Stage::Calling
@@ -299,11 +250,6 @@ impl Session {
     /// Returns whether its `finish` has completed.
     pub fn is_finished(&self) -> bool {
         self.get_stage() == Stage::Finished
-    }
-
-    /// Returns whether this read-only session replays a further handle that was finished at the open.
-    pub fn is_replaying_finished_handle(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.finish_state == FinishState::Retained)
     }
 
     /// Declares whether the program computes during the outstanding call, or waits for it. A replay
@@ -324,6 +270,11 @@ impl Session {
     /// Returns the id of the process, or 0 before the open has committed.
     pub fn process_id(&self) -> ProcessId {
         self.context.process
+    }
+
+    /// Returns the number of streams of the process, or 0 before the open has committed.
+    pub fn stream_count(&self) -> u32 {
+        self.context.stream_count
     }
 
     /// Returns the incarnation, or 0 before the open has committed.
@@ -352,7 +303,7 @@ impl Session {
         self.process.as_ref().is_some_and(|process| process.executor.is_at_aborted_attempt())
     }
 
-    /// Returns how often the job of the process, or of its worker, had been resumed at the open.
+    /// Returns how often the job of the process had been resumed at the open.
     pub fn resume_count(&self) -> Option<u64> {
         self.process.as_ref()?.resume_count
     }
@@ -373,9 +324,9 @@ impl Session {
         self.context.is_standby()
     }
 
-    /// Returns whether new calls wait until the job has been verified (R26).
-    pub fn is_held(&self) -> bool {
-        self.context.is_held
+    /// Returns whether new calls wait for the replay barrier (R26).
+    pub fn is_barrier_closed(&self) -> bool {
+        self.context.is_barrier_closed
     }
 
     /// Returns whether the frontier call has yet to complete.
@@ -393,6 +344,7 @@ impl Session {
         self.is_withdrawing()
             || self.is_active()
                 && (self.context.has_pending(|purpose| !matches!(purpose, Purpose::Step(_)))
+                    || self.context.is_syncing_output()
                     || self.process.as_ref().is_some_and(is_waiting))
     }
 
@@ -435,8 +387,14 @@ impl Session {
             return;
         }
         apply_input(&mut self.context);
-        if let Err(error) = self.dispatch_replies() {
-            self.fail(error);
+        match self.dispatch_replies() {
+            Ok(()) => {}
+            // A newer checkpoint has replaced the one that was downloading.
+            Err(Error::LogTrimmed { .. }) if self.context.options.mode == OpenMode::ReadOnly => {
+                self.context.cancel(|_| true);
+                (self.process, self.opening) = (None, Opening::start(&mut self.context));
+            }
+            Err(error) => self.fail(error),
         }
         // The checks stop while a restore waits for the agent alone.
         if self.get_stage() == Stage::Restoring {

@@ -100,8 +100,7 @@ impl StallMonitor {
             let interval = deadline / HEALTH_CHECKS_PER_DEADLINE;
             self.check_blocked_shards(context, executor, is_awaited, interval);
         }
-        // The agent of a worker has no use for the stalls of its handles in another cluster.
-        let is_worker = context.options.worker.is_some() || context.options.assignment.is_some();
+        let is_worker = context.options.assignment.is_some();
         let stalled_since = find_call_stall(context, executor).filter(|_| is_worker);
         context.router.set_stall(now, self.measure_stall(stalled_since.unwrap_or(now), now));
         let Some((since, shard, cause)) = find_longest_stall(context, executor, |_| true) else {

@@ -135,9 +135,6 @@ impl AgentConnection<'_> {
             }
             AgentRequest::Restore(query) => WorkerMessage::Restore(query),
             AgentRequest::Discard(process, id) => WorkerMessage::Discard(process, id),
-            AgentRequest::Finish(process, incarnation) => {
-                WorkerMessage::Finish(process, incarnation)
-            }
         };
         self.socket.send(&message, None).await
     }
@@ -193,7 +190,6 @@ impl AgentConnection<'_> {
             AgentMessage::CopyLost(id) => AgentEvent::CopyLost(id),
             AgentMessage::StopSharing => AgentEvent::StopSharing,
             AgentMessage::ResumeSharing => AgentEvent::ResumeSharing,
-            AgentMessage::Finished => AgentEvent::Finished,
             AgentMessage::Searching => AgentEvent::Searching,
             AgentMessage::Restored(None) => AgentEvent::Restored(None),
             AgentMessage::Restored(Some(header)) => {

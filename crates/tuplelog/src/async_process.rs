@@ -105,7 +105,8 @@ impl AsyncProcess {
             true => RestartFiles::new(is_writable.then_some((id, incarnation))),
             false => RestartFiles::for_standby((id, incarnation)),
         };
-        let mut restart_files = restart_files.with_worker(driver.lock().session().options().worker);
+        let mut restart_files =
+            restart_files.with_worker(driver.lock().session().options().assignment);
         for directory in get_agent_directory().into_iter().chain(shared_list_directory) {
             restart_files = restart_files.with_lock_list(id, &directory);
         }
@@ -329,6 +330,10 @@ impl AsyncProcess {
     /// Reads the session. After a fork it returns the default value, and the next call fails.
     pub(crate) fn inspect_session<T: Default>(&self, read: impl FnOnce(&Session) -> T) -> T {
         self.driver.get().map(|driver| read(driver.lock().session())).unwrap_or_default()
+    }
+
+    pub(crate) fn check_checkpoint_due(&self) -> Result<bool> {
+        self.driver.get()?.lock().is_checkpoint_due()
     }
 
     /// Restarts the progress timeout, during a wait that is no call of the session.

@@ -1,7 +1,7 @@
 //! The calls and accessors of a process, written once for both kinds of handle.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
@@ -132,7 +132,7 @@ define_calls! {
     /// A replay does not start it again.
     fn spawn(name: &str, command: impl IntoIterator<Item = impl AsRef<str>>) -> () {
         let command = command.into_iter().map(|argument| argument.as_ref().to_owned()).collect();
-        process.run_call(Call::Spawn { name: name.to_owned(), command }, expect_done)
+        process.run_call(Call::Spawn { name: name.to_owned(), command, stream_count: 1 }, expect_done)
     }
 
     /// Starts to store `data` as the state after the last call, and returns without waiting for the
@@ -334,7 +334,7 @@ macro_rules! define_accessors {
             pub fn is_checkpoint_due(&self) -> bool {
                 let process = self.as_async();
                 process.exchange_start.is_none()
-                    && process.inspect_session(|session| session.is_checkpoint_due(Instant::now()))
+                    && process.check_checkpoint_due().unwrap_or(false)
             }
 
             /// Returns whether the handle belongs to a standby, and has yet to be promoted. The

@@ -291,7 +291,6 @@ impl OpenOptions {
             location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
             assignment,
-            worker: assignment,
             standby: assignment.filter(|_| find_standby_file(variables).is_some()),
             mode: if is_replay { OpenMode::ReadOnlyReplay } else { self.mode },
             has_agent: agent_socket.is_some(),

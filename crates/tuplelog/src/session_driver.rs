@@ -56,6 +56,17 @@ impl State {
         self.driver.endpoint_mut()
     }
 
+    pub fn is_checkpoint_due(&mut self) -> Result<bool> {
+        let result = self.session_mut().is_checkpoint_due(Instant::now());
+        // The call may have completed the restore, which the session then reports.
+        if let Some(waker) =
+            self.background_waker.as_ref().filter(|_| self.session().is_barrier_closed())
+        {
+            waker.wake_by_ref();
+        }
+        result
+    }
+
     /// Returns the session to the background task, without waking it unless something is ready.
     fn resume_background_task(&mut self) {
         self.is_caller_polling = false;
@@ -96,6 +107,7 @@ impl State {
                     self.shim.iter_mut().for_each(ShimConnection::confirm_open);
                     self.replay_reporter.iter_mut().for_each(ReplayReporter::record_open);
                 }
+                Event::SyncOutput => unreachable!("`syncs_output` is false"),
                 Event::Promoted => self.shim.iter().for_each(ShimConnection::report_promotion),
                 Event::CallCompleted(output) => self.progress.output = Some(output),
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,

@@ -40,7 +40,7 @@ impl ShimConnection {
         else {
             return Ok(None);
         };
-        let (name, stream_index) = (&options.name, 0);
+        let (name, stream_index) = (&options.name, options.stream_index);
         let request = ShimRequest::Open { assignment, stream_index };
         let (socket, reply) = send_first_request(path.as_ref(), &request).map_err(|cause| {
             Error::Configuration(format!(
@@ -63,9 +63,7 @@ impl ShimConnection {
 
     /// Fails `session` if another stream has ended its incarnation. Must precede each call.
     pub fn check_incarnation(&self, session: &mut Session) {
-        if env::var(environment::STREAM_COUNT).map_or(1, |text| text.parse().unwrap_or(1)) > 1
-            && self.state == StreamState::Open
-            && self.socket.is_closed()
+        if session.stream_count() > 1 && self.state == StreamState::Open && self.socket.is_closed()
         {
             let process = session.options().name.clone();
             session.fail(Error::Fenced { process, current: session.incarnation().next() });

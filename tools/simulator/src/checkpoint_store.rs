@@ -130,9 +130,6 @@ impl StoreHost {
                 let worker = WorkerId(execution as u64);
                 match request {
                     AgentRequest::Restore(query) => self.store.start_search(now, worker, query),
-                    AgentRequest::Finish(process, incarnation) => {
-                        self.store.relay_finish(now, worker, process, incarnation);
-                    }
                     AgentRequest::Discard(process, id) => self.store.discard_copy(process, id),
                     AgentRequest::Save { label, data, deadline } => {
                         let header = CopyHeader::compute(label, &data);
@@ -214,10 +211,6 @@ impl StoreHost {
             StoreAction::Reply { worker, message, data } => {
                 let event = match message {
                     AgentMessage::Saved | AgentMessage::Refused => return,
-                    AgentMessage::Finished => {
-                        environment.increment_count("finish relayed by an agent");
-                        AgentEvent::Finished
-                    }
                     AgentMessage::Held { id, cost } => AgentEvent::Held { id, cost },
                     AgentMessage::StopSharing => {
                         environment.increment_count("sharing stopped for lack of memory");

@@ -150,9 +150,11 @@ impl Program {
             Step::PutCounter => Call::Put(vec![tuple!["counter", self.next_counter]]),
             Step::Record => Call::Record(Value::Int(entropy)),
             Step::PollSuspension => Call::IsSuspendRequested,
-            Step::Spawn(index) => {
-                Call::Spawn { name: format_process_name(index), command: vec!["child".into()] }
-            }
+            Step::Spawn(index) => Call::Spawn {
+                name: format_process_name(index),
+                command: vec!["child".into()],
+                stream_count: 1,
+            },
             Step::Collective { collective, has_mismatch } => {
                 match evaluate_collective(
                     &self.bind_operand(&collective),

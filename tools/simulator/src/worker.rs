@@ -195,7 +195,7 @@ impl Job {
         );
         options.space_settings = build_space_settings(&environment.scenario);
         options.assignment = assignment.map(Assignment::get_id);
-        options.worker = assignment.map(Assignment::get_id);
+        options.syncs_output = true;
         options.standby = assignment.filter(|own| own.is_standby).map(Assignment::get_id);
         let min_period = assignment.and(environment.scenario.peer_checkpoint_period);
         options.has_agent = assignment.is_some();
@@ -287,7 +287,11 @@ impl Job {
         environment.advance_endpoint(&mut execution.session);
         self.handle_session_events(environment, index)?;
         self.start_call_if_due(environment, index)?;
-        if self.executions.get(&index).is_some_and(|execution| execution.session.is_held()) {
+        if self
+            .executions
+            .get(&index)
+            .is_some_and(|execution| execution.session.is_barrier_closed())
+        {
             let is_slot_needed = self.has_started_process_without_execution();
             self.supervision.record_barrier_wait(index, environment.now, is_slot_needed);
         }
@@ -352,7 +356,7 @@ impl Job {
         }
         if program.must_suspend
             || !program.is_in_collective()
-                && (session.is_checkpoint_due(now)
+                && (session.is_checkpoint_due(now).map_err(describe_refusal)?
                     || random.f64() < scenario.checkpoint_probability)
         {
             let bytes = program.encode_checkpoint(random, scenario);
@@ -458,6 +462,9 @@ impl Job {
                         .checkpoint_call_counts
                         .insert(CheckpointId::default(), execution.program.call_count);
                     execution.next_call_at = Some(environment.now);
+                }
+                SessionEvent::SyncOutput => {
+                    execution.session.handle_output_sync(environment.now, Ok(()))
                 }
                 SessionEvent::Promoted => {
                     environment.increment_count("standby promoted");

@@ -25,8 +25,6 @@ pub struct StoreConfig {
     pub confirmation_timeout: Duration,
     /// How long reports name a problem after it last occurred.
     pub problem_duration: Duration,
-    /// How long the `finish` of a worker is retried after the worker has last asked for that.
-    pub finish_relay_timeout: Duration,
     /// The most concurrent transfers to holders. They share one link, so each further one delays
     /// all the others.
     pub max_push_count: usize,
@@ -68,7 +66,6 @@ impl StoreConfig {
             report_interval: Duration::from_secs(1),
             confirmation_timeout: Duration::from_secs(3),
             problem_duration: Duration::from_secs(60),
-            finish_relay_timeout: Duration::from_secs(3),
             max_push_count: 4,
             max_push_count_per_holder: 1,
             mean_duration_round_count: 8,

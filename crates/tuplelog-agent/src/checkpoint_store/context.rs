@@ -23,7 +23,6 @@ pub struct SearchId(pub(super) u64);
 pub enum StorePurpose {
     Report,
     Locate(SearchId),
-    Finish(WorkerId),
 }
 
 /// What the runtime must do. It reports exactly one result for each exchange with a holder, and a

@@ -3,13 +3,11 @@
 //! The store keeps the newest checkpoint of each local worker and sends it to a holder; it is itself
 //! a holder for other agents; and it finds the newest copy when a worker recovers. `D` is a cheaply
 //! cloned handle to the data, which the store never reads. Its control requests use the router of the
-//! [`Agent`](crate::core::Agent), and nothing in the supervision of workers waits for it. It also
-//! confirms the `finish` of a worker that has lost its own connection.
+//! [`Agent`](crate::core::Agent), and nothing in the supervision of workers waits for it.
 
 mod config;
 mod context;
 mod copies;
-mod finishes;
 mod memory;
 mod replication;
 mod search;
@@ -20,7 +18,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId};
+use tuplelog_protocol::ids::{CheckpointId, ProcessId};
 use tuplelog_protocol::peer::{
     AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, CopyQuery, CopyReport, Holder,
     HolderPlan,
@@ -30,7 +28,6 @@ pub use self::config::StoreConfig;
 use self::context::Context;
 pub use self::context::{PushCost, SearchId, StoreAction, StorePurpose, WorkerId};
 use self::copies::{Entry, Origin};
-use self::finishes::FinishRelay;
 use self::memory::MemoryBudget;
 pub use self::memory::MemorySample;
 use self::replication::Replicator;
@@ -44,7 +41,6 @@ pub struct CheckpointStore<D> {
     memory: MemoryBudget,
     searches: BTreeMap<SearchId, Search>,
     last_search: SearchId,
-    finishes: FinishRelay,
     /// When the report that is in flight was sent.
     pending_report: Option<Instant>,
     report_at: Instant,
@@ -62,7 +58,6 @@ impl<D: Clone> CheckpointStore<D> {
             memory: MemoryBudget::new(now),
             searches: BTreeMap::new(),
             last_search: SearchId(0),
-            finishes: FinishRelay::default(),
             pending_report: None,
             report_at: now,
             problem: None,
@@ -109,21 +104,6 @@ impl<D: Clone> CheckpointStore<D> {
         let search = Search::start(&mut self.context, self.last_search, worker, query);
         self.searches.insert(self.last_search, search);
         self.advance_state(now);
-    }
-
-    /// Asks whether the `finish` of a local worker has committed. A [`StoreAction::Reply`] follows if
-    /// the leader confirms that within
-    /// [`StoreConfig::finish_relay_timeout`] of the last such call.
-    pub fn relay_finish(
-        &mut self,
-        now: Instant,
-        worker: WorkerId,
-        process: ProcessId,
-        incarnation: Incarnation,
-    ) {
-        self.context.now = now;
-        let request = ControlRequest::ConfirmFinish { process, incarnation };
-        self.finishes.relay_request(&mut self.context, worker, request);
     }
 
     /// Makes `status` show `problem` for [`StoreConfig::problem_duration`].
@@ -256,9 +236,6 @@ impl<D: Clone> CheckpointStore<D> {
                     search.handle_holders(&mut self.context, holders);
                 }
             }
-            (StorePurpose::Finish(worker), result, _) => {
-                self.finishes.handle_result(&mut self.context, worker, result.is_ok());
-            }
             _ => {}
         }
         self.advance_state(now);
@@ -274,7 +251,6 @@ impl<D: Clone> CheckpointStore<D> {
         (self.searches.values().map(|search| search.poll_timeout(&self.context)))
             .chain(self.pending_report.is_none().then_some(self.report_at))
             .chain(self.replicator.poll_timeout())
-            .chain(self.finishes.poll_timeout())
             .min()
     }
 
@@ -291,7 +267,6 @@ impl<D: Clone> CheckpointStore<D> {
     /// Runs after every input.
     fn advance_state(&mut self, now: Instant) {
         self.context.now = now;
-        self.finishes.cancel_expired_requests(&mut self.context);
         self.searches.retain(|_, search| search.advance(&mut self.context));
         self.replicator.start_pushes(&mut self.context);
         if self.pending_report.is_none() && self.report_at <= now {

@@ -308,22 +308,6 @@ fn successor_of_a_local_worker_asks_nobody() {
 }
 
 #[test]
-fn agent_only_asks_whether_a_finish_has_committed_and_asks_again_after_a_refusal() {
-    let mut store = create_store();
-    store.context.actions.clear();
-    let (now, process, incarnation) = (store.context.now, ProcessId(1), Incarnation(1));
-    let purpose = StorePurpose::Finish(WORKER);
-    let refusal = tuplelog_protocol::message::Refusal::NotFound(String::new());
-    for (result, expected) in [(Err(refusal), vec![]), (Ok(None), vec![AgentMessage::Finished])] {
-        store.relay_finish(now, WORKER, process, incarnation);
-        let request = Some(ControlRequest::ConfirmFinish { process, incarnation });
-        assert_eq!(store.poll_action(), Some(StoreAction::Control { purpose, request }));
-        store.handle_control_result(now, purpose, result);
-        assert_eq!(take_messages(&mut store), expected);
-    }
-}
-
-#[test]
 fn search_waits_for_an_absent_holder_and_reports_its_progress_throughout_the_download() {
     let mut store = create_store();
     receive_copy(&mut store, 1, 5);

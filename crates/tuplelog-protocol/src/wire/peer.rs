@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::LastCall;
 use crate::codec::Payload;
-use crate::ids::{AgentId, CheckpointId, Digest, Incarnation, ProcessId, SpaceId};
+use crate::ids::{AgentId, CheckpointId, Digest, ProcessId, SpaceId};
 
 /// The size of a part of the log of one process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,9 +120,6 @@ pub enum WorkerMessage {
     Copied,
     /// That copy did not match its digest.
     Discard(ProcessId, CheckpointId),
-    /// Ask whether an unanswered `finish` has committed. The worker repeats this until the
-    /// reply `Finished` arrives.
-    Finish(ProcessId, Incarnation),
 }
 
 /// What it took to get one checkpoint to a holder (R30).
@@ -151,8 +148,6 @@ pub enum AgentMessage {
     Searching,
     /// The match, whose data is attached, if there is one.
     Restored(Option<CopyHeader>),
-    /// The `finish` has committed.
-    Finished,
     /// Not a reply: a holder has the checkpoint `id`.
     Held { id: CheckpointId, cost: TransferCost },
     /// Not a reply: no transfer reads this checkpoint any more, unless it is saved again.

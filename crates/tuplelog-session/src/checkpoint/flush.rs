@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::{CheckpointManifest, ChunkOwner, ChunkedValue, StoreChunk};
+use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::flush::{FLUSH_RENEWAL_INTERVAL, FlushRequest};
 use tuplelog_protocol::ids::{CheckpointId, DigestBuilder, ProcessId, ShardId};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
-use tuplelog_protocol::message::Request;
+use tuplelog_protocol::message::{BusyCause, Request};
 
 use crate::checkpoint::{Durability, SavedCheckpoint};
 use crate::context::{CheckpointRequest, Context, Purpose};
@@ -31,6 +32,16 @@ pub(crate) fn locate_checkpoint(
     shard_count: u32,
 ) -> ChunkedValue {
     ChunkedValue { process, owner: ChunkOwner::Checkpoint(id), length, shard_count }
+}
+
+/// Returns whether the servers refuse the flush for lack of disk space, and no other flush may free that.
+pub(crate) fn is_flush_refused(context: &Context) -> bool {
+    let is_depleted = context.router.get_pressure(context.now) == Pressure::Depleted;
+    context.list_stalls().any(|(purpose, stall, _)| match (purpose, stall.cause) {
+        (Purpose::Checkpoint(_), Some(BusyCause::NoCheckpointRoom { .. })) => true,
+        (Purpose::Checkpoint(_), Some(BusyCause::Full)) => is_depleted,
+        _ => false,
+    })
 }
 
 struct CheckpointUpload {
@@ -93,7 +104,10 @@ impl CheckpointUpload {
             digest: digest.unwrap_or_else(|| self.digest.finish()),
         };
         let process = context.process;
-        assert!(!context.is_held && !context.is_read_only(), "R24 or R26 forbids this commit");
+        assert!(
+            !context.is_barrier_closed && !context.is_read_only(),
+            "R24 or R26 forbids this commit"
+        );
         let request = if durability == Durability::Final {
             ControlRequest::CommitFinalCheckpoint { process, manifest }
         } else if is_deferred || context.is_cooperative {
@@ -116,6 +130,8 @@ pub(crate) struct FlushGoal {
     pub is_awaited: bool,
     /// Present if the program is blocked until the commit: the tuples that it has taken since the last.
     pub blocked_bytes: Option<u64>,
+    /// See [`FlushRequest::is_optional`].
+    pub is_optional: bool,
 }
 
 struct Flush {
@@ -124,6 +140,7 @@ struct Flush {
     growth_bytes: u64,
     is_awaited: bool,
     blocked_bytes: Option<u64>,
+    is_optional: bool,
     due_at: Instant,
     /// `None` before the admission.
     upload: Option<CheckpointUpload>,
@@ -155,6 +172,7 @@ impl Flush {
             growth_bytes: self.growth_bytes,
             is_awaited: self.is_awaited,
             blocked_bytes: self.blocked_bytes,
+            is_optional: self.is_optional,
             deadline: self.due_at - context.now,
         })
     }
@@ -238,7 +256,7 @@ impl Flusher {
         let (requested_at, due_at) = (context.now, context.now + goal.deadline);
         let length = newest.data.len() as u64;
         let growth_bytes = length.saturating_sub(self.committed_length + goal.trimmed_bytes);
-        let is_awaited = goal.is_awaited;
+        let FlushGoal { is_awaited, is_optional, .. } = goal;
         let blocked_bytes = goal.blocked_bytes.map(|bytes| bytes + self.committed_length);
         let Some(flush) = &mut self.flush else {
             let upload = (length <= SMALL_CHECKPOINT_BYTES
@@ -249,18 +267,21 @@ impl Flusher {
                 growth_bytes,
                 is_awaited,
                 blocked_bytes,
+                is_optional,
                 due_at,
                 upload,
             });
             return self.flush.insert(flush).send_request(context, newest);
         };
         let has_new_need = growth_bytes < flush.growth_bytes
-            || (is_awaited, blocked_bytes) != (flush.is_awaited, flush.blocked_bytes);
+            || (is_awaited, blocked_bytes, is_optional)
+                != (flush.is_awaited, flush.blocked_bytes, flush.is_optional);
         if (due_at + DEADLINE_TOLERANCE < flush.due_at && flush.is_queued())
             || (has_new_need && flush.upload.is_none())
         {
             (flush.due_at, flush.growth_bytes) = (due_at.min(flush.due_at), growth_bytes);
-            (flush.is_awaited, flush.blocked_bytes) = (is_awaited, blocked_bytes);
+            (flush.is_awaited, flush.blocked_bytes, flush.is_optional) =
+                (is_awaited, blocked_bytes, is_optional);
             context.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(_)));
             flush.send_request(context, newest);
         }

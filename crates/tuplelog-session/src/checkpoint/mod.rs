@@ -4,7 +4,6 @@
 //! holder bounds the replay, and a flush is needed only to trim the log (R18), when no holder takes
 //! the checkpoint, and before the job stops.
 
-mod finished_handles;
 pub(crate) mod flush;
 pub(crate) mod peer_replication;
 pub(crate) mod period;
@@ -14,6 +13,7 @@ mod replay;
 pub(crate) mod schedule;
 pub(crate) mod start_time;
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -25,8 +25,7 @@ use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
 use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy, CheckpointLabel};
 
 use crate::agent::AgentEvent;
-use crate::checkpoint::finished_handles::FinishedHandles;
-use crate::checkpoint::flush::{FlushGoal, Flusher};
+use crate::checkpoint::flush::{FlushGoal, Flusher, is_flush_refused};
 use crate::checkpoint::peer_replication::PeerReplication;
 use crate::checkpoint::recovery_monitor::RecoveryMonitor;
 use crate::checkpoint::released::ReleasedCheckpoint;
@@ -36,16 +35,10 @@ use crate::context::{CheckpointRequest, Context};
 use crate::error::Error;
 use crate::event::Event;
 use crate::execution::step::Expectation;
+use crate::output_sync::SyncNumber;
 
 /// A call that takes this long while a flush is refused counts as waiting for that flush.
 const BLOCKED_CALL_DURATION: Duration = Duration::from_secs(20);
-/// A `finish` waits for no flush while the replays of the finished handles of its worker take less, in sum. The
-/// recovery deadline allows that, and each flushed checkpoint takes disk space until the worker has saved three more.
-const MAX_FINISHED_REPLAY_TIME: Duration = Duration::from_secs(20);
-/// A worker can have any number of shorter handles, so their checkpoints must be worth their space,
-const MAX_BYTES_PER_SAVED_SECOND: f64 = 5e6;
-/// and must leave room for this many more.
-const SPARE_CHECKPOINT_COUNT: u64 = 16;
 
 /// Whether the program waits for a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +66,6 @@ pub(crate) struct SavedCheckpoint {
 
 pub(crate) struct Checkpointer {
     pub schedule: CheckpointSchedule,
-    finished_handles: FinishedHandles,
     flusher: Flusher,
     /// `None` until the process is live.
     recovery_monitor: Option<RecoveryMonitor>,
@@ -91,13 +83,14 @@ pub(crate) struct Checkpointer {
     has_replay_waited: bool,
     /// The usage after each call of a standby, any of which may become the trim point.
     standby_usages: Vec<(Sequence, Usage)>,
+    /// At most two checkpoints that are newer than `newest`, each with the sync that it waits for (R32).
+    unsynced: VecDeque<(SyncNumber, SavedCheckpoint)>,
+    /// The newest checkpoint that may leave the process.
     newest: Option<SavedCheckpoint>,
     /// The newest checkpoint, while it is unflushed and only other machines have its data.
     released: Option<ReleasedCheckpoint>,
     /// Whether the agent has yet to answer the request for that.
     is_fetching: bool,
-    /// Whether no recovery would use a checkpoint of this replay (R26).
-    is_replay_void: bool,
     /// What the last call has left in the log.
     part_counts: CallPartCounts,
     last_counter: u64,
@@ -110,6 +103,8 @@ pub(crate) struct Checkpointer {
     min_suspension_revision: u64,
     /// Whether no checkpoint has started since the last suspension was seen.
     is_due_for_suspension: bool,
+    /// Whether a `finish` waits for the flush of the newest checkpoint.
+    is_finishing: bool,
 }
 
 impl Checkpointer {
@@ -118,7 +113,6 @@ impl Checkpointer {
         let opened_trim_point = opened.checkpoint.map(|it| it.mark).unwrap_or_default();
         Self {
             schedule: CheckpointSchedule::new(context, opened),
-            finished_handles: FinishedHandles::default(),
             flusher: Flusher::new(opened.space.chunk_shard_count, length),
             recovery_monitor: None,
             sharing: context.options.peer_checkpoints.map(|_| PeerReplication::default()),
@@ -128,10 +122,10 @@ impl Checkpointer {
             opened_trim_point,
             has_replay_waited: false,
             standby_usages: Vec::new(),
+            unsynced: VecDeque::new(),
             newest: None,
             released: None,
             is_fetching: false,
-            is_replay_void: context.incarnation <= opened.void_replay_incarnation,
             part_counts: CallPartCounts::default(),
             last_counter: 0,
             committed_counter: 0,
@@ -139,6 +133,7 @@ impl Checkpointer {
             urgent_counter: 0,
             min_suspension_revision: opened.job_revision,
             is_due_for_suspension: false,
+            is_finishing: false,
         }
     }
 
@@ -169,35 +164,33 @@ impl Checkpointer {
         context.backpressure.record_checkpoint();
         context.router.release_read_ticket();
         let usage = self.schedule.record_checkpoint_start(context.now, data.len() as u64);
-        let checkpoint = self.add_checkpoint(context, last_call, data, usage);
+        let mut checkpoint = self.create_checkpoint(context, last_call, data, usage);
         checkpoint.durability = durability;
         checkpoint.is_deferred &= !is_urgent;
         let id = checkpoint.label.id;
         if is_urgent {
             self.urgent_counter = id.counter;
         }
-        if self.is_flush_due_for_handles() {
-            self.requested_counter = id.counter;
-        }
+        self.add_checkpoint(context, checkpoint);
         self.advance(context);
         id
     }
 
-    fn add_checkpoint(
+    fn create_checkpoint(
         &mut self,
         context: &Context,
         last_call: LastCall,
         data: Bytes,
         usage: Usage,
-    ) -> &mut SavedCheckpoint {
+    ) -> SavedCheckpoint {
         // It takes over the role of an unflushed checkpoint that it replaces.
+        let replaced = self.unsynced.back().map(|(_, checkpoint)| checkpoint);
         let is_deferred = self.sharing.is_some()
-            && self.get_unflushed().is_none_or(|checkpoint| checkpoint.is_deferred);
+            && replaced.or(self.get_unflushed()).is_none_or(|checkpoint| checkpoint.is_deferred);
         self.last_counter += 1;
         self.released = None;
-        match &mut self.sharing {
-            Some(sharing) => sharing.record_checkpoint(context.now),
-            None => self.requested_counter = self.last_counter,
+        if self.sharing.is_none() {
+            self.requested_counter = self.last_counter;
         }
         let label = CheckpointLabel {
             space: context.space,
@@ -212,7 +205,7 @@ impl Checkpointer {
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.record_checkpoint(label.id, usage);
         }
-        self.newest.insert(SavedCheckpoint {
+        SavedCheckpoint {
             label,
             data,
             digest: None,
@@ -220,34 +213,51 @@ impl Checkpointer {
             is_deferred,
             durability: Durability::Eventual,
             usage,
-        })
-    }
-
-    pub fn set_finished_handle_bytes(&self, total_bytes: u64) {
-        self.finished_handles.total_bytes.set(total_bytes);
-    }
-
-    fn is_flush_due_for_handles(&self) -> bool {
-        self.finished_handles.is_flush_due(self.schedule.checkpoint_bytes())
-    }
-
-    /// Returns the length of the newest checkpoint, if its flush can start now and shortens a long replay. A
-    /// successor needs `earlier_replay_time` for the handles that have finished before this one.
-    /// The second number is the disk space that the flush must leave.
-    pub fn get_final_flush_length(
-        &self,
-        context: &Context,
-        earlier_replay_time: Duration,
-    ) -> Option<(u64, u64)> {
-        let newest = self.get_unflushed().filter(|_| self.is_live() && !context.is_held)?;
-        let length = newest.data.len() as u64;
-        let saved_time = self.schedule.describe_untrimmed_log(newest.usage).replay_time;
-        if saved_time >= MAX_FINISHED_REPLAY_TIME {
-            return Some((length, 0));
         }
-        let is_worthwhile = earlier_replay_time + saved_time >= MAX_FINISHED_REPLAY_TIME
-            && saved_time.as_secs_f64() * MAX_BYTES_PER_SAVED_SECOND > length as f64;
-        is_worthwhile.then_some((length, SPARE_CHECKPOINT_COUNT * length))
+    }
+
+    /// Makes `checkpoint` the newest once the output of the program is synced (R32).
+    fn add_checkpoint(&mut self, context: &mut Context, checkpoint: SavedCheckpoint) {
+        let sync = context.request_output_sync();
+        self.unsynced.pop_back_if(|(other, _)| *other == sync);
+        self.unsynced.push_back((sync, checkpoint));
+        self.adopt_synced(context);
+    }
+
+    fn adopt_synced(&mut self, context: &Context) {
+        while let Some((_, checkpoint)) =
+            self.unsynced.pop_front_if(|(sync, _)| context.is_output_synced(*sync))
+        {
+            self.set_newest(context.now, checkpoint);
+        }
+    }
+
+    fn set_newest(&mut self, now: Instant, checkpoint: SavedCheckpoint) {
+        if let Some(sharing) = &mut self.sharing {
+            sharing.record_checkpoint(now);
+        }
+        self.newest = Some(checkpoint);
+    }
+
+    /// Starts to flush the newest checkpoint, which the job keeps after the `finish` (R31).
+    pub fn start_finish(&mut self) {
+        self.is_finishing = true;
+    }
+
+    /// Returns whether that flush has ended, or does not fit on the disks.
+    pub fn poll_finish(&self, context: &mut Context) -> bool {
+        if !self.is_finishing || !self.has_unflushed() {
+            return true;
+        }
+        let is_refused = is_flush_refused(context);
+        if is_refused {
+            context.warning = Some(format!(
+                "process {:?} finishes without storing its last checkpoint, because the servers are \
+                 out of disk",
+                context.options.name
+            ));
+        }
+        is_refused
     }
 
     /// Returns whether the newest checkpoint has committed.
@@ -261,13 +271,19 @@ impl Checkpointer {
     }
 
     fn get_unflushed(&self) -> Option<&SavedCheckpoint> {
-        self.newest.as_ref().filter(|_| self.last_counter > self.committed_counter)
+        self.newest.as_ref().filter(|newest| newest.label.id.counter > self.committed_counter)
+    }
+
+    /// Returns whether this process has the data of a checkpoint that is not durable.
+    fn has_unflushed(&self) -> bool {
+        self.get_unflushed().is_some() || !self.unsynced.is_empty()
     }
 
     /// Offers the newest checkpoint to the agent, and starts its flush, if either is due.
     pub fn advance(&mut self, context: &mut Context) {
+        self.adopt_synced(context);
         self.fetch_released_if_due(context);
-        if context.is_held {
+        if context.is_barrier_closed {
             return self.offer_newest(context);
         }
         self.flusher.restart_interrupted_upload(context);
@@ -282,7 +298,9 @@ impl Checkpointer {
             let trimmed_bytes = self.schedule.measure_untrimmed_log(newest.usage).retained_bytes;
             let is_awaited = self.is_flush_awaited();
             let blocked_bytes = self.is_blocked(context).then(|| self.schedule.get_taken_bytes());
-            let goal = FlushGoal { deadline, trimmed_bytes, is_awaited, blocked_bytes };
+            let is_optional = self.is_finishing;
+            let goal =
+                FlushGoal { deadline, trimmed_bytes, is_awaited, blocked_bytes, is_optional };
             self.flusher.request_flush(context, newest, goal);
         }
         if let Some(newest) = &self.newest {
@@ -294,12 +312,12 @@ impl Checkpointer {
         context.check_put_quota(if has_checkpoint_to_flush { 0 } else { pinned_bytes });
     }
 
-    /// A hold shares only the checkpoints of a replay, which its failure voids (R26).
+    /// Behind the replay barrier only the checkpoints of a replay are shared, which a failure voids (R8).
     fn offer_newest(&mut self, context: &mut Context) {
-        let is_flushed = self.is_flushed();
+        let is_flushed = self.get_unflushed().is_none();
         let newest = self.newest.as_ref().filter(|newest| {
             (is_flushed || newest.durability == Durability::Eventual)
-                && (newest.label.is_unchecked || !context.is_held)
+                && (newest.label.is_unchecked || !context.is_barrier_closed)
                 && !self.is_fetching
         });
         if let Some(sharing) = &mut self.sharing {
@@ -317,7 +335,7 @@ impl Checkpointer {
     }
 
     fn is_flush_awaited(&self) -> bool {
-        self.is_awaited() || self.schedule.is_trim_due()
+        self.is_awaited() || self.is_finishing || self.schedule.is_trim_due()
     }
 
     /// Returns the time in which the newest checkpoint should be durable, if its flush is due.
@@ -325,7 +343,9 @@ impl Checkpointer {
         let (now, schedule) = (context.now, &self.schedule);
         let (usage, pressure) = (self.get_unflushed()?.usage, context.router.get_pressure(now));
         let frees_space = schedule.is_flush_due_for_space(now, usage, pressure);
-        if self.is_flush_awaited() || (frees_space && pressure >= Pressure::Full) {
+        if self.is_awaiting_sync() {
+            None
+        } else if self.is_flush_awaited() || (frees_space && pressure >= Pressure::Full) {
             Some(Duration::ZERO)
         } else if self.requested_counter > self.committed_counter
             || self.get_holder_timeout().is_some_and(|timeout_at| timeout_at <= now)
@@ -336,6 +356,12 @@ impl Checkpointer {
         } else {
             (schedule.get_idle_flush_time(usage) <= now).then_some(MAX_FLUSH_DEADLINE)
         }
+    }
+
+    /// Returns whether something waits for a checkpoint in `unsynced`, which an older flush would delay.
+    fn is_awaiting_sync(&self) -> bool {
+        let oldest = self.unsynced.front().map(|(_, checkpoint)| checkpoint.label.id.counter);
+        oldest.is_some_and(|counter| self.is_finishing || counter <= self.urgent_counter)
     }
 
     /// Returns when the process stops waiting for a holder, and flushes instead.
@@ -359,7 +385,8 @@ impl Checkpointer {
 
     fn poll_sharing_timeout(&self) -> Option<Instant> {
         let sharing = self.sharing.as_ref()?;
-        let unflushed = self.get_unflushed().filter(|_| self.flusher.is_idle() && self.is_live());
+        let unflushed = (self.get_unflushed())
+            .filter(|_| self.flusher.is_idle() && self.is_live() && !self.is_awaiting_sync());
         let flush_time = unflushed.map(|newest| {
             let idle_time = self.schedule.get_idle_flush_time(newest.usage);
             self.get_holder_timeout().map_or(idle_time, |timeout_at| timeout_at.min(idle_time))
@@ -408,6 +435,7 @@ impl Checkpointer {
     /// no transfer or flush needs it (R27).
     pub fn release_newest(&mut self, context: &Context) {
         let is_flush_needed = !self.flusher.is_idle()
+            || !self.unsynced.is_empty()
             || (self.get_unflushed().is_some() && self.get_flush_deadline(context).is_some());
         let sharing = self.sharing.as_ref().filter(|_| !is_flush_needed);
         let is_overwritable = |newest: &mut SavedCheckpoint| {
@@ -420,7 +448,7 @@ impl Checkpointer {
     }
 
     fn was_released(&self) -> bool {
-        self.newest.is_none() && !self.is_flushed()
+        self.newest.is_none() && self.unsynced.is_empty() && !self.is_flushed()
     }
 
     /// Returns the expected length of the next checkpoint, if that will have no buffer to overwrite.
@@ -438,7 +466,6 @@ impl Checkpointer {
         };
         let id = committed.label.id;
         self.committed_counter = id.counter;
-        self.finished_handles.record_commit();
         self.schedule.record_commit(
             context,
             committed.usage,
@@ -472,8 +499,6 @@ impl Checkpointer {
         let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
         let is_due = self.is_due_for_suspension
             || self.was_released()
-            || (self.requested_counter <= self.committed_counter
-                && self.is_flush_due_for_handles())
             || schedule.is_due_for_retention(None)
             || (can_use_newer && schedule.is_due_for_replay(now))
             || (self.flusher.is_idle() && schedule.is_due_for_space(now, pressure))
@@ -487,11 +512,10 @@ impl Checkpointer {
     /// Returns whether the process may log more determinants. At the retention limit it must wait
     /// for a flush (R18); without a checkpoint to flush, waiting would never end. A program that was
     /// told to save none may then use the whole limit from that answer on.
-    pub fn has_retention_capacity(&mut self, context: &Context) -> Result<bool, Error> {
+    pub fn has_retention_capacity(&mut self, context: &mut Context) -> Result<bool, Error> {
         let retained_bytes = self.schedule.get_retained_bytes();
         let limit_bytes = self.schedule.get_retention_limit_bytes();
-        if retained_bytes > limit_bytes && self.get_unflushed().is_none() && self.restored.is_none()
-        {
+        if retained_bytes > limit_bytes && !self.has_unflushed() && self.restored.is_none() {
             if self.replayed.is_none() {
                 if self.schedule.measure_bytes_since_declined() <= limit_bytes {
                     return Ok(true);

@@ -1,8 +1,8 @@
 //! The checkpoints that an incarnation restores or saves before its frontier.
 //!
-//! A replay flushes nothing (R8). The replay of a job's own process does give its checkpoints to the
+//! A replay flushes nothing (R8). The replay of a worker does give its checkpoints to the
 //! agent: restoring one continues that replay, which is checked at the same frontier. If it fails
-//! before that, the control shard voids its checkpoints. In a hold, the failure of any worker does (R26).
+//! before that, the control shard voids its checkpoints.
 
 use std::time::Instant;
 
@@ -41,7 +41,6 @@ impl Checkpointer {
     /// Adopts the trim point of a promotion, which the original may have advanced while this session was
     /// a standby (R23). An older checkpoint is forgotten, because its flush would be refused (R3).
     pub fn handle_promotion(&mut self, opened: &Opened) {
-        self.is_replay_void = opened.incarnation <= opened.void_replay_incarnation;
         let trim_point = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
         self.restored.take_if(|(copy, _)| copy.header.label.id < opened.min_peer_checkpoint);
         if trim_point != self.opened_trim_point {
@@ -58,7 +57,6 @@ impl Checkpointer {
     fn is_replay_shareable(&self, context: &Context, sequence: Sequence) -> bool {
         self.sharing.is_some()
             && context.options.assignment.is_some()
-            && !self.is_replay_void
             && sequence > self.restore_point
     }
 
@@ -90,13 +88,14 @@ impl Checkpointer {
     }
 
     /// Makes `replayed` the newest checkpoint of this incarnation.
-    pub(super) fn adopt_replayed(&mut self, context: &Context) {
+    pub(super) fn adopt_replayed(&mut self, context: &mut Context) {
         let ReplayedCheckpoint { durability, last_call, part_counts, data, usage, .. } =
             self.replayed.take().expect("the caller has seen the checkpoint");
         self.restored = None;
         self.schedule.record_adoption(usage, data.len() as u64);
-        let checkpoint = self.add_checkpoint(context, last_call, data, usage);
+        let mut checkpoint = self.create_checkpoint(context, last_call, data, usage);
         (checkpoint.label.part_counts, checkpoint.durability) = (part_counts, durability);
+        self.add_checkpoint(context, checkpoint);
     }
 
     /// A replay may end in the middle of a step, where the program cannot save its state. So it keeps a
@@ -124,7 +123,7 @@ impl Checkpointer {
     /// Flushes a waited checkpoint that has the calls of the restored one, but may have a later state.
     /// Before a new call has completed, its commit would make a process that always crashes look as if
     /// it made progress. Returns whether the call has to wait for that flush.
-    pub fn handle_new_call(&mut self, context: &Context) -> bool {
+    pub fn handle_new_call(&mut self, context: &mut Context) -> bool {
         let has_replay_waited = std::mem::take(&mut self.has_replay_waited);
         if has_replay_waited {
             if self.replayed.is_some() {
@@ -137,13 +136,13 @@ impl Checkpointer {
 
     /// Returns whether such a flush is in progress, or can start.
     pub fn has_awaited_checkpoint(&self) -> bool {
-        self.is_awaited() && self.get_unflushed().is_some()
+        self.is_awaited() && self.has_unflushed()
     }
 
     /// Starts to check the replay budget, and flushes the newest checkpoint that was restored from a
     /// peer or saved in the replay (R18). The frontier call must have been checked, so that a divergent
     /// replay replaces no durable checkpoint (R8).
-    pub fn handle_frontier(&mut self, context: &Context) {
+    pub fn handle_frontier(&mut self, context: &mut Context) {
         let mut monitor = RecoveryMonitor::new(context.now, &self.schedule);
         if let Some(newest) = &self.newest {
             monitor.record_checkpoint(newest.label.id, newest.usage);
@@ -154,9 +153,12 @@ impl Checkpointer {
             self.has_replay_waited = false;
             self.adopt_replayed(context);
         } else if let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() {
-            let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);
+            let mut checkpoint =
+                self.create_checkpoint(context, header.label.last_call, data, usage);
             checkpoint.digest = Some(header.digest);
             checkpoint.label.part_counts = header.label.part_counts;
+            // It had left the process of its author, whose output was therefore synced.
+            self.set_newest(context.now, checkpoint);
         }
         self.requested_counter = self.last_counter;
     }

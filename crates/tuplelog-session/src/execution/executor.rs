@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tuplelog_protocol::call::{Determinant, LastCall};
-use tuplelog_protocol::control::{FinishState, Opened};
+use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::space::Space;
@@ -20,7 +20,6 @@ use crate::event::RecoveryStatistics;
 use crate::execution::abort::{compute_abort_hash, create_abort_record, get_start_hash};
 use crate::execution::groups::Groups;
 use crate::execution::live::LiveStep;
-use crate::execution::missed_polls::MissedPolls;
 use crate::execution::plan::{OutputShape, Planner, plan_record};
 use crate::execution::step::{Expectation, Routed, Step};
 use crate::execution::watches::Watches;
@@ -34,14 +33,12 @@ struct CurrentStep {
     call: LastCall,
     expectation: Expectation,
     /// A frontier call that is checked, with the shards that have it. Its timeout may have changed, so
-    /// it is sent only once the job is verified (R26).
-    held: Option<Box<(Step, Option<Vec<ShardId>>)>>,
+    /// it is sent only once the replay barrier is open (R26).
+    deferred: Option<Box<(Step, Option<Vec<ShardId>>)>>,
     /// Present until the shards have logged the outcome.
     live: Option<LiveStep>,
     /// The payloads of the fetcher that belong to this step and have not been consumed.
     unfetched_count: u64,
-    /// Present for a take with a timeout of a further handle.
-    poll_hash: Option<u64>,
 }
 
 pub(crate) struct CallExecutor {
@@ -51,9 +48,6 @@ pub(crate) struct CallExecutor {
     pub statistics: RecoveryStatistics,
     /// Whether a standby has reached a step that its log cannot answer (R20).
     pub needs_promotion: bool,
-    /// Whether a `finish` follows the frontier call, so that no other call may (R31).
-    pub has_logged_finish: bool,
-    pub missed_polls: MissedPolls,
     log: ReplayLog,
     pub space: Space,
     planner: Planner,
@@ -83,8 +77,6 @@ impl CallExecutor {
                 may_be_stale: false,
             },
             needs_promotion: false,
-            has_logged_finish: opened.finish_state != FinishState::Unfinished,
-            missed_polls: MissedPolls::new(opened.missed_polls.clone()),
             log: ReplayLog::default(),
             statistics: RecoveryStatistics::default(),
             space: opened.space.clone(),
@@ -113,9 +105,6 @@ impl CallExecutor {
         assert_eq!(log.restore_point, self.last_call);
         self.needs_promotion = false;
         self.log = ReplayLog::new(log, &mut self.fetcher);
-        if let Some(&row) = context.options.awaited_calls.get(&context.process) {
-            self.log.add_earlier_row(row);
-        }
         self.groups.may_be_stale = context.is_read_only();
         self.statistics.frontier = self.log.frontier();
         self.fetcher.fill_window(context);
@@ -132,15 +121,15 @@ impl CallExecutor {
     /// Returns whether every logged call has been checked. The frontier call may still be waiting.
     pub fn has_reached_frontier(&self) -> bool {
         // The contents of the puts before an abort are checked only once its record has been fetched.
-        let is_checked = |step: &&CurrentStep| !self.is_aborting || step.held.is_some();
+        let is_checked = |step: &&CurrentStep| !self.is_aborting || step.deferred.is_some();
         let checked_call =
             self.current.as_ref().filter(is_checked).map_or(self.last_call, |current| current.call);
         checked_call.sequence >= self.log.frontier()
     }
 
-    /// Returns whether the log cannot answer the step that a held call has reached (R26).
-    pub fn is_beyond_log(&self) -> bool {
-        self.current.as_ref().is_none_or(|current| current.held.is_some())
+    /// Returns whether the call has yet to send its current step.
+    pub fn is_step_unsent(&self) -> bool {
+        self.current.as_ref().is_none_or(|current| current.deferred.is_some())
     }
 
     /// Returns whether the shards have yet to log an outcome of the current step.
@@ -181,14 +170,8 @@ impl CallExecutor {
         };
         let call = LastCall { sequence: Sequence(sequence.0 - 1), ..self.last_call };
         let expectation = Expectation::default();
-        self.current = Some(CurrentStep {
-            call,
-            expectation,
-            held: None,
-            live: None,
-            unfetched_count,
-            poll_hash: None,
-        });
+        self.current =
+            Some(CurrentStep { call, expectation, deferred: None, live: None, unfetched_count });
         self.plan_abort(Step::Record(Bytes::new()));
     }
 
@@ -199,31 +182,6 @@ impl CallExecutor {
             return Err(self.log.report_divergence(context, self.log.frontier(), cause));
         }
         self.check_writable(context)
-    }
-
-    /// Returns whether the next step repeats a poll that had found nothing before the restored checkpoint and
-    /// the logged `finish`. It then finds nothing again, without a request.
-    fn try_repeat_poll(&mut self) -> bool {
-        self.has_logged_finish
-            && self.log.frontier() > Sequence(0)
-            && self.statistics.checkpoint_sequence == self.log.frontier()
-            && (self.later_steps[0].hash_poll(&mut self.hash_buffer))
-                .is_some_and(|hash| self.missed_polls.try_repeat_poll(hash))
-    }
-
-    /// A withdrawn scatter is in no log, so one can precede a logged `finish`. It waits without a request.
-    pub fn is_waiting_past_finish(&self) -> bool {
-        self.has_logged_finish
-            && self.has_completed_frontier()
-            && matches!(self.later_steps.front(), Some(Step::Scatter { timeout: None, .. }))
-    }
-
-    fn check_no_logged_finish(&self, context: &Context) -> Result<(), Error> {
-        if self.has_logged_finish && self.has_completed_frontier() {
-            let sequence = self.last_call.sequence.next();
-            return Err(self.log.report_divergence(context, sequence, DivergenceCause::LateFinish));
-        }
-        Ok(())
     }
 
     fn check_writable(&self, context: &Context) -> Result<(), Error> {
@@ -272,18 +230,10 @@ impl CallExecutor {
                 return Ok(Some(self.output_shape.build_output(&mut self.tuples)));
             };
             let expectation = step.get_expectation();
-            if self.try_repeat_poll() {
-                self.later_steps.pop_front();
-                continue;
-            }
-            if self.is_waiting_past_finish() {
-                return Ok(None);
-            }
-            self.check_no_logged_finish(context)?;
             // The limit cannot apply during a replay, which stores no checkpoint (R8).
             if self.has_completed_frontier() && !context.is_standby() {
                 self.check_writable(context)?;
-                if context.is_held
+                if context.is_barrier_closed
                     || (expectation.determinant_count > 0
                         && !self.has_retention_capacity(context, checkpointer)?)
                 {
@@ -297,7 +247,7 @@ impl CallExecutor {
     /// The program cannot checkpoint within a collective, so the limit counts that as one call.
     fn has_retention_capacity(
         &self,
-        context: &Context,
+        context: &mut Context,
         checkpointer: &mut Checkpointer,
     ) -> Result<bool, Error> {
         match checkpointer.has_retention_capacity(context) {
@@ -323,10 +273,9 @@ impl CallExecutor {
                 (self.last_call.sequence.next(), DivergenceCause::DifferentCall);
             return Err(self.log.report_divergence(context, sequence, cause));
         }
-        self.check_no_logged_finish(context)?;
         self.check_writable(context)?;
         self.needs_promotion = context.is_standby();
-        if !self.needs_promotion && !context.is_held {
+        if !self.needs_promotion && !context.is_barrier_closed {
             self.groups.send_join(context)?;
         }
         Ok(None)
@@ -348,16 +297,8 @@ impl CallExecutor {
         } else {
             self.log.check_call(context, &mut self.fetcher, &mut call, &step)?
         };
-        let is_further_handle = context.options.is_further_handle();
-        let poll_hash = is_further_handle.then(|| step.hash_poll(&mut self.hash_buffer)).flatten();
-        let mut current = CurrentStep {
-            call,
-            expectation,
-            held: None,
-            live: None,
-            unfetched_count: 0,
-            poll_hash,
-        };
+        let mut current =
+            CurrentStep { call, expectation, deferred: None, live: None, unfetched_count: 0 };
         match action {
             ReplayAction::Replay { match_count } if match_count < expectation.min_match_count => {
                 let cause = DivergenceCause::TimeoutRemoved;
@@ -369,8 +310,8 @@ impl CallExecutor {
                 self.needs_promotion = true;
                 return Ok(());
             }
-            ReplayAction::Execute(reached_shards) if context.is_held => {
-                current.held = Some(Box::new((step, reached_shards)));
+            ReplayAction::Execute(reached_shards) if context.is_barrier_closed => {
+                current.deferred = Some(Box::new((step, reached_shards)));
             }
             ReplayAction::Execute(reached_shards) => {
                 self.check_writable(context)?;
@@ -393,13 +334,13 @@ impl CallExecutor {
         checkpointer: &mut Checkpointer,
     ) -> Result<bool, Error> {
         let Some(current) = &mut self.current else { return Ok(true) };
-        if let Some(held) = current.held.take_if(|_| !context.is_held) {
-            let ((step, reached_shards), watches) = (*held, &mut self.watches);
+        if let Some(deferred) = current.deferred.take_if(|_| !context.is_barrier_closed) {
+            let ((step, reached_shards), watches) = (*deferred, &mut self.watches);
             let live =
                 LiveStep::start(context, watches, &self.space, current.call, step, reached_shards);
             current.live = Some(live);
         }
-        if current.held.is_some() {
+        if current.deferred.is_some() {
             return Ok(false);
         }
         if let Some(live) = &mut current.live {
@@ -431,10 +372,6 @@ impl CallExecutor {
         assert!(current.call.sequence >= self.last_call.sequence, "calls complete in order (I2)");
         checkpointer.record_call(context, current.call.sequence, current.expectation);
         self.statistics.replayed_call_count += u64::from(is_replayed);
-        if let Some(hash) = current.poll_hash {
-            // A poll is the only step of its call.
-            self.missed_polls.record_outcome(hash, !self.tuples.is_empty());
-        }
         self.last_call = current.call;
         self.current = None;
         Ok(true)

@@ -58,7 +58,7 @@ impl LiveStep {
         reached_shards: Option<Vec<ShardId>>,
     ) -> Self {
         assert!(!context.is_read_only(), "a standby or a read-only replay sends no call (R20)");
-        assert!(!context.is_held, "a held process sends no call (R26)");
+        assert!(!context.is_barrier_closed, "a held process sends no call (R26)");
         let header = context.create_header(call);
         let mut live = Self {
             header,
@@ -91,9 +91,9 @@ impl LiveStep {
                 context.backpressure.start_record(value.len() as u64);
                 live.send_part(context, live.home_shard, Operation::Record(Some(Payload(value))));
             }
-            Step::Spawn { name, command } => {
+            Step::Spawn { name, command, stream_count } => {
                 live.pending_part_count = 1;
-                let request = ControlRequest::Spawn { header, name, command, stream_count: 1 };
+                let request = ControlRequest::Spawn { header, name, command, stream_count };
                 context.send_control(request, Purpose::Step(StepRequest::Part));
             }
         }

@@ -6,7 +6,6 @@ pub(crate) mod executor;
 mod groups;
 pub(crate) mod live;
 pub(crate) mod long_strings;
-mod missed_polls;
 pub(crate) mod plan;
 pub(crate) mod scatter;
 mod starvation;

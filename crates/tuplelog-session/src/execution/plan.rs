@@ -13,6 +13,7 @@ use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::limits::{
     MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_LONG_PUT_TUPLE_COUNT, MAX_RECORD_BYTES,
+    MAX_STREAM_COUNT,
 };
 use tuplelog_protocol::space::{Candidates, KeyRouting, Space};
 use tuplelog_protocol::tuple::{ArgumentError, Template, Tuple, validate_name};
@@ -110,7 +111,9 @@ impl Planner {
             Call::JoinGroup(_) | Call::BeginAttempt | Call::AbortAttempt(_) => {
                 unreachable!("the executor plans it")
             }
-            Call::Spawn { name, command } => (plan_spawn(name, command)?, OutputShape::Done),
+            Call::Spawn { name, command, stream_count } => {
+                (plan_spawn(name, command, stream_count)?, OutputShape::Done)
+            }
         };
         steps.push_back(step);
         Ok(shape)
@@ -292,7 +295,11 @@ pub(crate) fn plan_record(tuple: Tuple) -> Result<Step, ArgumentError> {
     Ok(Step::Record(tuple.encode()))
 }
 
-fn plan_spawn(name: String, command: Vec<String>) -> Result<Step, ArgumentError> {
+fn plan_spawn(
+    name: String,
+    command: Vec<String>,
+    stream_count: u32,
+) -> Result<Step, ArgumentError> {
     validate_name(&name)?;
     if command.first().is_none_or(String::is_empty) {
         return Err(ArgumentError::Other("command is empty; it must start with a program".into()));
@@ -303,7 +310,12 @@ fn plan_spawn(name: String, command: Vec<String>) -> Result<Step, ArgumentError>
     }
     let length = command.iter().map(|argument| argument.len() + 1).sum();
     check_length("command", length, MAX_COMMAND_BYTES as u64)?;
-    Ok(Step::Spawn { name, command })
+    if stream_count > MAX_STREAM_COUNT {
+        return Err(ArgumentError::Other(format!(
+            "stream_count is {stream_count}; the limit is {MAX_STREAM_COUNT}"
+        )));
+    }
+    Ok(Step::Spawn { name, command, stream_count })
 }
 
 pub(crate) fn check_length(

@@ -49,6 +49,7 @@ pub(crate) enum Step {
     Spawn {
         name: String,
         command: Vec<String>,
+        stream_count: u32,
     },
 }
 
@@ -140,18 +141,6 @@ impl Step {
         LastCall { sequence: previous.sequence.next(), call_hash }
     }
 
-    /// Returns the hash of the arguments, if the step is a take with a timeout. `buffer` is scratch space.
-    pub fn hash_poll(&self, buffer: &mut Vec<u8>) -> Option<u64> {
-        let has_timeout = matches!(
-            self,
-            Self::Keyed { timeout: Some(_), .. } | Self::Scatter { timeout: Some(_), .. }
-        );
-        (has_timeout && self.get_expectation().is_take).then(|| {
-            self.encode_arguments(buffer, append_tuple);
-            xxh3_64(buffer)
-        })
-    }
-
     /// Timeouts and recorded values are left out, because they may differ between incarnations.
     fn encode_arguments(
         &self,
@@ -179,7 +168,11 @@ impl Step {
                 append_selector(buffer, selector);
             }
             Self::Record(_) => buffer.push(b'v'),
-            Self::Spawn { name, command } => {
+            Self::Spawn { name, command, stream_count } => {
+                if *stream_count != 1 {
+                    buffer.push(b'n');
+                    buffer.extend(stream_count.to_le_bytes());
+                }
                 buffer.push(b's');
                 for text in std::iter::once(name).chain(command) {
                     append_with_length(buffer, text.as_bytes());

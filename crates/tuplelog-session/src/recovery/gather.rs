@@ -12,6 +12,7 @@ use tuplelog_protocol::peer::CallPartCounts;
 
 use crate::context::{Context, Purpose, reject_response};
 use crate::error::Error;
+use crate::options::OpenMode;
 
 /// The most payload bytes that are kept from the pages. The others are fetched again when the
 /// replay reaches them, so that its memory does not grow with the retained bytes.
@@ -37,16 +38,6 @@ pub(crate) struct GatheredLog {
 impl GatheredLog {
     pub fn get_frontier(&self) -> Sequence {
         self.rows.values().map(|row| row.sequence).fold(self.restore_point.sequence, Sequence::max)
-    }
-
-    /// Counts the calls at the end of the log that have determinants, and no match in any.
-    pub fn count_trailing_misses(&self) -> u64 {
-        let mut has_match = BTreeMap::<_, bool>::new();
-        for (_, determinant) in &self.determinants {
-            *has_match.entry(determinant.sequence.0).or_default() |= determinant.match_count > 0;
-        }
-        let calls = (self.restore_point.sequence.0 + 1..=self.get_frontier().0).rev();
-        calls.take_while(|sequence| has_match.get(sequence) == Some(&false)).count() as u64
     }
 
     /// Returns the encoded length of the matches, counting only the first page of each determinant.
@@ -102,6 +93,7 @@ impl Gather {
         let Context { space, process, incarnation, .. } = *context;
         let request = match gather.round {
             Round::Fence if incarnation == Incarnation(1) => return gather,
+            _ if context.options.mode == OpenMode::ReadOnly => return gather,
             Round::Fence => {
                 Request::Fence(Fence { space, process, incarnation, checkpoint: trim_point })
             }

@@ -1,7 +1,7 @@
-//! The first step of recovery: becoming the next incarnation of a process.
+//! The first step of recovery: becoming the next incarnation of a stream or of an external process.
 
 use tuplelog_protocol::control::{
-    ControlRequest, ControlResponse, Open, OpenGuard, Opened, Promotion, SpaceTableVersion,
+    ControlRequest, ControlResponse, Open, OpenGuard, OpenStream, Opened, SpaceTableVersion,
 };
 use tuplelog_protocol::ids::{Incarnation, ShardId};
 use tuplelog_protocol::message::Response;
@@ -20,16 +20,12 @@ impl Opening {
         let opening =
             Self { token: context.random.u64(..), spaces_version: SpaceTableVersion::default() };
         if let Some(standby) = context.standby {
-            let (space, name) = (context.options.space.clone(), context.get_name());
-            let request =
-                ControlRequest::DescribeForStandby { standby, space, name, token: opening.token };
-            context.send_control(request, Purpose::Open);
+            context.send_control(ControlRequest::DescribeStandby(standby), Purpose::Open);
         } else if context.is_read_only() {
             let (space, name) = (context.options.space.clone(), context.get_name());
-            context.send_control(
-                ControlRequest::Describe { space, name, stream_index: 0 },
-                Purpose::Open,
-            );
+            let stream_index = context.options.stream_index;
+            let request = ControlRequest::Describe { space, name, stream_index };
+            context.send_control(request, Purpose::Open);
         } else {
             opening.send_open(context, Incarnation(0));
         }
@@ -43,13 +39,7 @@ impl Opening {
     ) -> Result<Option<Opened>, Error> {
         match expect_control(response)? {
             ControlResponse::Opened(opened) => Ok(Some(opened)),
-            // The original never opened this process, so it cannot have passed this point.
-            ControlResponse::IncarnationChanged(_) if context.is_standby() => {
-                let standby = context.standby.expect("the guard has checked it");
-                let request = ControlRequest::Promote(Promotion { standby, takeover: None });
-                context.send_control(request, Purpose::Open);
-                Ok(None)
-            }
+            // An earlier handle of this worker has promoted it.
             ControlResponse::Promoted if context.is_standby() => {
                 context.record_promotion();
                 self.send_open(context, Incarnation(0));
@@ -70,26 +60,33 @@ impl Opening {
     }
 
     fn send_open(&self, context: &mut Context, expected_incarnation: Incarnation) {
-        let options = &context.options;
-        let open = Open {
-            space: options.space.clone(),
-            space_settings: options.space_settings.clone(),
-            name: options.name.clone(),
-            expected_incarnation,
-            token: self.token,
-            assignment: options.assignment.map(|assignment| assignment.epoch),
-            worker: options.worker.map(|worker| worker.process),
-            worker_epoch: options.worker.map(|worker| worker.epoch),
-            stream_index: 0,
-        };
-        let guard = match (options.copy_target, options.assignment) {
-            (Some(target), _) => OpenGuard::ReservedSpace(target.space),
-            (None, Some(assignment)) => OpenGuard::Process(assignment.process),
-            (None, None) => OpenGuard::Spaces(self.spaces_version),
-        };
-        let request = match (context.read_last_open)() {
-            Some(last_open) => ControlRequest::OpenAfter(last_open, open, guard),
-            None => ControlRequest::Open(open, guard),
+        let (options, token) = (&context.options, self.token);
+        let stream_index = options.stream_index;
+        let request = match options.assignment {
+            Some(assignment) => ControlRequest::OpenStream(OpenStream {
+                assignment,
+                stream_index,
+                expected_incarnation,
+                token,
+            }),
+            None => {
+                let open = Open {
+                    space: options.space.clone(),
+                    space_settings: options.space_settings.clone(),
+                    name: options.name.clone(),
+                    stream_index,
+                    expected_incarnation,
+                    token,
+                    assignment: None,
+                    worker: None,
+                    worker_epoch: None,
+                };
+                let guard = match options.copy_target {
+                    Some(target) => OpenGuard::ReservedSpace(target.space),
+                    None => OpenGuard::Spaces(self.spaces_version),
+                };
+                ControlRequest::Open(open, guard)
+            }
         };
         context.send_control(request, Purpose::Open);
     }

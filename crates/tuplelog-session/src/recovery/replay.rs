@@ -88,15 +88,6 @@ impl ReplayLog {
         }
     }
 
-    /// Adds a row that a live process has since overwritten. A read-only replay may end before the later ones.
-    pub fn add_earlier_row(&mut self, row: LastCall) {
-        if self.verified_sequence < row.sequence && row.sequence < self.frontier {
-            let index = self.rows.partition_point(|(_, other)| other.sequence < row.sequence);
-            // Only the frontier call uses the shard.
-            self.rows.insert(index, (ShardId::CONTROL, row));
-        }
-    }
-
     pub fn frontier(&self) -> Sequence {
         self.frontier
     }
@@ -170,8 +161,8 @@ impl ReplayLog {
         let is_complete = has_every_determinant
             && step.list_written_shards().all(|shard| {
                 // A standby cannot send the call again, so it needs the row of each part (R20).
-                // A held call would keep its thread from replaying the logs of other handles (R26).
-                if context.is_standby() || context.is_held {
+                // Another stream may need the result for its replay, which the barrier awaits (R26).
+                if context.is_standby() || context.is_barrier_closed {
                     reached_shards.contains(&shard)
                 } else {
                     context.is_read_only()

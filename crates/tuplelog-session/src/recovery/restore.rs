@@ -17,6 +17,7 @@ use crate::checkpoint::flush::locate_checkpoint;
 use crate::context::Context;
 use crate::error::Error;
 use crate::fetch::Fetcher;
+use crate::options::OpenMode;
 use crate::recovery::gather::{Gather, GatheredLog};
 
 /// How long the agent may be silent or not running before the durable checkpoint is used.
@@ -70,7 +71,9 @@ impl Restore {
 
     fn request_copy(&mut self, context: &mut Context, fetcher: &mut Fetcher) {
         // An agent that keeps no copies still downloads one.
-        if !context.options.has_agent || self.query.min_id >= self.query.end_id {
+        // Only the log shows whether a copy is valid, and a read-only open does not gather that.
+        let has_agent = context.options.has_agent && context.options.mode != OpenMode::ReadOnly;
+        if !has_agent || self.query.min_id >= self.query.end_id {
             return self.start_download(context, fetcher);
         }
         context.agent_requests.push_back(AgentRequest::Restore(self.query));

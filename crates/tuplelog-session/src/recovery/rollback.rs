@@ -404,9 +404,6 @@ fn is_write(body: &ClientMessageBody) -> bool {
                 }
                 | ControlRequest::Spawn { .. }
                 | ControlRequest::Finish { .. }
-                | ControlRequest::FinishAfterPolls { .. }
-                | ControlRequest::FinishAfterCloses { .. }
-                | ControlRequest::RepeatFinish { .. }
         ),
         ClientMessageBody::Shard(_, request) => {
             matches!(

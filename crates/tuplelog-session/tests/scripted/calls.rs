@@ -94,6 +94,7 @@ fn empty_batches_take_no_sequence_number() {
 fn invalid_arguments_send_nothing_and_are_not_fatal() {
     let mut script = Script::open();
     let spawn = |name: &str, command: &[&str]| Call::Spawn {
+        stream_count: 1,
         name: name.into(),
         command: command.iter().map(|&argument| argument.into()).collect(),
     };

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::control::{ControlRequest, FinishState, Opened};
+use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::ids::{CheckpointId, JobId, Sequence};
 use tuplelog_protocol::limits::CHUNK_BYTES;
@@ -32,10 +32,6 @@ fn commit_checkpoint(script: &mut Script) -> (CheckpointManifest, Chunks) {
     script.reply(&commit, Response::Done);
     assert_eq!(script.session.poll_event(), Some(Event::CheckpointCommitted(manifest.mark.id)));
     (manifest, chunks)
-}
-
-fn is_due(script: &Script) -> bool {
-    script.session.is_checkpoint_due(script.now)
 }
 
 fn start_take(script: &mut Script) {
@@ -84,43 +80,6 @@ fn committed_checkpoint_is_restored_by_the_next_incarnation() {
     }
 }
 
-/// It is expected to fail; see journal/bugs/repeated-poll-denies-a-tuple.md.
-#[test]
-#[should_panic(
-    expected = "missed_polls is None, and the poll returns [CallCompleted(Tuple(None))]"
-)]
-fn poll_that_had_matched_diverges_on_a_handle_that_finished_before_format_6() {
-    let create_poll = || create_take(template!["field", 0], Some(Duration::ZERO));
-    let mut script = Script::open();
-    script.start_call(create_poll());
-    let poll = script.take_request();
-    script.reply_with_matches(&poll, vec![inline(&tuple!["field", 0])]);
-    script.take_output();
-    start_checkpoint(&mut script, "state");
-    let (manifest, chunks) = commit_checkpoint(&mut script);
-
-    for missed_polls in [Some(Vec::new()), None] {
-        let opened = Opened {
-            checkpoint: Some(manifest),
-            finish_state: FinishState::Reopened,
-            missed_polls: missed_polls.clone(),
-            ..create_opened(2)
-        };
-        let mut script = Script::start(create_options(), opened);
-        serve_chunks(&mut script, &chunks);
-        script.answer_fences(|_| Gathered { checkpoint: manifest.mark, ..Gathered::default() });
-        script.take_events();
-
-        script.start_call(create_poll());
-
-        let events = script.take_events();
-        assert!(
-            matches!(events[..], [Event::Failed(Error::Divergence { .. })]),
-            "missed_polls is {missed_polls:?}, and the poll returns {events:?}"
-        );
-    }
-}
-
 #[test]
 fn flush_that_waits_for_admission_takes_a_newer_checkpoint_and_its_deadline() {
     let mut script = Script::open();
@@ -137,7 +96,7 @@ fn flush_that_waits_for_admission_takes_a_newer_checkpoint_and_its_deadline() {
     assert_eq!(requests, [19, 0]);
 
     script.advance_time(Duration::from_secs(29));
-    assert!(is_due(&script));
+    assert!(script.is_checkpoint_due());
     let report = script.take_request();
     assert!(matches!(report.get_control_request(), ControlRequest::ReportSlowRecovery(_)));
     start_checkpoint(&mut script, create_bytes(300_000));
@@ -204,12 +163,12 @@ fn compute_time_during_a_call_makes_a_checkpoint_due() {
     script.advance_time(Duration::from_secs(20));
     script.session.set_computing(script.now, false);
     complete_take(&mut script, 1);
-    assert!(!is_due(&script));
+    assert!(!script.is_checkpoint_due());
     start_take(&mut script);
     script.session.set_computing(script.now, true);
     script.advance_time(Duration::from_secs(9));
     complete_take(&mut script, 1);
-    assert!(is_due(&script));
+    assert!(script.is_checkpoint_due());
 }
 
 /// Both make a checkpoint due, so only the estimate tells them apart.
@@ -237,11 +196,11 @@ fn waits_make_a_checkpoint_due_because_another_thread_may_compute() {
         start_take(&mut script);
         script.advance_time(Duration::from_secs(seconds));
         complete_take(&mut script, 1);
-        assert_eq!(is_due(&script), expected);
+        assert_eq!(script.is_checkpoint_due(), expected);
     }
     start_checkpoint(&mut script, "state");
     commit_checkpoint(&mut script);
-    assert!(!is_due(&script));
+    assert!(!script.is_checkpoint_due());
 }
 
 #[test]
@@ -249,13 +208,13 @@ fn compute_time_makes_a_checkpoint_due() {
     let mut script = Script::open();
     run_take(&mut script, 1);
     script.advance_time(Duration::from_secs(20));
-    assert!(!is_due(&script));
+    assert!(!script.is_checkpoint_due());
     script.advance_time(Duration::from_secs(9));
-    assert!(is_due(&script));
+    assert!(script.is_checkpoint_due());
     start_checkpoint(&mut script, "state");
-    assert!(!is_due(&script));
+    assert!(!script.is_checkpoint_due());
     commit_checkpoint(&mut script);
-    assert!(!is_due(&script));
+    assert!(!script.is_checkpoint_due());
 }
 
 #[test]
@@ -264,9 +223,9 @@ fn slow_upload_makes_the_next_checkpoint_due_earlier() {
     start_checkpoint(&mut script, "state");
     script.advance_time(Duration::from_secs(10));
     commit_checkpoint(&mut script);
-    assert!(!is_due(&script));
+    assert!(!script.is_checkpoint_due());
     script.advance_time(Duration::from_secs(9));
-    assert!(is_due(&script));
+    assert!(script.is_checkpoint_due());
 }
 
 #[test]
@@ -275,11 +234,11 @@ fn pressure_makes_a_checkpoint_due_once_per_trim() {
     script.advance_time(Duration::from_secs(5));
     script.pressure = Pressure::High;
     run_take(&mut script, 1);
-    assert!(is_due(&script));
+    assert!(script.is_checkpoint_due());
     start_checkpoint(&mut script, "state");
     commit_checkpoint(&mut script);
     run_take(&mut script, 1);
-    assert!(!is_due(&script));
+    assert!(!script.is_checkpoint_due());
 }
 
 #[test]
@@ -287,9 +246,9 @@ fn pressure_makes_a_checkpoint_due_at_once_when_it_frees_much_more_than_it_store
     let mut script = Script::open();
     script.pressure = Pressure::High;
     run_take(&mut script, 600_000);
-    assert!(!is_due(&script));
+    assert!(!script.is_checkpoint_due());
     run_take(&mut script, 600_000);
-    assert!(is_due(&script));
+    assert!(script.is_checkpoint_due());
 }
 
 #[test]
@@ -307,7 +266,7 @@ fn each_suspension_since_the_open_makes_one_checkpoint_due() {
         script.advance_time(Duration::from_millis(2500));
         let renewal = script.lease_renewals.pop().unwrap();
         script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision }));
-        assert_eq!(is_due(&script), is_expected_due, "{suspension_revision:?}");
+        assert_eq!(script.is_checkpoint_due(), is_expected_due, "{suspension_revision:?}");
         if is_expected_due {
             start_checkpoint(&mut script, "state");
             commit_checkpoint(&mut script);
@@ -319,7 +278,7 @@ fn each_suspension_since_the_open_makes_one_checkpoint_due() {
 fn retention_limit_is_fatal_without_a_checkpoint_in_progress() {
     let mut script = open_with_retention_limit(10_000);
     run_take(&mut script, 6000);
-    assert!(is_due(&script));
+    assert!(script.is_checkpoint_due());
     run_take(&mut script, 6000);
     start_take(&mut script);
     assert!(matches!(script.take_failure(), Error::RetentionLimit { limit_bytes: 10_000, .. }));
@@ -332,7 +291,7 @@ fn program_that_follows_the_schedule_waits_at_the_retention_limit() {
     start_checkpoint(&mut script, "slow");
     for _ in 0..2 {
         run_take(&mut script, 6000);
-        assert!(is_due(&script));
+        assert!(script.is_checkpoint_due());
         start_checkpoint(&mut script, "newer");
     }
     start_take(&mut script);

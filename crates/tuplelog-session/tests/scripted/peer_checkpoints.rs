@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::call::{Gathered, LastCall};
-use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
+use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, JobId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{Request, Response};
@@ -102,7 +101,7 @@ fn list_due_times(opened_at_ms: u64, costs: Costs) -> [f64; 6] {
     let [cpu_time, mean_duration, queue_delay] =
         [costs.cpu, costs.transfer, costs.queue_delay].map(Duration::from_millis);
     [(); 6].map(|()| {
-        while !script.session.is_checkpoint_due(script.now) {
+        while !script.is_checkpoint_due() {
             script.advance_time(STEP_TIME);
         }
         let due_time = unix_time + (script.now - opened_at);
@@ -157,7 +156,7 @@ fn measure_max_held_age(transfer_time: Duration) -> Duration {
     for time in (1..=12_000).map(|step| STEP_TIME * step) {
         for (index, (script, _)) in workers.iter_mut().enumerate() {
             script.advance_time(STEP_TIME);
-            if script.session.is_checkpoint_due(script.now) {
+            if script.is_checkpoint_due() {
                 start_checkpoint(script);
                 let entry = (index, accept_save(script), time);
                 match waiting.iter_mut().find(|(other, ..)| *other == index) {
@@ -194,7 +193,7 @@ fn workers_of_a_slow_link_save_just_before_their_turn() {
 fn one_slow_transfer_shortens_the_period_and_the_longer_period_has_the_earlier_deadline() {
     let mut script = open_with_agent();
     let [_, _, deadlines_ms @ ..] = [100, 100, 100, 100, 9000, 100].map(|transfer_ms| {
-        while !script.session.is_checkpoint_due(script.now) {
+        while !script.is_checkpoint_due() {
             script.advance_time(STEP_TIME);
         }
         script.advance_time(Duration::from_millis(400));
@@ -221,16 +220,16 @@ fn no_checkpoint_is_due_during_a_transfer_until_the_holders_are_lost() {
     report_held(&mut script, id, TransferCost::default());
     lend_checkpoint(&mut script);
     script.advance_time(Duration::from_secs(10));
-    assert!(!script.session.is_checkpoint_due(script.now));
+    assert!(!script.is_checkpoint_due());
     assert_eq!(script.session.get_spare_buffer_length(), Some(100));
 
     commit_flush(&mut script);
 
-    assert!(script.session.is_checkpoint_due(script.now));
+    assert!(script.is_checkpoint_due());
     assert_eq!(script.session.get_spare_buffer_length(), None);
     lend_checkpoint(&mut script);
     script.advance_time(Duration::from_millis(2100));
-    assert!(script.session.is_checkpoint_due(script.now));
+    assert!(script.is_checkpoint_due());
 }
 
 #[test]
@@ -264,9 +263,9 @@ fn wait_for_a_checkpoint_does_not_make_the_next_one_due() {
         discard_slow_recovery_reports(&mut script);
         commit_flush(&mut script);
         script.advance_time(Duration::from_secs(1));
-        assert!(!script.session.is_checkpoint_due(script.now));
+        assert!(!script.is_checkpoint_due());
         script.advance_time(Duration::from_secs(step_seconds));
-        assert!(script.session.is_checkpoint_due(script.now));
+        assert!(script.is_checkpoint_due());
     }
 }
 
@@ -301,7 +300,7 @@ fn suspension_flushes_the_held_checkpoint_but_awaits_a_newer_one() {
     script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: Some(1) }));
 
     assert!(matches!(commit_flush(&mut script), ControlRequest::CommitDeferredCheckpoint { .. }));
-    assert!(script.session.is_checkpoint_due(script.now));
+    assert!(script.is_checkpoint_due());
     start_checkpoint(&mut script);
     assert!(matches!(commit_flush(&mut script), ControlRequest::CommitCheckpoint { .. }));
 }
@@ -334,11 +333,11 @@ fn r27_buffer_is_overwritten_only_once_a_holder_has_it_and_no_transfer_reads_it(
     script.session.handle_agent_event(script.now, AgentEvent::CopyLost(second_id));
     assert!(!try_overwrite(&mut script, &second), "it is being sent again");
     report_held_after_save(&mut script, second_id);
-    assert!(!script.session.is_checkpoint_due(script.now));
+    assert!(!script.is_checkpoint_due());
 
     assert!(try_overwrite(&mut script, &second));
 
-    assert!(script.session.is_checkpoint_due(script.now), "nothing is left to flush");
+    assert!(script.is_checkpoint_due(), "nothing is left to flush");
 }
 
 fn report_held_after_save(script: &mut Script, id: CheckpointId) {
@@ -370,7 +369,7 @@ fn r29_machine_that_is_short_of_memory_keeps_a_checkpoint_only_until_its_flush()
     commit_flush(&mut script);
     assert!(buffer.is_unique());
     script.advance_time(Duration::from_secs(3));
-    assert!(!script.session.is_checkpoint_due(script.now), "workers no longer pause together");
+    assert!(!script.is_checkpoint_due(), "workers no longer pause together");
     start_checkpoint(&mut script);
     assert_eq!(script.session.poll_agent_request(), None);
     commit_flush(&mut script);
@@ -425,14 +424,14 @@ fn label_has_the_replay_time_since_the_durable_checkpoint() {
 }
 
 /// Returns whether the agent gets a checkpoint that follows the first of two logged puts.
-fn is_replayed_checkpoint_shared(is_held: bool) -> bool {
+fn is_replayed_checkpoint_shared(is_barrier_closed: bool) -> bool {
     let mut original = Script::open();
     run_put(&mut original, 0);
     original.start_call(Call::Put(vec![tuple!["item"]]));
     let put = original.take_request();
     let header = put.get_call().header;
     let last_call = LastCall { sequence: header.sequence, call_hash: header.call_hash };
-    let opened = Opened { job: Some(JobId(1)), is_held, ..create_opened(2) };
+    let opened = Opened { job: Some(JobId(1)), is_barrier_closed, ..create_opened(2) };
     let assignment = Some(AssignmentId { process: opened.process, epoch: 2.into() });
     let options = SessionOptions { assignment, ..create_peer_options(Duration::ZERO) };
     let mut script = Script::start(options, opened);
@@ -514,50 +513,4 @@ fn fetched_checkpoint_does_not_replace_a_newer_one() {
     assert_eq!(script.session.poll_agent_request(), None);
     script.session.handle_agent_event(script.now, AgentEvent::Restored(Some(copy)));
     assert_eq!(accept_save(&mut script), newer_id);
-}
-
-#[test]
-fn further_handle_flushes_a_checkpoint_that_saves_a_long_replay_before_its_finish() {
-    for (earlier_seconds, compute_seconds, pressure, is_flushed) in [
-        (0, 6, Pressure::Normal, false),
-        (0, 21, Pressure::Normal, true),
-        (13, 6, Pressure::Normal, false),
-        (15, 6, Pressure::Normal, true),
-        (0, 21, Pressure::High, false),
-        (0, 21, Pressure::High, true),
-    ] {
-        let worker = Some(AssignmentId { process: 9.into(), epoch: 1.into() });
-        let options = SessionOptions { worker, ..create_peer_options(Duration::ZERO) };
-        let mut script = Script::open_with(options, create_opened(1));
-        script.advance_time(Duration::from_secs(compute_seconds));
-        discard_slow_recovery_reports(&mut script);
-        script.pressure = pressure;
-        script.start_call(Call::Put(vec![tuple!["step"]]));
-        let put = script.take_request();
-        script.reply(&put, Response::Determinants(Vec::new()));
-        script.take_output();
-        start_checkpoint(&mut script);
-        let id = accept_save(&mut script);
-        report_held(&mut script, id, TransferCost::default());
-        discard_slow_recovery_reports(&mut script);
-        script.assert_no_request();
-
-        script.session.set_earlier_replay_time(Duration::from_secs(earlier_seconds));
-        script.start_call(Call::Finish);
-
-        if pressure == Pressure::High {
-            let request = script.take_request();
-            assert!(matches!(
-                request.get_control_request(),
-                ControlRequest::ReserveFlushRoom { .. }
-            ));
-            script.reply(&request, ControlResponse::FlushRoom(is_flushed).into());
-        }
-        if is_flushed {
-            commit_flush(&mut script);
-        }
-        discard_slow_recovery_reports(&mut script);
-        let finish = script.take_request();
-        assert!(matches!(finish.get_control_request(), ControlRequest::Finish { .. }));
-    }
 }

@@ -7,7 +7,7 @@ use tuplelog_protocol::call::{
     CheckpointMark, DeterminantPosition, Gathered, LastCall, MatchBody, Operation,
 };
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::control::{ControlRequest, FinishState, Opened, RecoveryProgress};
+use tuplelog_protocol::control::{ControlRequest, Opened, RecoveryProgress};
 use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::tuple::ANY;
@@ -120,7 +120,7 @@ fn calls_before_the_frontier_are_local_and_a_frontier_put_is_sent_again() {
         assert_eq!(script.take_output(), expected);
     }
     script.advance_time(Duration::from_secs(100));
-    assert!(!script.session.is_checkpoint_due(script.now));
+    assert!(!script.is_checkpoint_due());
     assert_eq!(
         script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual),
         Ok(None)
@@ -371,23 +371,5 @@ fn repeated_frontier_put_does_not_flush_a_checkpoint_before_the_first_replayed_c
         script.reply(&part[0], Response::Done);
         assert_eq!(accept_chunks(&mut script).len(), expected_chunk_count);
         assert_eq!(script.take_events().len(), 1 - expected_chunk_count);
-    }
-}
-
-#[test]
-fn call_in_place_of_the_finish_of_a_further_handle_diverges() {
-    let mut recording = Recording::new();
-    recording.run_call(try_take(), Vec::new());
-    for call in [put(1), take()] {
-        let opened = Opened { finish_state: FinishState::Reopened, ..create_opened(2) };
-        let mut script = Script::start(create_options(), opened);
-        script.answer_fences(|shard| recording.get_page(shard));
-        script.take_events();
-        script.start_call(try_take());
-        script.take_output();
-
-        script.start_call(call);
-
-        assert_divergence(&mut script, 2, 2, DivergenceCause::LateFinish);
     }
 }

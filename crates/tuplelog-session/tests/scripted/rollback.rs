@@ -137,7 +137,11 @@ fn write_after_the_loss_of_all_connections_does_not_wait_for_the_shard_of_the_la
     let mut script = Script::open();
     run_take(&mut script);
     script.break_connection();
-    script.start_call(Call::Spawn { name: "child".into(), command: vec!["true".into()] });
+    script.start_call(Call::Spawn {
+        name: "child".into(),
+        command: vec!["true".into()],
+        stream_count: 1,
+    });
     script.advance_time(Duration::from_secs(1));
     let spawns = script.take_matching(|request| matches!(request, Request::Control(_)));
     assert!(!spawns.is_empty(), "the spawn waits for a tuple shard");
@@ -155,7 +159,11 @@ fn backup_from_during_a_blocked_take_is_detected() {
 #[test]
 fn backup_that_lacks_a_spawn_is_detected() {
     let mut script = Script::open();
-    script.start_call(Call::Spawn { name: "child".into(), command: vec!["true".into()] });
+    script.start_call(Call::Spawn {
+        name: "child".into(),
+        command: vec!["true".into()],
+        stream_count: 1,
+    });
     let spawn = script.take_request();
     script.reply(&spawn, Response::Done);
     script.break_connection();

@@ -271,6 +271,11 @@ impl Script {
         self.session.start_call(self.now, call).unwrap();
     }
 
+    #[track_caller]
+    pub fn is_checkpoint_due(&mut self) -> bool {
+        self.session.is_checkpoint_due(self.now).unwrap()
+    }
+
     pub fn take_events(&mut self) -> Vec<Event> {
         std::iter::from_fn(|| self.session.poll_event()).collect()
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::call::Gathered;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, FinishState, Opened};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{AssignmentEpoch, ShardId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::Response;
@@ -14,8 +14,8 @@ use crate::rollback::{create_lock_take, run_take};
 use crate::script::{PROCESS, Script, Sent, create_opened, create_options};
 
 /// Opens a standby with an empty log.
-fn open_standby(finish_state: FinishState) -> Script {
-    open_standby_with(Opened { finish_state, ..create_opened(1) }, |_| Gathered::default())
+fn open_standby() -> Script {
+    open_standby_with(create_opened(1), |_| Gathered::default())
 }
 
 fn open_standby_with(opened: Opened, get_page: impl Fn(ShardId) -> Gathered) -> Script {
@@ -33,7 +33,7 @@ fn open_standby_with(opened: Opened, get_page: impl Fn(ShardId) -> Gathered) -> 
 
 /// Opens a standby, and returns the promotion that it sends after a lease.
 fn start_promotion() -> (Script, Sent) {
-    let mut script = open_standby(FinishState::Unfinished);
+    let mut script = open_standby();
     script.advance_time(Duration::from_secs(9));
     script.assert_no_request();
     script.advance_time(Duration::from_secs(1));
@@ -49,7 +49,7 @@ fn standby_without_calls_is_promoted_after_a_lease_and_then_saves_checkpoints() 
     script.answer_fences(|_| Gathered::default());
     assert_eq!(script.take_events(), [Event::Promoted]);
     script.advance_time(Duration::from_secs(30));
-    assert!(script.session.is_checkpoint_due(script.now));
+    assert!(script.is_checkpoint_due());
     let id = script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual);
     assert!(id.unwrap().is_some());
 }
@@ -70,7 +70,7 @@ fn retention_limit_spares_a_program_that_could_save_nothing_during_such_a_promot
         script.advance_time(Duration::from_secs(10));
         let promotion = script.take_request();
         if follows_schedule {
-            assert!(!script.session.is_checkpoint_due(script.now));
+            assert!(!script.is_checkpoint_due());
         } else {
             let id =
                 script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual);
@@ -103,37 +103,5 @@ fn r23_call_during_such_a_promotion_waits_for_the_fences() {
         let request = script.take_request();
         script.reply(&request, Response::Done);
         script.take_output();
-    }
-}
-
-#[test]
-fn standby_repeats_the_finish_of_a_retained_handle_without_a_promotion() {
-    let mut script = open_standby(FinishState::Retained);
-    let id = script.session.start_checkpoint(script.now, "state".into(), Durability::Immediate);
-    assert_eq!(id, Ok(None));
-
-    script.start_call(Call::Finish);
-
-    let finish = script.take_request();
-    assert!(matches!(finish.get_control_request(), ControlRequest::RepeatFinish { .. }));
-    script.reply(&finish, Response::Done);
-    script.assert_no_request();
-    script.take_output();
-    assert!(script.session.is_finished());
-}
-
-#[test]
-fn call_promotes_after_the_replay_of_the_other_handles_or_after_a_lease() {
-    for (is_replay_complete, seconds) in [(true, 1), (false, 5)] {
-        let mut script = open_standby(FinishState::Unfinished);
-        script.session.set_worker_replaying(true);
-        script.start_call(Call::Put(vec![tuple!["lock", 1]]));
-        script.advance_time(Duration::from_secs(5));
-        script.assert_no_request();
-
-        script.session.set_worker_replaying(!is_replay_complete);
-        script.advance_time(Duration::from_secs(seconds));
-
-        assert!(matches!(script.take_request().get_control_request(), ControlRequest::Promote(_)));
     }
 }

@@ -38,8 +38,6 @@ impl Cluster {
                         };
                         copies.iter().rposition(is_discarded).map(|index| copies.remove(index));
                     }
-                    // These agents have no connection to the servers.
-                    AgentRequest::Finish(..) => {}
                     AgentRequest::Restore(query) => {
                         let matches =
                             copies.iter().filter(|copy| query.matches(&copy.header.label));

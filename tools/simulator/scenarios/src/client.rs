@@ -124,7 +124,7 @@ impl Cluster {
     /// Returns whether the program of `client` should save a checkpoint now.
     pub fn is_checkpoint_due(&mut self, client: Client) -> bool {
         let now = self.now;
-        self.get_session(client).is_checkpoint_due(now)
+        self.get_session(client).is_checkpoint_due(now).expect("stream 0 may ask")
     }
 
     /// Starts a checkpoint, and returns its id unless the session skips it.

@@ -131,9 +131,6 @@ async fn serve_worker(
             WorkerMessage::Discard(process, id) => {
                 store.update(|store, _| store.discard_copy(process, id));
             }
-            WorkerMessage::Finish(process, incarnation) => {
-                store.update(|store, now| store.relay_finish(now, worker, process, incarnation));
-            }
         }
     }
 }

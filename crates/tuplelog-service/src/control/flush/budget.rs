@@ -255,6 +255,16 @@ impl Budget {
             }
             return Ok(());
         }
+        if request.is_optional {
+            // A new leader has no report of any server yet, and the commit of another flush frees room.
+            let may_fit_later = self.capacity.server_count == 0
+                || (reserved_bytes > 0 && length <= room.checkpoint_bytes);
+            let cause = match may_fit_later {
+                true => BusyCause::Full,
+                false => BusyCause::NoCheckpointRoom { length, room_bytes },
+            };
+            return Err(Refusal::Busy(cause));
+        }
         let Some(blocked_bytes) = blocked_bytes else { return Err(Refusal::Busy(BusyCause::Full)) };
         Self::check_quota(self.capacity.quota_bytes, length.saturating_add(blocked_bytes), || {
             format!(

@@ -52,6 +52,7 @@ impl Fixture {
             growth_bytes: self.growth_bytes,
             is_awaited: self.is_awaited,
             blocked_bytes: None,
+            is_optional: false,
             deadline,
         };
         let origin = Origin { connection: ConnectionId(number), request: RequestId::default() };

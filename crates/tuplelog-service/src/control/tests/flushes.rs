@@ -23,6 +23,7 @@ fn request_admission(harness: &mut Harness) -> (FlushRequest, Origin) {
         growth_bytes: 0,
         is_awaited: false,
         blocked_bytes: None,
+        is_optional: false,
         deadline,
     };
     (request, harness.send(ControlRequest::AdmitFlush(request)))
@@ -86,6 +87,7 @@ fn run_flush(harness: &mut Harness, rank: usize, chunk_count: u64) {
         growth_bytes: 0,
         is_awaited: false,
         blocked_bytes: None,
+        is_optional: false,
         deadline: Duration::ZERO,
     };
     for index in 1..=chunk_count {

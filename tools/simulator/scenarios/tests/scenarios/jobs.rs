@@ -89,8 +89,7 @@ pub fn stop_job(cluster: &mut Cluster, workers: &[Client]) {
 
 pub fn open_worker(cluster: &mut Cluster, assignment: &Assignment) -> Client {
     let worker = cluster.start_open_with(&assignment.name, |options| {
-        (options.assignment, options.worker) =
-            (Some(assignment.get_id()), Some(assignment.get_id()));
+        options.assignment = Some(assignment.get_id());
     });
     assert!(matches!(cluster.poll_event(worker), Some(Event::Opened { .. })));
     worker

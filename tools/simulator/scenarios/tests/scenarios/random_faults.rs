@@ -94,7 +94,7 @@ impl Worker {
                 return;
             }
             Event::Failed(error) => panic!("worker {} failed: {error}", self.rank),
-            Event::CheckpointCommitted(_) | Event::Promoted => return,
+            Event::CheckpointCommitted(_) | Event::Promoted | Event::SyncOutput => return,
         }
         self.is_call_due = true;
     }
