@@ -3,8 +3,8 @@
 /// The version of the wire format. Both ends of a connection must have the same one.
 pub const WIRE_VERSION: u32 = 9;
 
-/// The format in which the control shard writes its commands and snapshots.
-pub const CONTROL_FORMAT_VERSION: u8 = 7;
+/// The format in which the control shard writes its row changes and snapshots.
+pub const CONTROL_FORMAT_VERSION: u8 = 8;
 
 /// The format in which a tuple shard writes its commands and snapshots.
 pub const TUPLE_FORMAT_VERSION: u8 = 5;

@@ -11,4 +11,4 @@ mod service;
 pub mod tuple;
 mod validation;
 
-pub use service::{Backlog, ConnectionId, Leader, Origin, Service};
+pub use service::{Backlog, ConnectionId, Leader, Origin, Proposer, Service};

@@ -33,8 +33,21 @@ pub struct Backlog {
     pub has_releases: bool,
 }
 
+/// The types in which a user of [`Leader`] reads and changes the replicated state.
+pub trait Proposer {
+    /// What it reads.
+    type State;
+    /// What it proposes.
+    type Command;
+}
+
+impl<S: Service> Proposer for S {
+    type State = S::Machine;
+    type Command = <S::Machine as StateMachine>::Command;
+}
+
 /// What a service may do with the replica that it runs on.
-pub trait Leader<S: Service> {
+pub trait Leader<S: Proposer> {
     /// Returns the current time.
     fn now(&self) -> Instant;
 
@@ -48,7 +61,7 @@ pub trait Leader<S: Service> {
 
     /// Returns the applied state. It includes every entry of earlier terms, but may be stale if the
     /// replica has been deposed without knowing it.
-    fn state(&self) -> &S::Machine;
+    fn state(&self) -> &S::State;
 
     /// Returns the index of the last entry in [`Self::state`].
     fn applied_index(&self) -> LogIndex;
@@ -86,7 +99,7 @@ pub trait Leader<S: Service> {
 
     /// Proposes `command`. Unless the leadership ends first, [`Service::handle_applied`] follows,
     /// in the order of the proposals.
-    fn propose(&mut self, command: <S::Machine as StateMachine>::Command, origin: Option<Origin>);
+    fn propose(&mut self, command: S::Command, origin: Option<Origin>);
 
     /// Asks a quorum to confirm the leadership. Unless it ends first, [`Service::handle_confirmed`]
     /// follows once the state includes everything that was committed before this call.

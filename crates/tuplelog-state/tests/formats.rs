@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_state::StateMachine;
 use tuplelog_state::chunk::ChunkState;
-use tuplelog_state::control::{ControlCommand, ControlState};
+use tuplelog_state::control::ControlMachine;
 use tuplelog_state::tuple::TupleState;
 
 /// Encoded commands, and the snapshot after them.
@@ -48,40 +48,40 @@ fn replay_logs<M: StateMachine>(fixture: &'static [u8]) {
 
 #[test]
 fn control_logs_of_format_1_apply_as_released() {
-    replay_logs::<ControlState>(include_bytes!("../testdata/format-1/control.bin"));
+    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-1/control.bin"));
 }
 
 #[test]
 fn control_logs_of_format_2_apply_as_released() {
-    replay_logs::<ControlState>(include_bytes!("../testdata/format-2/control.bin"));
+    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-2/control.bin"));
 }
 
 #[test]
 fn logs_of_release_0_2_apply_as_released() {
-    replay_logs::<ControlState>(include_bytes!("../testdata/format-3/control.bin"));
+    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-3/control.bin"));
     replay_logs::<TupleState>(include_bytes!("../testdata/format-3/tuple.bin"));
     replay_logs::<ChunkState>(include_bytes!("../testdata/format-3/chunk.bin"));
 }
 
 #[test]
 fn logs_of_release_0_3_apply_as_released() {
-    replay_logs::<ControlState>(include_bytes!("../testdata/format-4/control.bin"));
+    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-4/control.bin"));
     replay_logs::<TupleState>(include_bytes!("../testdata/format-4/tuple.bin"));
 }
 
 #[test]
 fn control_logs_of_format_5_apply_as_released() {
-    replay_logs::<ControlState>(include_bytes!("../testdata/format-5/control.bin"));
+    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-5/control.bin"));
 }
 
 #[test]
 fn control_logs_of_format_6_apply_as_released() {
-    replay_logs::<ControlState>(include_bytes!("../testdata/format-6/control.bin"));
+    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-6/control.bin"));
 }
 
 #[test]
 fn control_logs_of_format_7_apply_as_released() {
-    replay_logs::<ControlState>(include_bytes!("../testdata/format-7/control.bin"));
+    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-7/control.bin"));
 }
 
 #[test]
@@ -129,10 +129,10 @@ fn control_replicas_agree_after_an_upgrade_whichever_snapshot_they_restored() {
     let decode_logs = |fixture| codec::decode::<Vec<Vec<Segment>>>(&Bytes::from_static(fixture));
     for segments in fixtures.into_iter().flat_map(|fixture| decode_logs(fixture).unwrap()) {
         let snapshots = (0..segments.len()).map(|index| {
-            let mut state = ControlState::restore_snapshot(&segments[index].1.0).unwrap();
+            let mut state = ControlMachine::restore_snapshot(&segments[index].1.0).unwrap();
             let entries = segments[index + 1..].iter().map(|(Payload(entry), _)| entry);
             let commands = entries.flat_map(|entry| codec::decode::<Vec<_>>(entry).unwrap());
-            for command in commands.chain([ControlCommand::AssignProcesses(Vec::new(), 0)]) {
+            for command in commands {
                 state.apply(command, &mut Vec::new());
             }
             state.assert_invariants();

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use tuplelog_protocol::ids::{LogIndex, ShardId};
 use tuplelog_server::engine::Engine;
 use tuplelog_state::StateMachine;
-use tuplelog_state::control::ControlState;
+use tuplelog_state::control::{ControlMachine, ControlState};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Scenario, Violation, ensure};
@@ -40,8 +40,9 @@ impl ReplicaStates {
         let mut comparison_count = 0;
         for (shard, index) in engine.list_applied_indexes() {
             if shard == ShardId::CONTROL && self.control_index.is_some_and(|own| own < index) {
-                let state = ControlState::restore_snapshot(&engine.audit_state(shard).into());
-                self.new_control_state = Some(state.expect("a new snapshot is valid"));
+                let machine = ControlMachine::restore_snapshot(&engine.audit_state(shard).into());
+                self.new_control_state =
+                    Some(machine.expect("a new snapshot is valid").get_state().clone());
                 self.control_index = Some(index);
             }
             if checked_indexes.insert(shard, index) == Some(index)

@@ -192,7 +192,8 @@ pub struct FeedUpdate {
     pub from: FeedVersion,
     /// The version that the update reaches.
     pub to: FeedVersion,
-    /// Newly committed checkpoints.
+    /// Newly committed checkpoints. A process that is also in `finished` retains that checkpoint, until a
+    /// later update has it only in `finished`.
     pub checkpoints: Vec<(ProcessId, CheckpointMark)>,
     /// Half-open ranges of the ids of newly finished processes, those of `deleted_spaces` included.
     pub finished: Vec<Range<u64>>,

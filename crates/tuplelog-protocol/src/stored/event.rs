@@ -72,12 +72,3 @@ impl InterruptionCause {
         matches!(self, Self::LeaseExpiry | Self::Promotion)
     }
 }
-
-/// Gives a time to the events that have none.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EventTimes {
-    /// The time since the Unix epoch.
-    pub time: Duration,
-    /// The silence of the agents in those events.
-    pub silences: Vec<(AgentId, Duration)>,
-}

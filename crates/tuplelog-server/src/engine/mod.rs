@@ -24,7 +24,7 @@ use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
 use tuplelog_replication::{DiskCompletion, DiskJob};
 use tuplelog_replication::{HostConfig, PeerMessage, StoreFailure};
 use tuplelog_service::chunk::ChunkService;
-use tuplelog_service::control::ControlService;
+use tuplelog_service::control::ControlLeader;
 pub use tuplelog_service::control::{ControlConfig, HealthConfig};
 use tuplelog_service::tuple::TupleService;
 use tuplelog_service::{Backlog, ConnectionId, Origin};
@@ -189,7 +189,7 @@ pub fn open_engine(
 ) -> Result<Box<dyn Engine>, StoreFailure> {
     Ok(match config.id.kind {
         ShardKind::Control => {
-            Box::new(ShardEngine::<ControlService>::open(now, file_system, config)?)
+            Box::new(ShardEngine::<ControlLeader>::open(now, file_system, config)?)
         }
         ShardKind::Tuple => Box::new(ShardEngine::<TupleService>::open(now, file_system, config)?),
         ShardKind::Chunk => Box::new(ShardEngine::<ChunkService>::open(now, file_system, config)?),

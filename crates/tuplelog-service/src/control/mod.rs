@@ -18,6 +18,7 @@ mod penalty;
 mod planner;
 mod polls;
 mod progress;
+mod proposals;
 mod replacements;
 mod scheduler;
 mod servers;
@@ -29,12 +30,10 @@ mod tests;
 mod validation;
 mod verifications;
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerDescriptor, ServerHeartbeat};
+use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerHeartbeat};
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse};
-use tuplelog_protocol::event::EventTimes;
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::health::REPORT_INTERVAL;
 use tuplelog_protocol::ids::{LogIndex, MapVersion, ProcessId};
@@ -58,12 +57,13 @@ use self::long_strings::LongStringCache;
 pub use self::penalty::PenaltyConfig;
 use self::polls::Polls;
 use self::progress::ProgressMonitor;
+pub use self::proposals::ControlLeader;
 use self::scheduler::Scheduler;
 use self::servers::ServerMonitor;
 use self::standbys::Standbys;
 use self::suspensions::Suspensions;
 use self::verifications::Verifications;
-use crate::{ConnectionId, Leader, Origin, Service};
+use crate::{ConnectionId, Leader, Origin};
 
 /// How often leases and timeouts are checked.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -79,7 +79,7 @@ pub struct ControlConfig {
 }
 
 /// The request handling of the control shard, for one term of leadership.
-pub struct ControlService {
+struct ControlService {
     clock: Clock,
     next_tick: Instant,
     next_planning: Uptime,
@@ -105,13 +105,8 @@ pub struct ControlService {
     is_expiry_unapplied: bool,
 }
 
-impl Service for ControlService {
-    type Machine = ControlState;
-
-    fn list_servers(state: &ControlState) -> Vec<ServerDescriptor> {
-        state.cluster().servers().values().map(|server| server.descriptor.clone()).collect()
-    }
-
+/// These are the methods of [`Service`](crate::Service), which [`ControlLeader`] calls.
+impl ControlService {
     fn new(now: Instant, _seed: u64) -> Self {
         Self {
             clock: Clock::new(now),
@@ -256,9 +251,9 @@ impl Service for ControlService {
             ControlRequest::GetJobSpec { job } => {
                 state.get_job_spec(job).map(ControlResponse::JobSpec)
             }
-            ControlRequest::ListJobEvents { job, start } => state
-                .list_job_events(job, start, leader.get_unix_time())
-                .map(ControlResponse::Events),
+            ControlRequest::ListJobEvents { job, start } => {
+                state.list_job_events(job, start).map(ControlResponse::Events)
+            }
             ControlRequest::ListSpaces(after) => {
                 Ok(ControlResponse::Spaces(state.list_space_page(after)))
             }
@@ -289,7 +284,6 @@ impl Service for ControlService {
         self.check_suspensions(leader);
         self.verifications.handle_tick(leader, &self.progress, now);
         self.formations.handle_tick(leader, now);
-        self.set_event_times(leader);
         for report in self.progress.find_hung_workers(leader.state(), &self.health, now) {
             leader.propose(self.classify_exit(leader.state(), report), None);
         }
@@ -670,15 +664,6 @@ impl ControlService {
         if let Some(agent) = state.get_process(process).and_then(|row| row.agent()) {
             self.health.evidence.record_request(agent, self.clock.now());
         }
-    }
-
-    fn set_event_times(&mut self, leader: &mut impl Leader<Self>) {
-        let Some(agents) = leader.state().list_untimed_silences() else { return };
-        let measure_silence =
-            |agent| (agent, self.health.evidence.agents.measure_silence(agent, self.clock.now()));
-        let silences = BTreeSet::from_iter(agents).into_iter().map(measure_silence).collect();
-        let times = EventTimes { time: leader.get_unix_time(), silences };
-        leader.propose(ControlCommand::SetEventTimes(times), None);
     }
 
     fn check_suspensions(&mut self, leader: &mut impl Leader<Self>) {

@@ -1,6 +1,7 @@
 //! The state machine of the chunk shards: the parts of large tuples and of checkpoints.
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tuplelog_collections::PagedMap;
 use tuplelog_protocol::call::{CallHeader, Fence};
@@ -192,8 +193,17 @@ impl ChunkState {
         if !self.sessions.accepts_feed(update) {
             return;
         }
-        for (process, _) in self.sessions.apply_feed(update) {
-            self.free_checkpoints(process, |_| true, payload_changes);
+        self.sessions.apply_feed(update);
+        let retained: FxHashMap<_, _> =
+            update.checkpoints.iter().map(|&(process, mark)| (process, mark.id)).collect();
+        // A process whose checkpoint is retained has no session when the feed reports it again.
+        for range in &update.finished {
+            let mut first = ProcessId(range.start);
+            while let Some(process) = self.find_next_owner(first).filter(|id| id.0 < range.end) {
+                let retained_id = retained.get(&process).copied();
+                self.free_checkpoints(process, |id| Some(id) != retained_id, payload_changes);
+                first = process.next();
+            }
         }
         for &(process, _) in &update.checkpoints {
             if let Ok(row) = self.sessions.get_row(process) {
@@ -244,6 +254,13 @@ impl ChunkState {
             chunks.into_iter().for_each(|chunk| self.free_chunk(chunk, payload_changes));
         }
         Ok(())
+    }
+
+    /// Skips to the first process from `process` on that may have a chunk of a checkpoint.
+    fn find_next_owner(&self, process: ProcessId) -> Option<ProcessId> {
+        let owner = ChunkOwner::Checkpoint(CheckpointId::default());
+        let mut chunks = self.chunks.iter_from(ChunkId { process, owner, part: 0 });
+        chunks.next().map(|(chunk, _)| chunk.process)
     }
 
     fn free_checkpoints(

@@ -1,39 +1,37 @@
 //! Servers, and the placement of the replicas of every shard.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::{
     ClusterHistory, ClusterSettings, Member, ServerDescriptor, ShardPlacement,
 };
 use tuplelog_protocol::control::ServerChange;
-use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{MapVersion, PlacementVersion, ReplicaId, ShardId, StoreId};
 use tuplelog_protocol::inspect::ServerState;
 use tuplelog_protocol::message::Refusal;
 
+use super::table::{Diff, Table};
 use super::{ClusterCommand, PlacementChange};
 
 /// The servers and the placements.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Diff)]
 pub struct Cluster {
     pub(super) settings: Option<ClusterSettings>,
     pub(super) is_initialized: bool,
-    pub(super) servers: BTreeMap<StoreId, Server>,
+    pub(super) servers: Table<StoreId, Server>,
     /// A removed server may still be running, and its heartbeats must not add it again.
-    pub(super) removed_servers: BTreeMap<StoreId, ServerDescriptor>,
-    pub(super) placements: BTreeMap<ShardId, PlacementRecord>,
+    pub(super) removed_servers: Table<StoreId, ServerDescriptor>,
+    pub(super) placements: Table<ShardId, PlacementRecord>,
     pub(super) last_replica: ReplicaId,
     pub(super) map_version: MapVersion,
-    #[serde(with = "AddedIn::<6>")]
-    history: ClusterHistory,
+    pub(super) history: ClusterHistory,
     /// With `replica_count` 1, the length of `history` that each store has synced.
-    #[serde(with = "AddedIn::<6>")]
-    history_lengths: BTreeMap<StoreId, u64>,
+    pub(super) history_lengths: Table<StoreId, u64>,
 }
 
 /// A registered server.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Server {
     /// Its identity.
     pub descriptor: ServerDescriptor,
@@ -77,7 +75,7 @@ impl Cluster {
     }
 
     /// Returns the registered servers.
-    pub fn servers(&self) -> &BTreeMap<StoreId, Server> {
+    pub fn servers(&self) -> &Table<StoreId, Server> {
         &self.servers
     }
 
@@ -87,7 +85,7 @@ impl Cluster {
     }
 
     /// Returns the placement of every shard.
-    pub fn placements(&self) -> &BTreeMap<ShardId, PlacementRecord> {
+    pub fn placements(&self) -> &Table<ShardId, PlacementRecord> {
         &self.placements
     }
 

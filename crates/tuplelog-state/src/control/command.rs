@@ -10,7 +10,6 @@ use tuplelog_protocol::control::{
     AgentChange, Branch, JobChange, Open, OpenGuard, Promotion, RecoveryProgress, ServerChange,
     SpaceTableVersion,
 };
-use tuplelog_protocol::event::EventTimes;
 use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::group::Formation;
 use tuplelog_protocol::ids::{
@@ -21,15 +20,12 @@ use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, ExitReport, JobSpec}
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 
-use super::{OldCommand, StandbyRecord};
+use super::StandbyRecord;
 
 /// One logged change. A variant without a description is the `ControlRequest` of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 #[allow(missing_docs, reason = "the requests describe the variants and their fields")]
 pub enum ControlCommand {
-    /// Only in logs of earlier formats.
-    Old(OldCommand),
     ReportRecovery {
         process: ProcessId,
         incarnation: Incarnation,
@@ -119,11 +115,7 @@ pub enum ControlCommand {
         process: ProcessId,
         manifest: CheckpointManifest,
     },
-    /// Only in format 3: ends the hold of a job that has had this many resumes.
-    ObsoleteEndVerification(JobId, u64),
     BranchJob(Branch),
-    /// Gives the time of the leader to the newest events.
-    SetEventTimes(EventTimes),
     UpdateJob {
         job: JobId,
         revision: u64,

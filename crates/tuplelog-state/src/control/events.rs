@@ -1,14 +1,14 @@
 //! The history of each job. It stays until the space is deleted, and no decision depends on it.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::event::{EventTimes, InterruptionCause, JobEvent, JobEventKind, WorkerSite};
-use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
+use tuplelog_protocol::event::{InterruptionCause, JobEvent, JobEventKind, WorkerSite};
+use tuplelog_protocol::ids::{JobId, ProcessId};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
+use super::table::{Diff, Table};
 
 /// A month in which 5 machines with 8 workers fail each day has 2,400 events, and a lost rack 640.
 pub(super) const MAX_EVENT_COUNT: usize = 8192;
@@ -16,38 +16,44 @@ pub(super) const MAX_EVENT_COUNT: usize = 8192;
 const EVENT_PAGE_LENGTH: usize = 1024;
 
 /// The newest events of one job.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Diff)]
 pub(super) struct EventLog {
-    events: VecDeque<JobEvent>,
-    dropped_count: u64,
+    /// The events by their number, which counts the dropped ones too.
+    pub(super) events: Table<u64, JobEvent>,
 }
 
 impl EventLog {
     /// Counts the dropped events too.
     pub fn count_events(&self) -> u64 {
-        self.dropped_count + self.events.len() as u64
+        self.events.keys().next_back().map_or(0, |number| number + 1)
     }
 }
 
 impl ControlState {
     pub(super) fn record_event(&mut self, job: JobId, kind: JobEventKind) {
         let Some(log) = self.tables.jobs.get_mut(job).map(|job| &mut job.events) else { return };
+        let number = log.count_events();
         if log.events.len() == MAX_EVENT_COUNT {
-            log.events.pop_front();
-            log.dropped_count += 1;
+            log.events.remove(&(number - MAX_EVENT_COUNT as u64));
         }
-        log.events.push_back(JobEvent { time: None, kind });
-        self.tables.jobs.with_untimed_events.insert(job);
+        log.events.insert(number, JobEvent { time: Some(self.unix_time), kind });
     }
 
     /// Must precede the end of the assignment of process `id`.
     pub(super) fn record_interruption(&mut self, id: ProcessId, cause: InterruptionCause) {
+        self.record_silent_interruption(id, cause, Duration::ZERO);
+    }
+
+    /// Like [`Self::record_interruption`], for an agent that the leader has not heard for `silence`.
+    pub(super) fn record_silent_interruption(
+        &mut self,
+        id: ProcessId,
+        cause: InterruptionCause,
+        silence: Duration,
+    ) {
         let Some((job, worker)) = self.locate_worker(id) else { return };
         self.tables.processes.get_mut(&id).expect("a worker has a process").is_interrupted = true;
-        self.record_event(
-            job,
-            JobEventKind::Interrupted { worker, cause, silence: Duration::ZERO },
-        );
+        self.record_event(job, JobEventKind::Interrupted { worker, cause, silence });
     }
 
     pub(super) fn record_recovery(&mut self, id: ProcessId) {
@@ -67,52 +73,9 @@ impl ControlState {
         Some((process.job?, WorkerSite { process: process.name.to_string(), agent, host }))
     }
 
-    /// Returns `None` if every event has a time, and otherwise the silent agents of those that have none.
-    pub fn list_untimed_silences(&self) -> Option<impl Iterator<Item = AgentId>> {
-        let jobs = &self.tables.jobs;
-        let logs =
-            jobs.with_untimed_events.iter().filter_map(|id| Some(&jobs.records.get(id)?.events));
-        let events =
-            logs.flat_map(|log| log.events.iter().rev().take_while(|event| event.time.is_none()));
-        let agents = events.filter_map(|event| match &event.kind {
-            JobEventKind::Interrupted { worker, cause, .. } if cause.is_silence() => {
-                Some(worker.agent)
-            }
-            _ => None,
-        });
-        (!jobs.with_untimed_events.is_empty()).then_some(agents)
-    }
-
-    pub(super) fn set_event_times(&mut self, EventTimes { time, silences }: EventTimes) {
-        for job in std::mem::take(&mut self.tables.jobs.with_untimed_events) {
-            let Some(job) = self.tables.jobs.get_mut(job) else { continue };
-            for event in job.events.events.iter_mut().rev().take_while(|event| event.time.is_none())
-            {
-                event.time = Some(time);
-                if let JobEventKind::Interrupted { worker, cause, silence } = &mut event.kind
-                    && let Some(&(_, duration)) = silences.iter().find(|row| row.0 == worker.agent)
-                    && cause.is_silence()
-                {
-                    *silence = duration;
-                }
-            }
-        }
-    }
-
-    /// Returns one page of the events of `job` from the number `start` on, each with its number. One that
-    /// has no time yet gets `unix_time`.
-    pub fn list_job_events(
-        &self,
-        job: JobId,
-        start: u64,
-        unix_time: Duration,
-    ) -> Result<Vec<(u64, JobEvent)>, Refusal> {
-        let log = &self.tables.jobs.get(job)?.events;
-        let events =
-            (log.dropped_count..).zip(&log.events).skip_while(|&(number, _)| number < start);
-        let page = events.take(EVENT_PAGE_LENGTH).map(|(number, event)| {
-            (number, JobEvent { time: event.time.or(Some(unix_time)), ..event.clone() })
-        });
-        Ok(page.collect())
+    /// Returns one page of the events of `job` from the number `start` on, each with its number.
+    pub fn list_job_events(&self, job: JobId, start: u64) -> Result<Vec<(u64, JobEvent)>, Refusal> {
+        let events = self.tables.jobs.get(job)?.events.events.range(start..);
+        Ok(events.take(EVENT_PAGE_LENGTH).map(|(&number, event)| (number, event.clone())).collect())
     }
 }

@@ -162,7 +162,11 @@ impl ControlState {
             && handle.incarnation == Incarnation(1)
             && !is_shell_process_name(&handle.name)
         {
-            self.tables.processes.entry(owner).and_modify(|it| it.new_name_epoch = Some(it.epoch));
+            self.tables
+                .processes
+                .get_mut(&owner)
+                .into_iter()
+                .for_each(|it| it.new_name_epoch = Some(it.epoch));
         }
     }
 
@@ -228,7 +232,11 @@ impl ControlState {
         if let Some(owner) = self.get_owner(id)
             && self.tables.processes[&id].incarnation > Incarnation(1)
         {
-            self.tables.processes.entry(owner).and_modify(|it| it.failures.reset_weight());
+            self.tables
+                .processes
+                .get_mut(&owner)
+                .into_iter()
+                .for_each(|it| it.failures.reset_weight());
         }
     }
 

@@ -352,8 +352,7 @@ impl ControlState {
                 self.resume_job(job, self.tables.jobs.list_remaining(job));
                 match (change, self.format) {
                     (JobChange::UnverifiedResume, _) => {}
-                    (_, ..4) => self.begin_format_3_hold(job),
-                    (_, 4..) => {
+                    _ => {
                         self.revert_unfinished_hold(job);
                         self.retain_reopened_handles(job);
                         self.void_peer_checkpoints(job);

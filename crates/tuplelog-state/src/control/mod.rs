@@ -9,19 +9,21 @@ mod agents;
 mod branches;
 mod cluster;
 mod command;
+mod conversion;
 mod events;
 mod exits;
 mod failures;
 mod feed;
 mod finished;
-mod formats;
 mod groups;
 mod handles;
 mod hold_bypass;
 mod hold_slots;
+mod interim;
 mod invariants;
 mod jobs;
 mod late_exits;
+mod machine;
 mod processes;
 mod recoveries;
 mod reports;
@@ -38,10 +40,9 @@ mod verification;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::{ControlResponse, FeedUpdate};
 use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::format::AddedIn;
@@ -60,23 +61,25 @@ pub use self::exits::FailureHistory;
 pub use self::failures::FailureCount;
 use self::feed::Feed;
 use self::finished::FinishedTable;
-pub use self::formats::OldCommand;
 pub use self::groups::{GroupLookup, GroupScope};
 use self::jobs::Jobs;
+pub use self::machine::{ControlEntry, ControlMachine, EntryOutcome, StateVersion, WorkingCopy};
 pub use self::processes::Process;
 use self::spaces::Spaces;
 pub use self::standby_handles::StandbyRecord;
-use crate::versioned::{VersionedSnapshot, decode_any_format};
-use crate::{PayloadChange, StateMachine, StateSnapshot};
+use self::table::Diff;
 
 /// The state of the control shard.
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize, Diff)]
 pub struct ControlState {
     tables: Tables,
     /// Every process of each space by name. It is derived from `tables`.
     process_ids: BTreeMap<SpaceId, BTreeMap<Arc<str>, ProcessId>>,
     /// The format of the command that is being applied, or else of the last one. See [`formats`].
     format: u8,
+    /// The time of the leader, during a command.
+    #[serde(skip)]
+    unix_time: Duration,
 }
 
 impl Default for ControlState {
@@ -85,12 +88,13 @@ impl Default for ControlState {
             tables: Tables::default(),
             process_ids: BTreeMap::new(),
             format: CONTROL_FORMAT_VERSION,
+            unix_time: Duration::ZERO,
         }
     }
 }
 
 /// What a snapshot holds.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Diff)]
 struct Tables {
     cluster: Cluster,
     spaces: Spaces,
@@ -98,7 +102,7 @@ struct Tables {
     #[serde(with = "AddedIn::<4>")]
     last_group: GroupId,
     /// The processes that have not finished, or whose worker has not yet exited.
-    processes: BTreeMap<ProcessId, Process>,
+    processes: table::Table<ProcessId, Process>,
     finished: FinishedTable,
     jobs: Jobs,
     agents: Agents,
@@ -108,7 +112,7 @@ struct Tables {
     has_entered_format_4: bool,
     /// The last rows of those in `finished` whose logs are kept. See [`retained_handles`].
     #[serde(with = "AddedIn::<5>")]
-    retained_handles: BTreeMap<ProcessId, Process>,
+    retained_handles: table::Table<ProcessId, Process>,
 }
 
 impl ControlState {
@@ -142,10 +146,6 @@ impl ControlState {
             }
             Command::ChangeStandbys { ended, started } => {
                 self.change_standbys(&ended, &started);
-                return Ok(Response::Done);
-            }
-            Command::Old(command) => {
-                self.apply_old_command(command);
                 return Ok(Response::Done);
             }
             Command::ReportExit(report, action) => {
@@ -193,14 +193,6 @@ impl ControlState {
             }
             Command::FormGroup(formation) => {
                 self.form_group(formation);
-                return Ok(Response::Done);
-            }
-            Command::SetEventTimes(times) => {
-                self.set_event_times(times);
-                return Ok(Response::Done);
-            }
-            Command::ObsoleteEndVerification(job, resume_count) => {
-                self.end_format_3_hold(job, resume_count);
                 return Ok(Response::Done);
             }
             Command::EndHoldAtDeadline(job) => {
@@ -311,12 +303,10 @@ fn respond_with_done(result: Result<(), Refusal>) -> Result<Response, Refusal> {
     result.map(|()| Response::Done)
 }
 
-impl StateMachine for ControlState {
-    type Command = ControlCommand;
-    type Output = ControlOutput;
-
-    fn apply(&mut self, command: ControlCommand, _: &mut Vec<PayloadChange>) -> ControlOutput {
-        self.enter_format_of(&command);
+impl ControlState {
+    /// Runs `command` at the time `unix_time` of the leader.
+    pub fn execute(&mut self, command: ControlCommand, unix_time: Duration) -> ControlOutput {
+        self.unix_time = unix_time;
         let event = command.describe_event();
         let result = self.execute_command(command);
         let agents = &mut self.tables.agents;
@@ -324,25 +314,8 @@ impl StateMachine for ControlState {
         ControlOutput { result, event, changed_agents: agents.take_changed(), needs_scheduling }
     }
 
-    fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {
-        Box::new(VersionedSnapshot {
-            version: CONTROL_FORMAT_VERSION,
-            contents: self.copy_migrated_tables(),
-        })
-    }
-
-    fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        let tables: Tables = decode_any_format(snapshot, CONTROL_FORMAT_VERSION)?;
-        let unfinished = tables.processes.iter().map(|(id, row)| (*id, row.space, &row.name));
-        let finished = tables.finished.iter().map(|row| (row.id, row.space, &row.name));
-        let mut process_ids = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for (id, space, name) in unfinished.chain(finished) {
-            process_ids.entry(space).or_default().insert(Arc::clone(name), id);
-        }
-        Ok(Self { tables, process_ids, format: CONTROL_FORMAT_VERSION })
-    }
-
-    fn assert_invariants(&self) {
+    /// Panics if a counter or a cross-reference is wrong. It visits the whole state.
+    pub fn assert_invariants(&self) {
         self.assert_tables_are_consistent();
     }
 

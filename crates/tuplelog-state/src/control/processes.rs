@@ -384,8 +384,7 @@ impl ControlState {
             self.detach_retained_handles(id);
             self.start_incarnation(id, open.token)?;
             match self.format {
-                ..4 => self.set_format_3_worker(id, open.worker),
-                4.. => self.set_worker(id, open.worker, open.worker_epoch),
+                _ => self.set_worker(id, open.worker, open.worker_epoch),
             }
             self.classify_opened_handle(id);
         }
@@ -583,7 +582,6 @@ impl ControlState {
     pub(super) fn finish_process(&mut self, id: ProcessId) {
         self.end_standby(id);
         self.stop_awaiting_verification(id);
-        self.leave_format_3_hold(id);
         self.release_handles_of(id);
         let supervising_job = self.get_supervising_job(id);
         let Ok(process) = self.get_unfinished(id) else { return };

@@ -29,7 +29,7 @@ impl ControlState {
     /// Applies to the processes of `job`, and to those that its workers have opened.
     pub(super) fn accept_divergence(&mut self, job: JobId) {
         let mut handles = match self.format {
-            ..4 => self.list_format_3_handles(job),
+            ..4 => unreachable!(),
             4.. => self.list_handles(job),
         };
         handles.extend(self.iter_members(job).flat_map(|member| &member.retention.handles));
@@ -93,7 +93,7 @@ impl ControlState {
             *restored = None;
         }
         match self.format {
-            ..4 => self.advance_format_3_hold(id, progress),
+            ..4 => unreachable!(),
             4.. => self.advance_verification(id, progress),
         }
         Ok(())

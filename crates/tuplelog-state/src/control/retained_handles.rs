@@ -186,8 +186,9 @@ impl ControlState {
         for id in &self.tables.processes[&owner].retention.handles {
             self.tables
                 .retained_handles
-                .entry(*id)
-                .and_modify(|it| it.retention.is_transient = false);
+                .get_mut(&*id)
+                .into_iter()
+                .for_each(|it| it.retention.is_transient = false);
         }
     }
 
@@ -203,8 +204,9 @@ impl ControlState {
             let owner = handle.worker.expect("a retained handle has an owner");
             self.tables
                 .processes
-                .entry(owner)
-                .and_modify(|it| it.retention.has_reopened_handle = true);
+                .get_mut(&owner)
+                .into_iter()
+                .for_each(|it| it.retention.has_reopened_handle = true);
             self.tables.finished.remove(id);
             self.tables.processes.insert(id, handle);
         }
@@ -224,7 +226,11 @@ impl ControlState {
         let is_transient = handle.incarnation == Incarnation(1)
             && handle.get_opener() == owner.get_opener()
             && owner.retention.has_saved_checkpoint();
-        self.tables.processes.entry(id).and_modify(|it| it.retention.is_transient = is_transient);
+        self.tables
+            .processes
+            .get_mut(&id)
+            .into_iter()
+            .for_each(|it| it.retention.is_transient = is_transient);
         if is_transient {
             let owner = self.tables.processes.get_mut(&owner_id).expect("it was read");
             owner.retention.creating_incarnation = owner.incarnation;
@@ -287,7 +293,11 @@ impl ControlState {
         handle.stopped_incarnation = handle.incarnation;
         self.retire_process(id, None);
         self.tables.retained_handles.insert(id, handle);
-        self.tables.processes.entry(owner).and_modify(|it| _ = it.retention.handles.insert(id));
+        self.tables
+            .processes
+            .get_mut(&owner)
+            .into_iter()
+            .for_each(|it| _ = it.retention.handles.insert(id));
     }
 
     /// Frees the log of process `id`, if it is a retained handle.
@@ -344,7 +354,7 @@ impl ControlState {
     /// Learns that process `id` has committed a checkpoint, which is the newest change of the feed.
     pub(super) fn record_commit(&mut self, id: ProcessId) {
         let version = self.feed_version();
-        self.tables.processes.entry(id).and_modify(|process| {
+        self.tables.processes.get_mut(&id).into_iter().for_each(|process| {
             let [_, older, newer] = process.retention.commit_versions;
             process.retention.commit_versions = [older, newer, version];
         });

@@ -159,7 +159,10 @@ impl ControlState {
         self.process_ids.remove(&space);
         self.tables.jobs.delete_jobs_of(space);
         self.tables.cluster.advance_map_version();
-        self.tables.feed.publish_deletion(space, &unfinished);
+        self.tables.feed.publish_deletion(
+            space,
+            &unfinished.into_iter().map(super::feed::get_id_range).collect(),
+        );
         Ok(())
     }
 }

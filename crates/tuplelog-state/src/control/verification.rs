@@ -182,7 +182,11 @@ impl ControlState {
         }
         for id in verification.new_children {
             if self.get_member(id).is_some_and(|(_, it)| it == job) {
-                self.tables.processes.entry(id).and_modify(|process| process.worker = None);
+                self.tables
+                    .processes
+                    .get_mut(&id)
+                    .into_iter()
+                    .for_each(|process| process.worker = None);
             }
         }
     }
@@ -251,8 +255,9 @@ impl ControlState {
         if verification.is_some_and(|it| it.has_failure) {
             self.tables
                 .processes
-                .entry(id)
-                .and_modify(|it| it.void_replay_incarnation = it.incarnation);
+                .get_mut(&id)
+                .into_iter()
+                .for_each(|it| it.void_replay_incarnation = it.incarnation);
         }
     }
 
@@ -377,7 +382,11 @@ impl ControlState {
             self.get_verification_mut(job).unused_children.insert(id);
         }
         if member != id && !self.is_held(id) {
-            self.tables.processes.entry(member).and_modify(|it| it.has_only_own_handle = false);
+            self.tables
+                .processes
+                .get_mut(&member)
+                .into_iter()
+                .for_each(|it| it.has_only_own_handle = false);
         } else if member != id && held_job.is_none() {
             self.get_verification_mut(job).new_children.insert(id);
         }
@@ -442,7 +451,7 @@ impl ControlState {
             let is_unopened = |it: &Process| (it.job, it.incarnation) == (None, incarnation);
             if self.get_process(child).is_none_or(is_unopened) {
                 self.update_worker_of(id, |worker| _ = worker.logs.remove(&child));
-                self.tables.processes.entry(child).and_modify(|process| {
+                self.tables.processes.get_mut(&child).into_iter().for_each(|process| {
                     // A process whose worker a migration has only presumed may be an outside one.
                     let is_known = self.format >= 5 && process.worker_epoch.is_some();
                     process.abandoning_worker = process.worker.take().filter(|_| is_known);

@@ -12,7 +12,7 @@ use tuplelog_protocol::message::{
 };
 use tuplelog_protocol::peer::CheckpointCopy;
 use tuplelog_service::chunk::ChunkService;
-use tuplelog_service::control::ControlService;
+use tuplelog_service::control::ControlLeader;
 use tuplelog_service::tuple::TupleService;
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_session::{Endpoint, Session};
@@ -58,7 +58,7 @@ pub struct Cluster {
 impl Default for Cluster {
     fn default() -> Self {
         let now = Instant::now();
-        let mut shards = BTreeMap::from([(ShardId::CONTROL, Shard::<ControlService>::create(now))]);
+        let mut shards = BTreeMap::from([(ShardId::CONTROL, Shard::<ControlLeader>::create(now))]);
         for number in 0..TUPLE_SHARD_COUNT {
             shards.insert(ShardId::tuple(number), Shard::<TupleService>::create(now));
         }

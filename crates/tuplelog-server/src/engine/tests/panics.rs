@@ -3,7 +3,7 @@
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::LogIndex;
 use tuplelog_service::{Leader, Service};
-use tuplelog_state::control::{ControlCommand, ControlOutput, ControlState, LeaseExpiry};
+use tuplelog_state::chunk::{ChunkCommand, ChunkState};
 
 use super::*;
 
@@ -11,14 +11,14 @@ use super::*;
 struct FaultyService;
 
 impl Service for FaultyService {
-    type Machine = ControlState;
+    type Machine = ChunkState;
 
     fn new(_: Instant, _: u64) -> Self {
         Self
     }
 
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {
-        leader.propose(ControlCommand::ExpireLeases(LeaseExpiry::default()), Some(origin));
+        leader.propose(ChunkCommand::CollectGarbage, Some(origin));
         assert_ne!(request, Request::ListReleases);
     }
 
@@ -27,9 +27,9 @@ impl Service for FaultyService {
         leader: &mut impl Leader<Self>,
         _: LogIndex,
         origin: Option<Origin>,
-        output: ControlOutput,
+        output: Result<ChunkCommand, Refusal>,
     ) {
-        leader.reply(origin.unwrap(), output.result);
+        leader.reply(origin.unwrap(), output.map(|_| Response::Done));
     }
 
     fn handle_confirmed(&mut self, _: &mut impl Leader<Self>, _: Origin, _: Request) {}

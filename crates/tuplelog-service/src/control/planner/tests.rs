@@ -419,7 +419,7 @@ fn returning_or_reactivated_server_cancels_its_unfinished_replacements() {
         assert_eq!(model.plan_changes(), []);
         model.servers[7].health = Health::Up;
         model.run_until_stable();
-        for (shard, old) in old_placements {
+        for (shard, old) in &old_placements {
             assert_eq!(model.cluster.placements()[&shard].placement.members, old.placement.members);
         }
     }

@@ -28,7 +28,6 @@ use tuplelog_protocol::job::{
 };
 use tuplelog_protocol::message::RequestId;
 use tuplelog_protocol::space::SpaceSettings;
-use tuplelog_state::StateMachine;
 use tuplelog_state::control::PlacementRecord;
 
 use super::*;
@@ -217,7 +216,7 @@ impl Harness {
 
     fn commit_proposals(&mut self) {
         while let Some((command, origin)) = self.leader.proposals.pop_front() {
-            let output = self.leader.state.apply(command, &mut Vec::new());
+            let output = self.leader.state.execute(command, std::time::Duration::ZERO);
             self.service.handle_applied(&mut self.leader, LogIndex(0), origin, output);
         }
     }

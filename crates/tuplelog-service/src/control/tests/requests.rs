@@ -115,7 +115,7 @@ fn job_event_keeps_its_time_across_an_outage_of_all_servers() {
     harness.change_leader();
 
     let (state, restart_time) = (&harness.leader.state, Duration::from_secs(3_600));
-    let events = state.list_job_events(state.list_jobs()[0].id, 0, restart_time).unwrap();
+    let events = state.list_job_events(state.list_jobs()[0].id, 0).unwrap();
     assert!(events[0].1.time < Some(restart_time), "the event has the time of the restart");
 }
 

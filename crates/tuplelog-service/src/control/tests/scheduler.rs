@@ -133,7 +133,7 @@ fn new_leader_assigns_what_its_predecessor_left_waiting() {
     let mut harness = Harness::start(1);
     harness.start_agent(0);
     let submission = ControlCommand::SubmitJob { token: 1, spec: build_job(2) };
-    harness.leader.state.apply(submission, &mut Vec::new());
+    harness.leader.state.execute(submission, std::time::Duration::ZERO);
     harness.change_leader();
     harness.run_for_seconds(0.1);
     assert_eq!(harness.count_assignments(), [2]);

@@ -105,11 +105,3 @@ fn removed_server_registers_again_only_after_activation() {
     change_server(&mut cluster, 5, ServerChange::Activate).unwrap();
     assert!(cluster.needs_registration(&build_server(5)));
 }
-
-#[test]
-fn snapshot_of_another_format_version_is_refused() {
-    let mut snapshot = create_state().encode_snapshot().to_vec();
-    snapshot[0] = 8;
-    let error = ControlState::restore_snapshot(&snapshot.into()).unwrap_err();
-    assert!(error.to_string().contains("format version 8"), "{error}");
-}

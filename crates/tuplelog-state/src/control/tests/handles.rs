@@ -226,7 +226,10 @@ fn unopened_process_that_exits_with_0_in_a_hold_runs_again_after_it() {
 
     let (process, epoch) = (unopened.process, unopened.epoch);
     let report = ExitReport { process, epoch, cause: ExitCause::Code(0), output_tail: "".into() };
-    state.apply(ControlCommand::ReportExit(report, FailureAction::Restart), &mut Vec::new());
+    state.execute(
+        ControlCommand::ReportExit(report, FailureAction::Restart),
+        std::time::Duration::ZERO,
+    );
 
     state.assert_invariants();
     assert_eq!(state.get_summary(process).state, ProcessState::Pending);

@@ -147,10 +147,10 @@ fn history_keeps_its_newest_events_with_their_numbers() {
         assignment = state.exit_worker(&assignment, ExitCause::Signal(9)).unwrap();
     }
 
-    let page = state.list_job_events(JOB, 0, Duration::ZERO).unwrap();
+    let page = state.list_job_events(JOB, 0).unwrap();
 
     assert_eq!((page[0].0, state.get_job().event_count), (10, events::MAX_EVENT_COUNT as u64 + 10));
-    assert_eq!(state.list_job_events(JOB, 12, Duration::ZERO).unwrap()[0], page[2]);
+    assert_eq!(state.list_job_events(JOB, 12).unwrap()[0], page[2]);
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tuplelog_protocol::control::Branch;
-use tuplelog_protocol::event::EventTimes;
 
 use super::*;
 
@@ -44,12 +43,6 @@ fn draw_job_command(state: &ControlState, random: &mut fastrand::Rng) -> Control
             return Command::BranchJob(branch);
         }
         28 if random.u8(..4) == 0 => return Command::DeleteSpace { space: space.id },
-        29 => {
-            return Command::SetEventTimes(EventTimes {
-                time: Duration::MAX,
-                silences: Vec::new(),
-            });
-        }
         _ => return Command::RegisterAgent(build_agent(random.u64(1..3), 1, random.u32(..4))),
     };
     Command::ChangeJob { job, revision, change }

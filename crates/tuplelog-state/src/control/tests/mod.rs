@@ -141,9 +141,9 @@ impl ControlState {
 
     /// The scheduler of format 1 stands in for the leader.
     fn apply_and_schedule(&mut self, command: ControlCommand) -> ControlOutput {
-        let output = self.apply(command, &mut Vec::new());
+        let output = self.execute(command, std::time::Duration::ZERO);
         self.assign_pending_processes();
-        self.apply(ControlCommand::AssignProcesses(Vec::new(), 0), &mut Vec::new());
+        self.execute(ControlCommand::AssignProcesses(Vec::new(), 0), std::time::Duration::ZERO);
         output
     }
 
@@ -244,9 +244,22 @@ impl ControlState {
         self.list_processes(&filter, ProcessId(process.0 - 1)).unwrap().remove(0)
     }
 
-    fn encode_snapshot(&self) -> Bytes {
-        let mut snapshot = Vec::new();
-        self.capture_snapshot().write_to(&mut snapshot).unwrap();
-        snapshot.into()
+    fn encode_snapshot(&self) -> bytes::Bytes {
+        tuplelog_protocol::codec::encode(self)
+    }
+}
+
+impl ControlState {
+    /// Gives the free slots to the waiting processes, ordinary slots and emptier agents first.
+    fn assign_pending_processes(&mut self) {
+        let get_free_slot = |agent: &Agent| {
+            let count = agent.processes.len();
+            Some((agent.get_slot_kind(count)?, count, agent.index_in_rack, agent.descriptor.id))
+        };
+        while let Some((kind, .., agent)) = self.agents().values().filter_map(get_free_slot).min() {
+            let waiting = self.tables.agents.queue.iter().filter(|row| row.0 >= kind);
+            let Some(&(.., id)) = waiting.min_by_key(|row| row.1) else { return };
+            self.assign_process(id, agent, 1);
+        }
     }
 }

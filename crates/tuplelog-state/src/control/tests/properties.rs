@@ -125,7 +125,7 @@ proptest! {
         let (mut state, mut replica) = (create_state(), create_state());
         for (index, step) in steps.into_iter().enumerate() {
             if index % 16 == 0 {
-                replica = ControlState::restore_snapshot(&replica.encode_snapshot()).unwrap();
+                replica = tuplelog_protocol::codec::decode::<ControlState>(&replica.encode_snapshot()).unwrap();
             }
             let output = state.apply_and_schedule(build_command(step));
             prop_assert_eq!(output, replica.apply_and_schedule(build_command(step)));

@@ -131,7 +131,9 @@ impl Fixture {
         self.open_for_standby(standby, "worker-0", 1).unwrap();
         self.open_for_standby(standby, "tile", 1).unwrap();
         self.state.run_command(ControlCommand::RepeatFinish { standby, process }).unwrap();
-        self.state = ControlState::restore_snapshot(&self.state.encode_snapshot()).unwrap();
+        self.state =
+            tuplelog_protocol::codec::decode::<ControlState>(&self.state.encode_snapshot())
+                .unwrap();
         standby
     }
 
@@ -170,7 +172,8 @@ fn only_a_later_worker_of_the_owner_opens_a_finished_handle() {
     let owner = std::mem::replace(&mut fixture.worker, fixture.state.list_assignments(1).remove(1));
     assert_eq!(fixture.open_handle("tile"), Err(Refusal::Finished));
     fixture.worker = owner;
-    fixture.state = ControlState::restore_snapshot(&fixture.state.encode_snapshot()).unwrap();
+    fixture.state =
+        tuplelog_protocol::codec::decode::<ControlState>(&fixture.state.encode_snapshot()).unwrap();
 
     for incarnation in 2..4 {
         fixture.restart_worker();

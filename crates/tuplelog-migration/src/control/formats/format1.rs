@@ -3,15 +3,15 @@
 
 use std::collections::BTreeSet;
 
+use crate::control::Refusal;
+use crate::types::call::CallHeader;
+use crate::types::chunk::CheckpointManifest;
+use crate::types::control::{JobChange, Open, OpenGuard, RecoveryProgress, SpaceTableVersion};
+use crate::types::job::{AgentDescriptor, Assignment, ExitCause, ExitReport, JobSpec};
+use crate::types::space::{SpaceLimits, SpaceSettings};
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::call::CallHeader;
-use tuplelog_protocol::chunk::CheckpointManifest;
-use tuplelog_protocol::codec;
-use tuplelog_protocol::control::{JobChange, Open, OpenGuard, RecoveryProgress, SpaceTableVersion};
+use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::ids::{AgentId, Incarnation, JobId, ProcessId, SpaceId};
-use tuplelog_protocol::job::{AgentDescriptor, Assignment, ExitCause, ExitReport, JobSpec};
-use tuplelog_protocol::message::Refusal;
-use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 
 use super::InFormat;
 use crate::control::agents::SlotKind;
@@ -48,6 +48,7 @@ pub(super) enum Format1Command {
     Format5(#[serde(with = "InFormat::<5>")] ControlCommand),
     Format6(#[serde(with = "InFormat::<6>")] ControlCommand),
     Format7(#[serde(with = "InFormat::<7>")] ControlCommand),
+    Later(Payload),
 }
 
 impl ControlState {
@@ -98,7 +99,8 @@ impl ControlState {
             | Old::Format4(_)
             | Old::Format5(_)
             | Old::Format6(_)
-            | Old::Format7(_) => {
+            | Old::Format7(_)
+            | Old::Later(_) => {
                 unreachable!("the caller unwraps later formats")
             }
         };

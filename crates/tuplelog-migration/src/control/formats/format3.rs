@@ -1,7 +1,7 @@
 //! The hold after a resume (R26) as the commands of format 3 maintain it: one set of processes for each
 //! job. It decides whether such a command suspends or fails a job, so it must stay as it was released.
 
-use tuplelog_protocol::control::RecoveryProgress;
+use crate::types::control::RecoveryProgress;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 
 use crate::control::agents::SlotKind;

@@ -10,10 +10,10 @@
 mod format1;
 mod format3;
 
+use crate::LAST_FORMAT;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tuplelog_protocol::codec;
+use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::format::with_format;
-use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 
 use self::format1::Format1Command;
 use super::{ControlCommand, ControlState, Tables};
@@ -46,7 +46,7 @@ impl<const FORMAT: u8> InFormat<FORMAT> {
 impl Serialize for ControlCommand {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         #[derive(Serialize)]
-        struct Body<'a>(#[serde(with = "InFormat::<CONTROL_FORMAT_VERSION>")] &'a ControlCommand);
+        struct Body<'a>(#[serde(with = "InFormat::<LAST_FORMAT>")] &'a ControlCommand);
 
         match self {
             Self::Old(command) => with_format(1, || command.serialize(serializer)),
@@ -55,12 +55,31 @@ impl Serialize for ControlCommand {
     }
 }
 
-impl<'de> Deserialize<'de> for ControlCommand {
+/// An element of a log entry of any format.
+#[derive(Clone, Debug)]
+pub enum LogEntry {
+    Command(Box<ControlCommand>),
+    /// The encoding of an element of a format after [`LAST_FORMAT`].
+    Later(Payload),
+}
+
+impl Serialize for LogEntry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Command(command) => Serialize::serialize(command, serializer),
+            Self::Later(bytes) => Format1Command::Later(bytes.clone()).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for LogEntry {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(match with_format(1, || Format1Command::deserialize(deserializer))? {
+        let command = match with_format(1, || Format1Command::deserialize(deserializer))? {
+            Format1Command::Later(bytes) => return Ok(Self::Later(bytes)),
             Format1Command::Format7(command) => command,
-            command => Self::Old(OldCommand(Box::new(command))),
-        })
+            command => ControlCommand::Old(OldCommand(Box::new(command))),
+        };
+        Ok(Self::Command(Box::new(command)))
     }
 }
 
@@ -90,9 +109,9 @@ impl ControlState {
                 Format1Command::Format2(_) => 2,
                 _ => 1,
             },
-            _ => CONTROL_FORMAT_VERSION,
+            _ => LAST_FORMAT,
         };
-        if self.format != CONTROL_FORMAT_VERSION && self.format != format {
+        if self.format != LAST_FORMAT && self.format != format {
             self.tables = self.copy_migrated_tables();
         }
         self.format = format;
@@ -103,8 +122,8 @@ impl ControlState {
     }
 
     /// Returns the tables as they would be restored from a snapshot in the format of the last command.
-    pub(super) fn copy_migrated_tables(&self) -> Tables {
-        if self.format == CONTROL_FORMAT_VERSION {
+    pub fn copy_migrated_tables(&self) -> Tables {
+        if self.format == LAST_FORMAT {
             return self.tables.clone();
         }
         with_format(self.format, || codec::decode(&codec::encode(&self.tables)))

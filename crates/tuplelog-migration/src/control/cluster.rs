@@ -1,0 +1,271 @@
+//! Servers, and the placement of the replicas of every shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::control::Refusal;
+use crate::types::cluster::ServerState;
+use crate::types::cluster::{ClusterSettings, Member, ServerDescriptor, ShardPlacement};
+use crate::types::control::ServerChange;
+use crate::types::history::ClusterHistory;
+use serde::{Deserialize, Serialize};
+use tuplelog_protocol::format::AddedIn;
+use tuplelog_protocol::ids::{MapVersion, PlacementVersion, ReplicaId, ShardId, StoreId};
+
+use super::{ClusterCommand, PlacementChange};
+
+/// The servers and the placements.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cluster {
+    pub settings: Option<ClusterSettings>,
+    pub is_initialized: bool,
+    pub servers: BTreeMap<StoreId, Server>,
+    /// A removed server may still be running, and its heartbeats must not add it again.
+    pub removed_servers: BTreeMap<StoreId, ServerDescriptor>,
+    pub placements: BTreeMap<ShardId, PlacementRecord>,
+    pub last_replica: ReplicaId,
+    pub map_version: MapVersion,
+    #[serde(with = "AddedIn::<6>")]
+    pub history: ClusterHistory,
+    /// With `replica_count` 1, the length of `history` that each store has synced.
+    #[serde(with = "AddedIn::<6>")]
+    pub history_lengths: BTreeMap<StoreId, u64>,
+}
+
+/// A registered server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Server {
+    /// Its identity.
+    pub descriptor: ServerDescriptor,
+    /// What operators have said about it. Whether it is up is not logged.
+    pub state: ServerState,
+}
+
+/// A placement and its progress.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacementRecord {
+    /// The placement.
+    pub placement: ShardPlacement,
+    /// Whether the leader of the shard has reported this version as converged.
+    pub is_converged: bool,
+    /// The members that were added since the last converged version, and so may lack the data.
+    pub joining: Vec<StoreId>,
+}
+
+impl PlacementRecord {
+    /// Iterates over the stores of the members.
+    pub(crate) fn stores(&self) -> impl Iterator<Item = StoreId> + Clone {
+        self.placement.members.iter().map(|member| member.store)
+    }
+
+    /// Returns whether the members may change. The first members of a group must all bootstrap with the same
+    /// list, or they could form two groups, so version 1 stays until it has converged.
+    pub(crate) fn is_changeable(&self) -> bool {
+        self.is_converged || self.placement.version > PlacementVersion(1)
+    }
+}
+
+impl Cluster {
+    /// Returns the settings, once the control shard is bootstrapped.
+    pub(crate) fn settings(&self) -> Option<&ClusterSettings> {
+        self.settings.as_ref()
+    }
+
+    /// Returns whether all shards have been converged at once, now or earlier.
+    pub(crate) fn is_initialized(&self) -> bool {
+        self.is_initialized
+    }
+
+    /// Returns a length that the history in `store` has, unless that is an old copy.
+    pub(crate) fn get_history_length(&self, store: StoreId) -> u64 {
+        self.history_lengths.get(&store).copied().unwrap_or(0)
+    }
+
+    /// Returns whether registering `descriptor` would change anything.
+    pub(crate) fn needs_registration(&self, descriptor: &ServerDescriptor) -> bool {
+        !self.removed_servers.contains_key(&descriptor.store)
+            && self.servers.get(&descriptor.store).is_none_or(|old| old.descriptor != *descriptor)
+    }
+
+    /// Returns how many members a tuple or chunk shard should have.
+    pub(crate) fn replica_count(&self) -> usize {
+        self.settings().map_or(1, |settings| settings.replica_count as usize)
+    }
+
+    /// Counts the members and retiring members on `store`.
+    pub(crate) fn count_replicas(&self, store: StoreId) -> usize {
+        let placements = self.placements.values().map(|record| &record.placement);
+        let members = placements.flat_map(|shard| shard.members.iter().chain(&shard.retiring));
+        members.filter(|member| member.store == store).count()
+    }
+
+    /// Counts names rather than stores, so that a replaced disk and its successor count once.
+    fn count_other_active_names(&self, excluded: StoreId) -> usize {
+        let servers = self.servers.values().filter(|server| {
+            server.state == ServerState::Active && server.descriptor.store != excluded
+        });
+        servers.map(|server| &server.descriptor.name).collect::<BTreeSet<_>>().len()
+    }
+
+    pub(super) fn advance_map_version(&mut self) {
+        self.map_version = self.map_version.next();
+    }
+
+    /// Applies `command`.
+    pub(crate) fn apply(&mut self, command: ClusterCommand) -> Result<(), Refusal> {
+        match command {
+            ClusterCommand::Bootstrap(settings, store) => self.bootstrap_cluster(settings, store),
+            ClusterCommand::RegisterServer(descriptor) => self.register_server(descriptor),
+            ClusterCommand::ChangeServer(store, change) => self.change_server(store, change)?,
+            ClusterCommand::ForgetServer(store) => {
+                if self.count_replicas(store) == 0 {
+                    self.servers.remove(&store);
+                }
+            }
+            ClusterCommand::Place(changes) => {
+                changes.into_iter().for_each(|change| self.place_shard(change));
+            }
+            ClusterCommand::Converge(versions) => self.record_convergence(versions),
+            ClusterCommand::RecordStart(token) => self.history.add_token(token),
+            ClusterCommand::RecordHistoryLength(store, length) => {
+                self.history_lengths.insert(store, length.max(self.get_history_length(store)));
+                self.history_lengths.retain(|store, _| self.servers.contains_key(store));
+                return Ok(());
+            }
+        }
+        self.advance_map_version();
+        Ok(())
+    }
+
+    fn bootstrap_cluster(&mut self, settings: ClusterSettings, store: StoreId) {
+        if self.settings.is_some() {
+            return;
+        }
+        self.settings = Some(settings);
+        self.place_shard(PlacementChange {
+            shard: ShardId::CONTROL,
+            base_version: PlacementVersion(0),
+            stores: vec![store],
+            preferred_leader: None,
+        });
+        // This command was committed by that very configuration.
+        self.record_convergence(vec![(ShardId::CONTROL, PlacementVersion(1))]);
+    }
+
+    fn register_server(&mut self, descriptor: ServerDescriptor) {
+        if self.needs_registration(&descriptor) {
+            let state = self.servers.get(&descriptor.store).map(|server| server.state);
+            let state = state.unwrap_or(ServerState::Active);
+            self.servers.insert(descriptor.store, Server { descriptor, state });
+        }
+    }
+
+    fn change_server(&mut self, store: StoreId, change: ServerChange) -> Result<(), Refusal> {
+        if self.removed_servers.contains_key(&store) {
+            if change == ServerChange::Activate {
+                self.removed_servers.remove(&store);
+            }
+            return Ok(());
+        }
+        let Some(mut server) = self.servers.get(&store).cloned() else {
+            return Err(Refusal);
+        };
+        server.state = match change {
+            ServerChange::Activate => ServerState::Active,
+            ServerChange::DeclareLost => ServerState::Lost,
+            ServerChange::Drain if server.state != ServerState::Active => server.state,
+            ServerChange::Drain => {
+                self.check_drain(&server.descriptor)?;
+                ServerState::Draining
+            }
+            ServerChange::Remove => return self.remove_server(&server.descriptor),
+        };
+        self.servers.insert(store, server);
+        Ok(())
+    }
+
+    fn check_drain(&self, server: &ServerDescriptor) -> Result<(), Refusal> {
+        let remaining_count = self.count_other_active_names(server.store);
+        let replica_count = self.replica_count();
+        if remaining_count < replica_count {
+            return Err(Refusal);
+        }
+        Ok(())
+    }
+
+    fn remove_server(&mut self, server: &ServerDescriptor) -> Result<(), Refusal> {
+        let replica_count = self.count_replicas(server.store);
+        if replica_count > 0 {
+            return Err(Refusal);
+        }
+        self.servers.remove(&server.store);
+        self.removed_servers.insert(server.store, server.clone());
+        Ok(())
+    }
+
+    fn place_shard(&mut self, change: PlacementChange) {
+        let old = self.placements.get(&change.shard);
+        let old_version = old.map(|record| record.placement.version).unwrap_or_default();
+        let stores: BTreeSet<StoreId> = change.stores.iter().copied().collect();
+        let is_removed = |store| self.removed_servers.contains_key(store);
+        if old_version != change.base_version || stores.is_empty() || stores.iter().any(is_removed)
+        {
+            return;
+        }
+        let mut record = match old {
+            Some(old) if old.stores().eq(stores.iter().copied()) => old.clone(),
+            Some(old) if !old.is_changeable() => return,
+            _ => self.build_next_version(change.shard, &stores),
+        };
+        record.placement.preferred_leader =
+            change.preferred_leader.filter(|store| stores.contains(store));
+        self.placements.insert(change.shard, record);
+    }
+
+    /// Every former member may still be a voter, so it stays in `retiring` until a version has
+    /// converged. Until then it has its data, so a store that is chosen again keeps its replica id.
+    fn build_next_version(
+        &mut self,
+        shard: ShardId,
+        stores: &BTreeSet<StoreId>,
+    ) -> PlacementRecord {
+        let old = self.placements.remove(&shard);
+        let is_new_shard = old.is_none();
+        let (version, former, mut joining) = old.map_or_else(Default::default, |old| {
+            let ShardPlacement { version, members, retiring, .. } = old.placement;
+            (version, [members, retiring].concat(), old.joining)
+        });
+        let (mut members, retiring): (Vec<Member>, Vec<Member>) =
+            former.into_iter().partition(|member| stores.contains(&member.store));
+        for &store in stores {
+            if members.iter().all(|member| member.store != store) {
+                self.last_replica = self.last_replica.next();
+                members.push(Member { replica: self.last_replica, store });
+                joining.extend((!is_new_shard).then_some(store));
+            }
+        }
+        members.sort_by_key(|member| member.store);
+        joining.retain(|store| stores.contains(store));
+        let version = version.next();
+        let placement =
+            ShardPlacement { shard, version, members, retiring, preferred_leader: None };
+        PlacementRecord { placement, is_converged: false, joining }
+    }
+
+    fn record_convergence(&mut self, versions: Vec<(ShardId, PlacementVersion)>) {
+        for (shard, version) in versions {
+            if let Some(record) = self.placements.get_mut(&shard)
+                && record.placement.version == version
+            {
+                record.is_converged = true;
+                record.placement.retiring.clear();
+                record.joining.clear();
+            }
+        }
+        let replica_count = self.replica_count();
+        let is_complete = |record: &PlacementRecord| {
+            record.is_converged && record.placement.members.len() >= replica_count
+        };
+        self.is_initialized |=
+            self.placements.len() > 1 && self.placements.values().all(is_complete);
+    }
+}

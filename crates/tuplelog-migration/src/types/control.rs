@@ -1,0 +1,166 @@
+//! The parts of control requests that are logged.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::job::AssignmentId;
+use crate::types::space::SpaceSettings;
+use tuplelog_protocol::format::AddedIn;
+use tuplelog_protocol::ids::{
+    AssignmentEpoch, CheckpointId, Digest, Incarnation, JobId, ProcessId, Sequence, SpaceId,
+};
+
+/// A point in the history of the spaces. The name of a deleted space can be used again, so a request
+/// that names a space also says when its sender last looked. The default precedes every space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceTableVersion {
+    /// The highest id of any space, deleted or not.
+    pub last_space: SpaceId,
+    /// The number of deleted spaces.
+    pub deletion_count: u64,
+}
+
+/// Keeps an [`Open`] that outlives its space from acting on the same names again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpenGuard {
+    /// The names must still denote this process, which an assignment gave.
+    Process(ProcessId),
+    /// No space of that name may have been deleted since this version.
+    Spaces(SpaceTableVersion),
+    /// Like `Spaces`, but the open must create its space, which is then reserved for a [`Branch`].
+    NewSpace(SpaceTableVersion),
+    /// The name must still denote this reserved space. No other open may enter one.
+    ReservedSpace(SpaceId),
+}
+
+/// A compare-and-swap of the incarnation of a process. It creates the space and the process if
+/// needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    /// The name of the space.
+    pub space: String,
+    /// The settings of the space, if it is created.
+    pub space_settings: SpaceSettings,
+    /// The name of the process.
+    pub name: String,
+    /// The incarnation to replace; 0 for a process that was never opened.
+    pub expected_incarnation: Incarnation,
+    /// Random. If it opened the current incarnation, the request is a retry.
+    pub token: u64,
+    /// The assignment of a worker that an agent started.
+    pub assignment: Option<AssignmentEpoch>,
+    /// The assigned process of the worker that opens this one, under whatever name.
+    #[serde(with = "AddedIn::<3>")]
+    pub worker: Option<ProcessId>,
+    /// The epoch of that assignment. The open is refused once the assignment has ended.
+    #[serde(with = "AddedIn::<4>")]
+    pub worker_epoch: Option<AssignmentEpoch>,
+}
+
+/// Makes a standby the assignment of its process, unless the standby has ended (R22).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promotion {
+    /// The standby. Another handle of its worker may have promoted it already.
+    pub standby: AssignmentId,
+    /// The incarnation to start in the same commit. If that is refused, so is the promotion.
+    pub takeover: Option<Takeover>,
+}
+
+/// Starts the next incarnation of a process that a standby has replayed without a fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    /// The process of the standby, or another one that its worker has opened.
+    pub process: ProcessId,
+    /// The new incarnation, which must follow the current one.
+    pub incarnation: Incarnation,
+    /// Random. If it opened the current incarnation, the request is a retry.
+    pub token: u64,
+    /// The last replayed call. The durable checkpoint must not be past it, or the log that the standby
+    /// needs next may be trimmed.
+    pub position: Sequence,
+}
+
+/// Creates a suspended copy of the stopped job `source`, in a space to which its tuples and checkpoints
+/// have been copied. Until then that space has no job, so an incomplete copy can never run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    /// Random. If it has created a job, the request is a retry.
+    pub token: u64,
+    /// The job to copy.
+    pub source: JobId,
+    /// The revision of `source` before the copy began.
+    pub revision: u64,
+    /// The new space.
+    pub space: SpaceId,
+    /// Where agents write the output of the new job.
+    pub output_directory: Option<String>,
+}
+
+/// How far an incarnation has recovered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryProgress {
+    /// The determinants are gathered.
+    Replaying {
+        /// The last call of the earlier incarnations.
+        frontier: Sequence,
+        /// The bytes of the tuples that the determinants name.
+        replay_bytes: u64,
+        /// The last call that the restored checkpoint includes.
+        #[serde(with = "AddedIn::<3>")]
+        restore_point: Sequence,
+        /// The id and the digest of that checkpoint.
+        #[serde(with = "AddedIn::<3>")]
+        restored: Option<(CheckpointId, Digest)>,
+        /// The number of calls at the end of the log that have looked for a tuple and found none.
+        #[serde(with = "AddedIn::<5>")]
+        trailing_miss_count: u64,
+    },
+    /// The replay has reached the frontier call.
+    Live,
+    /// The program has a call or a checkpoint that waits for the hold of its job (R26). In control
+    /// format 3, it has accepted its checkpoint and its log.
+    Waiting,
+    /// The program has asked `is_suspend_requested`, so a suspension waits for its `suspend`.
+    Cooperative,
+}
+
+/// What an operator does to a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobChange {
+    /// Makes checkpoints due, waits for them for at most `timeout`, and stops the processes.
+    Suspend {
+        /// How long to wait for the checkpoints.
+        timeout: Duration,
+    },
+    /// A `Resume` without R26, as formats 1 and 2 logged it.
+    UnverifiedResume,
+    /// Stops and finishes the processes.
+    Cancel,
+    /// Starts the unfinished processes of a suspended or failed job.
+    Resume,
+    /// Like `Resume`, but the next replays may differ in the floats, bytes and arrays that they put (R25).
+    ResumeAcceptingDivergence,
+}
+
+/// What an operator does to a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerChange {
+    /// Moves its replicas to other servers.
+    Drain,
+    /// Lets a drained server hold replicas again.
+    Activate,
+    /// Says that its data is gone for good, so that its replicas are rebuilt at once.
+    DeclareLost,
+    /// Forgets a server that has no replicas.
+    Remove,
+}
+
+/// What an operator does to an agent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AgentChange {
+    /// Gives it no further process, and moves its processes as other agents have free slots.
+    Drain,
+    /// Ends a drain or a quarantine.
+    Activate,
+}
