@@ -6,6 +6,7 @@ use std::time::Duration;
 use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::control::{
     Branch, ControlRequest, ControlResponse, JobChange, Open, OpenGuard, Opened, SpaceTableVersion,
+    SuspensionRequester,
 };
 use tuplelog_protocol::event::JobEvent;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId, ShardId, SpaceId};
@@ -220,9 +221,14 @@ impl Admin {
     }
 
     /// Returns what the current incarnation of a process was opened with, without fencing it.
-    pub async fn describe_process(&self, space: &str, name: &str) -> Result<Opened> {
+    pub async fn describe_process(
+        &self,
+        space: &str,
+        name: &str,
+        stream_index: u32,
+    ) -> Result<Opened> {
         let request =
-            ControlRequest::Describe { space: space.into(), name: name.into(), stream_index: 0 };
+            ControlRequest::Describe { space: space.into(), name: name.into(), stream_index };
         request_variant!(self, request => Opened)
     }
 
@@ -293,15 +299,28 @@ impl Admin {
         Ok(request_variant!(self, request => JobSpec)?)
     }
 
+    /// Changes `job` if it still has `revision`. Returns its summary either way.
+    pub async fn change_job_at_revision(
+        &self,
+        job: JobId,
+        revision: u64,
+        change: JobChange,
+    ) -> Result<JobSummary> {
+        request_variant!(self, ControlRequest::ChangeJob { job, revision, change } => Job)
+    }
+
     /// Changes `job` on the control shard; see [`Self::propagate_job_stop`] for the other shards.
     /// If another operator has changed it since it was read, `change` follows that change.
     pub async fn change_job(&self, job: &JobSummary, change: JobChange) -> Result<JobSummary> {
         let mut revision = job.revision;
         loop {
-            let request = ControlRequest::ChangeJob { job: job.id, revision, change };
-            let current = request_variant!(self, request => Job)?;
+            let current = self.change_job_at_revision(job.id, revision, change).await?;
             let is_in_effect = match change {
-                JobChange::Suspend { .. } => current.state != JobState::Running,
+                JobChange::Suspend { requester, .. } => {
+                    let is_recorded = requester == SuspensionRequester::Allocation
+                        || current.suspension_requester != Some(SuspensionRequester::Allocation);
+                    current.state != JobState::Running && is_recorded
+                }
                 JobChange::Resume | JobChange::UnverifiedResume => {
                     current.state == JobState::Running
                 }

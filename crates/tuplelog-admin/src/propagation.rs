@@ -37,11 +37,11 @@ impl Admin {
             JobState::Cancelled => self.wait_for_feed(report_delay).await,
             JobState::Suspended | JobState::Failed => {
                 let admin = self.with_timeout(Duration::MAX);
-                let processes = admin.list_processes(ProcessFilter::Job(job.id));
+                let streams = admin.list_processes(ProcessFilter::Space(job.space.clone()));
                 // The job may have been resumed, so each row decides for its own incarnation.
-                let stopped: Vec<_> = (wait_for_control(processes, report_delay).await?.iter())
+                let stopped: Vec<_> = (wait_for_control(streams, report_delay).await?.iter())
+                    .filter(|row| row.job == Some(job.id) && row.incarnation > Incarnation(0))
                     .filter(|row| matches!(row.state, ProcessState::Pending | ProcessState::Failed))
-                    .filter(|row| row.incarnation > Incarnation(0))
                     .map(|row| (row.id, row.incarnation))
                     .collect();
                 self.revoke_incarnations(&job.space, &stopped, report_delay).await

@@ -10,7 +10,8 @@ use tuplelog_protocol::ids::{ProcessId, ShardId};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_transport::RequestError;
 
-use crate::payloads::load_tuples;
+use crate::fields::{convert_to_json, format_contents};
+use crate::payloads::{load_tuples, load_whole_tuple};
 
 /// One take, read or `record`, or a run of calls that have no result.
 #[derive(Serialize)]
@@ -22,6 +23,20 @@ pub struct HistoryRow {
     index: Option<u32>,
     shard: Option<String>,
     result: String,
+    /// With [`Detail::Json`], the fields of each match.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    tuples: Vec<serde_json::Value>,
+}
+
+/// How much of each result a history has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Detail {
+    /// The first match, with the sizes of its bytes and arrays.
+    Summary,
+    /// Every match, as `tuple take` prints it.
+    Text,
+    /// Every match, as `tuple take --json` prints it.
+    Json,
 }
 
 /// What one shard knows of a process.
@@ -33,8 +48,13 @@ struct ShardHistory {
 }
 
 /// Gathers the log of `process` without fencing it. A live process may be ahead of the result.
-pub async fn gather_history(admin: &Admin, process: &Opened) -> anyhow::Result<Vec<HistoryRow>> {
-    let shards = process.space.shards().map(|shard| gather_shard(admin, shard, process.process));
+pub async fn gather_history(
+    admin: &Admin,
+    process: &Opened,
+    detail: Detail,
+) -> anyhow::Result<Vec<HistoryRow>> {
+    let shards =
+        process.space.shards().map(|shard| gather_shard(admin, shard, process.process, detail));
     let mut history = ShardHistory {
         checkpoint_sequence: process.checkpoint.map_or(0, |manifest| manifest.mark.sequence.0),
         last_sequence: process.last_call.sequence.0,
@@ -52,6 +72,7 @@ async fn gather_shard(
     admin: &Admin,
     shard: ShardId,
     process: ProcessId,
+    detail: Detail,
 ) -> anyhow::Result<ShardHistory> {
     let mut history = ShardHistory::default();
     let mut next_page = Some(DeterminantPosition::default());
@@ -74,7 +95,15 @@ async fn gather_shard(
                     |tuple| tuple.to_string(),
                 )
             })];
-            result.extend((*match_count > 1).then(|| format!("and {} more", match_count - 1)));
+            let mut whole_tuples = Vec::new();
+            for matched in matches.iter().filter(|_| detail != Detail::Summary) {
+                whole_tuples.push(load_whole_tuple(admin, shard, matched).await?);
+            }
+            if detail == Detail::Text && !matches.is_empty() {
+                result = whole_tuples.drain(..).map(|tuple| format_contents(&tuple)).collect();
+            }
+            let omitted_count = (*match_count as usize).saturating_sub(result.len());
+            result.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
             let (index, shard) = (Some(*index), Some(shard.to_string()));
             history.rows.push(HistoryRow {
                 sequence: sequence.0,
@@ -82,6 +111,7 @@ async fn gather_shard(
                 index,
                 shard,
                 result: result.join(" "),
+                tuples: whole_tuples.iter().map(convert_to_json).collect(),
             });
         }
         next_page = page.next_page;
@@ -102,6 +132,7 @@ fn insert_calls_without_result(history: ShardHistory) -> Vec<HistoryRow> {
             index: None,
             shard: None,
             result: text.into(),
+            tuples: Vec::new(),
         })
     };
     let (mut rows, mut next_sequence) = (Vec::new(), checkpoint_sequence + 1);
@@ -128,6 +159,7 @@ mod tests {
             index: Some(0),
             shard: None,
             result: String::new(),
+            tuples: Vec::new(),
         });
         let history = ShardHistory { checkpoint_sequence: 2, last_sequence: 10, rows: rows.into() };
         let rows = insert_calls_without_result(history);

@@ -25,7 +25,16 @@ pub fn find_conflict(
     if stored_sizes != requested_sizes {
         return Some(format!("has the groups {stored_sizes:?}, not {requested_sizes:?}"));
     }
-    pair_launches(stored, requested).find_map(|(stored, requested)| {
+    pair_groups(stored, requested).find_map(|(stored, requested)| {
+        if stored.stream_count != requested.stream_count {
+            let (stored, requested) = (stored.stream_count, requested.stream_count);
+            return Some(format!("has the stream count {stored}, not {requested}"));
+        }
+        if stored.program_files != requested.program_files {
+            let (stored, requested) = (&stored.program_files, &requested.program_files);
+            return Some(format!("has the program files {stored:?}, not {requested:?}"));
+        }
+        let (stored, requested) = (&stored.launch, &requested.launch);
         if stored.command != requested.command {
             return Some(format!("runs {:?}, not {:?}", stored.command, requested.command));
         }
@@ -35,7 +44,7 @@ pub fn find_conflict(
             return Some(format!("has the working directory {stored:?}, not {requested:?}"));
         }
         let is_selected = |name: &str| {
-            let mut prefixes = named_variables.iter().filter_map(|it| it.strip_suffix('*'));
+            let mut prefixes = named_variables.iter().filter_map(|name| name.strip_suffix('*'));
             SEARCH_PATH_VARIABLES.contains(&name)
                 || requested.environment.iter().any(|(other, _)| other == name)
                 || prefixes.any(|prefix| name.starts_with(prefix))
@@ -52,8 +61,10 @@ pub fn find_conflict(
 
 /// Returns the settings that `stored` keeps although `requested` has other values.
 pub fn list_kept_job_settings(stored: &JobSpec, requested: &JobSpec) -> BTreeSet<String> {
-    let mut settings: BTreeSet<String> = pair_launches(stored, requested)
-        .flat_map(|(stored, requested)| list_changed_variables(stored, requested).cloned())
+    let mut settings: BTreeSet<String> = pair_groups(stored, requested)
+        .flat_map(|(stored, requested)| {
+            list_changed_variables(&stored.launch, &requested.launch).cloned()
+        })
         .collect();
     if stored.progress_timeout != requested.progress_timeout {
         settings.insert("progress_timeout".into());
@@ -95,12 +106,12 @@ pub fn check_space(space: &Space, options: &SpaceOptions) -> anyhow::Result<Vec<
     Ok(comparisons.into_iter().filter_map(|(name, differs)| differs.then_some(name)).collect())
 }
 
-fn pair_launches<'a>(
+fn pair_groups<'a>(
     stored: &'a JobSpec,
     requested: &'a JobSpec,
-) -> impl Iterator<Item = (&'a Launch, &'a Launch)> {
-    requested.groups.iter().filter_map(|ProcessGroup { name, launch, .. }| {
-        Some((&stored.groups.iter().find(|group| group.name == *name)?.launch, launch))
+) -> impl Iterator<Item = (&'a ProcessGroup, &'a ProcessGroup)> {
+    requested.groups.iter().filter_map(|requested| {
+        Some((stored.groups.iter().find(|group| group.name == requested.name)?, requested))
     })
 }
 

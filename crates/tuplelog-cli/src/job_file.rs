@@ -1,6 +1,6 @@
 //! The description of a job, as a TOML file or a command line gives it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use serde::Deserialize;
 use tuplelog_protocol::job::{Launch, ProcessGroup};
 use tuplelog_protocol::space::KeyDeclaration;
 use tuplelog_protocol::tuple::validate_name;
-use tuplelog_transport::config_value::{self, deserialize_path};
+use tuplelog_transport::config_value::{self, deserialize_path, expand_home};
 
 use crate::space_options::{LimitOptions, SpaceOptions};
 
@@ -51,6 +51,9 @@ pub struct Group {
     pub environment: BTreeMap<String, String>,
     #[serde(default, deserialize_with = "deserialize_path")]
     pub working_directory: PathBuf,
+    pub stream_count: Option<u32>,
+    #[serde(default)]
+    pub program_files: Vec<PathBuf>,
 }
 
 impl JobFile {
@@ -66,6 +69,9 @@ impl JobFile {
         job.output_directory = job.output_directory.map(|relative| directory.join(relative));
         for group in &mut job.groups {
             group.working_directory = directory.join(&group.working_directory);
+            for file in &mut group.program_files {
+                *file = directory.join(expand_home(file)?);
+            }
         }
         Ok(job)
     }
@@ -108,8 +114,8 @@ impl JobFile {
                 name: name.into(),
                 count,
                 launch,
-                program_files: Vec::new(),
-                stream_count: 1,
+                program_files: convert_program_files(&group.program_files)?,
+                stream_count: group.stream_count.unwrap_or(1),
             });
         }
         Ok(groups)
@@ -158,6 +164,17 @@ pub fn resolve_variables(arguments: &[String]) -> anyhow::Result<Vec<(String, St
         }
     }
     Ok(variables)
+}
+
+/// Returns `paths` as a job holds them: sorted, and absolute.
+pub fn convert_program_files(paths: &[PathBuf]) -> anyhow::Result<Vec<String>> {
+    let mut files = BTreeSet::new();
+    for path in paths {
+        let file = convert_path(path)?;
+        ensure!(!file.contains('\n'), "the program file {file:?} has a newline in its path");
+        files.insert(file);
+    }
+    Ok(files.into_iter().collect())
 }
 
 /// Returns `path` as an absolute path in UTF-8, which is how jobs hold paths.

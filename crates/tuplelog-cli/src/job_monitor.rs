@@ -18,6 +18,7 @@ use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, Proces
 use tuplelog_protocol::job::JobState;
 
 use crate::GlobalOptions;
+use crate::awaited_streams::AwaitedStreamCheck;
 use crate::finished_peers::FinishedPeerCheck;
 use crate::job_events::{build_rows, summarize_rows};
 use crate::output_directory::find_job_directory;
@@ -38,6 +39,7 @@ pub struct JobRow<'a> {
     id: JobId,
     space: &'a str,
     state: String,
+    suspended_by: Option<String>,
     process_count: u64,
     finished_count: u64,
     pending_count: u64,
@@ -51,6 +53,7 @@ impl<'a> From<&'a JobSummary> for JobRow<'a> {
             id: job.id,
             space: &job.space,
             state: format_variant(job.state),
+            suspended_by: job.suspension_requester.map(format_variant),
             process_count: job.process_count,
             finished_count: job.finished_count,
             pending_count: job.pending_count,
@@ -166,7 +169,7 @@ impl JobMonitor {
 
     fn filter_write_error(&self, result: io::Result<()>) -> io::Result<()> {
         let is_broken_pipe =
-            result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::BrokenPipe);
+            result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
         if is_broken_pipe && self.is_broken_pipe_ignored { Ok(()) } else { result }
     }
 
@@ -235,6 +238,7 @@ pub async fn wait_until_stopped(
     observe: impl AsyncFn(&JobSummary) -> anyhow::Result<()>,
 ) -> anyhow::Result<JobSummary> {
     let mut slot_warning_time = Some(Instant::now() + WARNING_DELAY);
+    let mut awaited_streams = AwaitedStreamCheck::default();
     let mut finished_peers = FinishedPeerCheck::default();
     loop {
         let job = warn_if_slow(admin.get_job(id)).await?;
@@ -252,6 +256,9 @@ pub async fn wait_until_stopped(
                 job.pending_count,
                 job.process_count
             );
+        }
+        if let Some(notice) = awaited_streams.check_job(Instant::now(), &job) {
+            print_notice!("tuplelog: {}", escape_lines(&notice));
         }
         finished_peers.check_job(admin, &job).await?;
         tokio::time::sleep(POLL_INTERVAL).await;

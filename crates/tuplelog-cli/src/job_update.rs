@@ -11,7 +11,10 @@ use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{JobSpec, Launch};
 use tuplelog_transport::config_value::parse_duration;
 
-use crate::job_file::{SEARCH_PATH_VARIABLES, convert_path, list_search_paths, resolve_variables};
+use crate::job_file::{
+    SEARCH_PATH_VARIABLES, convert_path, convert_program_files, list_search_paths,
+    resolve_variables,
+};
 use crate::output_directory::choose_directory;
 
 #[derive(Debug, Default, PartialEq, clap::Args)]
@@ -20,7 +23,7 @@ pub struct JobUpdate {
     /// PYTHONPATH from here
     #[arg(last = true)]
     command: Vec<String>,
-    /// Change the command, variables and directory of only this group; needed for a command if the job
+    /// Change the command, variables, directory, streams and program files of only this group; needed for a command if the job
     /// has several
     #[arg(long, value_name = "NAME")]
     group: Option<String>,
@@ -33,6 +36,15 @@ pub struct JobUpdate {
     /// The working directory of the workers
     #[arg(long, value_name = "DIR")]
     working_dir: Option<PathBuf>,
+    /// The number of streams of each worker; it is fixed once a worker of the group has opened
+    #[arg(long, value_name = "COUNT")]
+    stream_count: Option<u32>,
+    /// Replace the program files, as `run` takes them; repeatable
+    #[arg(long = "program-file", value_name = "PATH")]
+    program_files: Vec<PathBuf>,
+    /// Remove all program files
+    #[arg(long, conflicts_with = "program_files")]
+    no_program_files: bool,
     /// Where agents write the output of the workers from now on
     #[arg(long, value_name = "DIR")]
     output_dir: Option<PathBuf>,
@@ -88,6 +100,10 @@ impl JobUpdate {
         for group in &mut spec.groups {
             if self.group.as_ref().is_none_or(|name| *name == group.name) {
                 self.change_launch(&mut group.launch)?;
+                group.stream_count = self.stream_count.unwrap_or(group.stream_count);
+                if self.no_program_files || !self.program_files.is_empty() {
+                    group.program_files = convert_program_files(&self.program_files)?;
+                }
             }
         }
         spec.max_failure_count = self.max_failures.map_or(spec.max_failure_count, NonZeroU32::get);

@@ -1,10 +1,12 @@
 //! The `tuplelog` command. Each subcommand has one module in `commands`.
 
+mod awaited_streams;
 mod commands;
 mod export;
 mod fields;
 mod finished_peers;
 mod history;
+mod in_worker;
 mod job_branch;
 mod job_comparison;
 mod job_events;
@@ -56,6 +58,10 @@ struct GlobalOptions {
     /// Print one JSON value on standard output, and nothing else there
     #[arg(long, global = true)]
     json: bool,
+    /// Inside a worker, allow a command that adds or removes data. It is not logged, so a restart of the
+    /// worker repeats it
+    #[arg(long, global = true)]
+    external: bool,
     /// The format of the log on standard error; TUPLELOG_LOG sets its level
     #[arg(long, global = true, env = "TUPLELOG_LOG_FORMAT", default_value = "text")]
     log_format: setup::LogFormat,

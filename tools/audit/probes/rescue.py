@@ -112,7 +112,7 @@ def try_changed_program(space: Space, inject_fault: Callable[[], object], *optio
     space.control_job("update", *create_command(CHANGED_PROGRAM, "new", gate, delay, *ACTIONS))
     space.control_job("resume")
     time.sleep(4)
-    held_jobs = space.cluster.get_status()["held_jobs"]
+    replay_barriers = space.cluster.get_status()["replay_barriers"]
     inject_fault()
     assert "DivergenceError" in space.wait_for_job(1)
     assert space.read_all((str, int, "new")) == []
@@ -120,7 +120,7 @@ def try_changed_program(space: Space, inject_fault: Callable[[], object], *optio
     space.control_job("resume")
     assert "new 1" not in space.wait_for_job()
     assert space.read_all(("done", int, str)) == [("done", rank, "old") for rank in range(count)]
-    assert "worker-0" in json.dumps(held_jobs), held_jobs
+    assert "worker-0" in json.dumps(replay_barriers), replay_barriers
 
 
 def probe_changed_program(space: Space) -> None:

@@ -41,8 +41,8 @@ pub struct ActivityReport {
     pub unassigned_process_count: usize,
     /// The processes that have crashed and are not live again.
     pub recoveries: Vec<RecoveryRow>,
-    /// The resumed jobs that wait until their processes have checked their logs.
-    pub held_jobs: Vec<HeldJobRow>,
+    /// The jobs whose replay barriers wait for streams.
+    pub replay_barriers: Vec<ReplayBarrierRow>,
     /// The templates that processes wait for, those with the most processes first.
     pub blocked: Vec<BlockedRow>,
     /// The processes that the blocked ones may be waiting for, the longest without a call first.
@@ -78,17 +78,17 @@ pub struct RecoveryRow {
     pub replay_bytes: Option<u64>,
 }
 
-/// A resumed job whose processes may not go beyond their logs yet.
+/// A job in which some streams may not go beyond their logs yet.
 #[derive(Clone, Debug, Serialize)]
-pub struct HeldJobRow {
+pub struct ReplayBarrierRow {
     /// The job.
     pub job: JobId,
     /// The name of its space.
     pub space: String,
-    /// The number of processes that have yet to check their logs.
+    /// The number of streams that have yet to verify their logs.
     pub awaited_count: u64,
     /// The names of the first few of those.
-    pub awaited_processes: Vec<String>,
+    pub awaited_streams: Vec<String>,
 }
 
 /// The processes that wait for one template.
@@ -226,7 +226,7 @@ impl Names {
     /// Returns the names of the space and of the process.
     fn get_process_names(&self, id: ProcessId) -> (String, String) {
         match self.processes.get(&id) {
-            Some(process) => (process.space.clone(), process.name.clone()),
+            Some(process) => (process.space.clone(), process.stream.format_name(&process.name)),
             None => ("?".into(), format!("#{id}")),
         }
     }
@@ -235,7 +235,8 @@ impl Names {
 fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport {
     let processes = names.processes.values();
     let mut process_counts = BTreeMap::new();
-    for process in processes.clone() {
+    let workers = processes.clone().filter(|process| process.stream.index == 0);
+    for process in workers.clone() {
         *process_counts.entry(format_variant(process.state)).or_default() += 1;
     }
     let mut hot_keys = rank_keys(names, &activity.hot_keys, declaration::suggest_for_hot_key);
@@ -246,12 +247,9 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
         retention_bytes_per_second: activity.retention_bytes_per_second,
         slow_recoveries: Vec::new(),
         blocked_spaces: list_blocked_spaces(names, activity),
-        unassigned_process_count: processes
-            .clone()
-            .filter(|process| names.needs_slot(process))
-            .count(),
+        unassigned_process_count: workers.filter(|process| names.needs_slot(process)).count(),
         recoveries: processes.filter_map(|process| describe_recovery(names, process)).collect(),
-        held_jobs: names.list_running_jobs().filter_map(describe_held_job).collect(),
+        replay_barriers: names.list_running_jobs().filter_map(describe_replay_barrier).collect(),
         blocked: group_blocked_calls(names, activity),
         stragglers: list_stragglers(names.processes.values(), &activity.blocked),
         time_usage: list_time_usage(names.processes.values()),
@@ -271,12 +269,12 @@ fn list_blocked_spaces(names: &Names, activity: &ShardActivity) -> Vec<String> {
     spaces.into_iter().filter(|&(_, is_blocked)| is_blocked).map(|(name, _)| name.clone()).collect()
 }
 
-fn describe_held_job(job: &JobSummary) -> Option<HeldJobRow> {
-    (job.unverified_count > 0).then(|| HeldJobRow {
+fn describe_replay_barrier(job: &JobSummary) -> Option<ReplayBarrierRow> {
+    (job.unverified_count > 0).then(|| ReplayBarrierRow {
         job: job.id,
         space: job.space.clone(),
         awaited_count: job.unverified_count,
-        awaited_processes: job.unverified_names.clone(),
+        awaited_streams: job.unverified_names.clone(),
     })
 }
 
@@ -293,7 +291,7 @@ fn describe_recovery(names: &Names, process: &ProcessSummary) -> Option<Recovery
     };
     Some(RecoveryRow {
         space: process.space.clone(),
-        process: process.name.clone(),
+        process: process.stream.format_name(&process.name),
         state: format_variant(process.state),
         incarnation: process.incarnation.0,
         replay_call_count: replay.map(|(call_count, _)| call_count),

@@ -11,7 +11,7 @@ mod stragglers;
 mod time_usage;
 
 pub use activity::{
-    ActivityReport, BlockedRow, HeldJobRow, KeyRow, RecoveryRow, RetentionRow, get_activity,
+    ActivityReport, BlockedRow, KeyRow, RecoveryRow, ReplayBarrierRow, RetentionRow, get_activity,
 };
 pub use flushes::{FlushReport, SlowRecoveryRow};
 use futures_util::future::join_all;

@@ -71,7 +71,7 @@ fn describe_straggler(process: &ProcessSummary, blocked_process_count: usize) ->
     let activity = process.activity.as_ref();
     StragglerRow {
         space: process.space.clone(),
-        process: process.name.clone(),
+        process: process.stream.format_name(&process.name),
         host: activity.map(|activity| activity.location.host.clone()),
         pid: activity.map(|activity| activity.location.pid),
         seconds_since_call: activity.map(|activity| activity.time_since_call.as_secs()),

@@ -12,6 +12,7 @@ pub type Arguments = Workload;
 
 #[tokio::main(worker_threads = 2)]
 pub async fn execute(global: &GlobalOptions, workload: Arguments) -> anyhow::Result<ExitCode> {
+    global.check_unlogged_change("bench")?;
     let cluster_path = global.cluster.as_ref().map(std::path::absolute).transpose()?;
     let mut signals = StopSignals::install()?;
     let bench = workload.set_up(cluster_path.as_deref()).await?;

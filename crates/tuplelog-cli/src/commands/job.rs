@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tuplelog_admin::{Admin, AdminError};
-use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::JobState;
 use tuplelog_transport::config_value::parse_duration;
@@ -50,6 +50,8 @@ pub enum Arguments {
         /// without one replays more when it resumes
         #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
         timeout: Duration,
+        #[command(flatten)]
+        requester: RequesterOption,
     },
     /// Start the unfinished processes of a suspended or failed job
     Resume {
@@ -76,6 +78,23 @@ pub enum Arguments {
     },
     /// Kill the workers of a job and finish its processes; its tuples stay
     Cancel(JobReference),
+}
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct RequesterOption {
+    /// Record the suspension as that of a batch allocation that ends, and not of an operator
+    #[arg(long)]
+    for_requeue: bool,
+}
+
+impl RequesterOption {
+    pub fn get_requester(self) -> SuspensionRequester {
+        if self.for_requeue {
+            SuspensionRequester::Allocation
+        } else {
+            SuspensionRequester::Operator
+        }
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -112,14 +131,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             }
             global.print_rows(&build_rows(&events))?;
         }
-        Arguments::Suspend { reference, timeout } => {
+        Arguments::Suspend { reference, timeout, requester } => {
             let job = reference
                 .change_job(
                     &admin,
-                    JobChange::Suspend {
-                        timeout,
-                        requester: tuplelog_protocol::control::SuspensionRequester::Operator,
-                    },
+                    JobChange::Suspend { timeout, requester: requester.get_requester() },
                 )
                 .await?;
             let stopped = wait_until_stopped(&admin, job.id, async |current| {
@@ -144,11 +160,13 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.print_record(&JobRow::from(&admin.get_job(job.id).await?))?;
         }
         Arguments::Branch { reference, new_space } => {
+            global.check_unlogged_change("job branch")?;
             let job = reference.find_job_to_change(&admin).await?;
             let branch = branch_job(&admin, &global.get_cluster_path()?, &job, &new_space).await?;
             global.print_record(&JobRow::from(&branch))?;
         }
         Arguments::Cancel(reference) => {
+            global.check_unlogged_change("job cancel")?;
             let job = reference.change_job(&admin, JobChange::Cancel).await?;
             admin.propagate_job_stop(&job, report_pending_shards).await?;
             global.print_record(&JobRow::from(&job))?;

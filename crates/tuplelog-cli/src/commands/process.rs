@@ -11,11 +11,11 @@ use tuplelog_admin::status::format_variant;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{Incarnation, JobId};
 use tuplelog_protocol::inspect::{ClusterStatus, ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::environment;
+use tuplelog_protocol::job::{environment, is_shell_process_name};
 
 use crate::GlobalOptions;
 use crate::export::{CheckpointFormat, export_checkpoint};
-use crate::history::gather_history;
+use crate::history::{Detail, gather_history};
 use crate::replay::replay_process;
 use crate::report::{print_notice, report_pending_shards};
 
@@ -28,13 +28,19 @@ pub enum Arguments {
         space: Option<String>,
     },
     /// Show the state, the checkpoint and the last failure of a process
-    Inspect(ProcessReference),
+    Inspect(StreamReference),
     /// Print the calls of a process since its checkpoint
-    History(ProcessReference),
+    History {
+        #[command(flatten)]
+        reference: StreamReference,
+        /// Print every match with the contents of its bytes and arrays, as for the process of a `tuple` command
+        #[arg(long)]
+        contents: bool,
+    },
     /// Write the durable checkpoint of a process to a file
     Export {
         #[command(flatten)]
-        reference: ProcessReference,
+        reference: StreamReference,
         /// The file to create
         file: PathBuf,
         /// The format of the file
@@ -51,6 +57,9 @@ pub enum Arguments {
     },
     /// Kill the worker of a process, and let its agent start another from the checkpoint
     Restart(ProcessReference),
+    /// Let the replay barrier open without the streams of this worker. If its program has changed, the job
+    /// then mixes two versions
+    SkipVerification(ProcessReference),
     /// End an abandoned process permanently, which frees its log and its checkpoint
     Finish {
         #[command(flatten)]
@@ -70,10 +79,20 @@ pub struct ProcessReference {
     space: Option<String>,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct StreamReference {
+    #[command(flatten)]
+    process: ProcessReference,
+    /// The index of the stream, if the worker has several
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    stream: u32,
+}
+
 #[derive(Serialize)]
 struct ProcessRow<'a> {
     space: &'a str,
     name: &'a str,
+    stream: u32,
     job: Option<JobId>,
     state: String,
     incarnation: Incarnation,
@@ -96,6 +115,7 @@ impl<'a> ProcessRow<'a> {
         Self {
             space: &process.space,
             name: &process.name,
+            stream: process.stream.index,
             job: process.job,
             state: format_variant(process.state),
             incarnation: process.incarnation,
@@ -124,9 +144,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.print_rows(&rows.collect::<Vec<_>>())?;
         }
         Arguments::Inspect(reference) => {
-            let process = reference.find_process(&admin).await?;
+            let process = reference.process.find_stream(&admin, reference.stream).await?;
             let mut record = json!(ProcessRow::new(&process, &admin.get_cluster_status().await?));
             let activity = process.activity.as_ref();
+            record["stream_count"] = json!(process.stream.count);
+            record["is_unverified"] = json!(process.is_unverified);
             record["host"] = json!(activity.map(|activity| &activity.location.host));
             record["pid"] = json!(activity.map(|activity| activity.location.pid));
             record["seconds_since_call"] =
@@ -134,43 +156,65 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             record["last_failure_output"] = json!(process.last_failure.map(|(_, output)| output));
             global.print_record(&record)?;
         }
-        Arguments::History(reference) => {
-            let ProcessSummary { space, name, .. } = reference.find_logged_process(&admin).await?;
-            let process = admin.describe_process(&space, &name).await?;
-            global.print_rows(&gather_history(&admin, &process).await?)?;
+        Arguments::History { reference: StreamReference { process, stream }, contents } => {
+            let ProcessSummary { space, name, .. } =
+                process.find_logged_stream(&admin, stream).await?;
+            let process = admin.describe_process(&space, &name, stream).await?;
+            let detail = match (contents || is_shell_process_name(&name), global.json) {
+                (false, _) => Detail::Summary,
+                (true, false) => Detail::Text,
+                (true, true) => Detail::Json,
+            };
+            global.print_rows(&gather_history(&admin, &process, detail).await?)?;
         }
         Arguments::Export { reference, file, format } => {
-            let process = reference.find_logged_process(&admin).await?;
+            let process = reference.process.find_logged_stream(&admin, reference.stream).await?;
             let sequence =
                 export_checkpoint(&global.get_cluster_path()?, &process, format, &file).await?;
             global.print_record(&json!({ "file": file, "checkpoint_sequence": sequence }))?;
         }
         Arguments::Replay { reference, command } => {
-            let process = reference.find_logged_process(&admin).await?;
+            let process = reference.find_logged_stream(&admin, 0).await?;
             replay_process(&admin, &global.get_cluster_path()?, &process, &command).await?;
             print_notice!("tuplelog: the program repeated every logged call of {:?}", process.name);
         }
         Arguments::Restart(reference) => {
             let ProcessSummary { id, space, name, incarnation, agent, epoch, .. } =
-                reference.find_logged_process(&admin).await?;
+                reference.find_logged_stream(&admin, 0).await?;
             ensure!(
                 agent.is_some(),
                 "no agent is running {name:?}; see `tuplelog process inspect`"
             );
             admin.request_control(ControlRequest::RestartProcess { process: id, epoch }).await?;
             if incarnation > Incarnation(0) {
-                admin
-                    .revoke_incarnations(&space, &[(id, incarnation)], report_pending_shards)
-                    .await?;
+                let streams = admin.list_processes(ProcessFilter::Streams(id)).await?;
+                let revoked = Vec::from_iter(streams.iter().map(|row| (row.id, incarnation)));
+                admin.revoke_incarnations(&space, &revoked, report_pending_shards).await?;
             }
             global.print_report(
                 &json!({ "restarted": name }),
                 &format!("restarted process {name:?}"),
             )?;
         }
+        Arguments::SkipVerification(reference) => {
+            let ProcessSummary { id, name, incarnation, .. } =
+                reference.find_logged_stream(&admin, 0).await?;
+            let streams = admin.list_processes(ProcessFilter::Streams(id)).await?;
+            ensure!(
+                streams.iter().any(|stream| stream.is_unverified),
+                "no replay barrier waits for {name:?}; `tuplelog status` names the awaited streams"
+            );
+            let request = ControlRequest::SkipVerification { process: id, incarnation };
+            admin.request_control(request).await?;
+            global.print_report(
+                &json!({ "skipped": name }),
+                &format!("the replay barrier no longer waits for process {name:?}"),
+            )?;
+        }
         Arguments::Finish { reference, force } => {
+            global.check_unlogged_change("process finish")?;
             let ProcessSummary { id, name, incarnation, agent, group_position, .. } =
-                reference.find_process(&admin).await?;
+                reference.find_stream(&admin, 0).await?;
             ensure!(agent.is_none(), "an agent is running {name:?}; use `tuplelog job cancel`");
             ensure!(incarnation.0 > 0, "{name:?} has not started yet; use `tuplelog job cancel`");
             ensure!(
@@ -194,27 +238,40 @@ fn build_filter(space: Option<String>) -> ProcessFilter {
 }
 
 impl ProcessReference {
-    async fn find_process(&self, admin: &Admin) -> anyhow::Result<ProcessSummary> {
+    async fn find_stream(
+        &self,
+        admin: &Admin,
+        stream_index: u32,
+    ) -> anyhow::Result<ProcessSummary> {
         let name = &self.name;
         let mut processes = admin.list_processes(build_filter(self.space.clone())).await?;
         processes.retain(|process| process.name == *name);
-        let spaces: Vec<&str> = processes.iter().map(|process| &*process.space).collect();
+        let workers = Vec::from_iter(processes.iter().filter(|process| process.stream.index == 0));
+        let spaces = Vec::from_iter(workers.iter().map(|worker| &*worker.space));
         ensure!(
             spaces.len() < 2,
             "the spaces {spaces:?} each have a process {name:?}; pass --space"
         );
-        processes.pop().with_context(|| match &self.space {
+        let worker = workers.first().with_context(|| match &self.space {
             Some(space) => {
                 format!("space {space:?} has no process {name:?}; see `tuplelog process list`")
             }
             None => {
                 format!("no unfinished process is named {name:?}; pass --space for a finished one")
             }
+        })?;
+        let stream_count = worker.stream.count;
+        processes.into_iter().find(|process| process.stream.index == stream_index).with_context(|| {
+            format!("process {name:?} has no opened stream {stream_index}; its stream count is {stream_count}")
         })
     }
 
-    async fn find_logged_process(&self, admin: &Admin) -> anyhow::Result<ProcessSummary> {
-        let process = self.find_process(admin).await?;
+    async fn find_logged_stream(
+        &self,
+        admin: &Admin,
+        stream_index: u32,
+    ) -> anyhow::Result<ProcessSummary> {
+        let process = self.find_stream(admin, stream_index).await?;
         if process.state == ProcessState::Finished {
             bail!("{:?} has finished, which freed its log", process.name);
         }

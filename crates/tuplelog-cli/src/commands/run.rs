@@ -12,13 +12,15 @@ use anyhow::{Context, anyhow, ensure};
 use rustix::process::Signal;
 use tuplelog_admin::{Admin, AdminError};
 use tuplelog_local::{LocalCluster, LocalOptions};
-use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{JobSpec, JobState};
 use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::parse_duration;
 
+use super::job::RequesterOption;
 use crate::GlobalOptions;
+use crate::in_worker::{check_not_in_replay, is_in_worker};
 use crate::job_comparison::{check_space, find_conflict, list_kept_job_settings};
 use crate::job_file::{Group, JobFile, convert_path, resolve_variables};
 use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
@@ -55,6 +57,14 @@ pub struct Arguments {
     /// The processes are named NAME-0, NAME-1 and so on [default: worker]
     #[arg(long)]
     name: Option<String>,
+    /// The number of streams that each worker opens; 0 for a command that never opens, which finishes by
+    /// exiting with 0 [default: 1]
+    #[arg(long, value_name = "COUNT")]
+    stream_count: Option<u32>,
+    /// A file that must not change until the job is next resumed, besides the program and the libraries
+    /// that it has loaded; repeatable
+    #[arg(long = "program-file", value_name = "PATH")]
+    program_files: Vec<PathBuf>,
     /// Set a variable of the workers, to its value here if none is given; repeatable. 'OMP_*' copies
     /// every variable with that prefix, and '*' all. By default workers get the environment of their
     /// agent, and only PATH, LD_LIBRARY_PATH and PYTHONPATH from here
@@ -77,7 +87,12 @@ pub struct Arguments {
     /// If the space has this job, continue it; it is an error if it has only other jobs
     #[arg(long)]
     resume: bool,
-    /// Return once the job is submitted
+    /// With --resume, leave the job stopped if it has failed or an operator has suspended it
+    #[arg(long, requires = "resume")]
+    requeued: bool,
+    #[command(flatten)]
+    requester: RequesterOption,
+    /// Return once the job is submitted; inside a worker this is required
     #[arg(long)]
     detach: bool,
     /// How long the suspension after SIGTERM waits for checkpoints, and longer while their flushes
@@ -90,6 +105,13 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    check_not_in_replay("run")?;
+    ensure!(
+        arguments.detach || !is_in_worker(),
+        "`tuplelog run` needs --detach inside a worker, because the job that it submits is neither \
+         stopped nor restarted with this worker; add --space and --resume so that a restart does \
+         not submit it again, or `spawn` the processes"
+    );
     let request = arguments.build_request()?;
     if arguments.resume || arguments.detach {
         global
@@ -110,7 +132,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
     };
     // A submission that has been sent may commit, and SIGTERM must then suspend its job.
     let submission =
-        warn_if_slow(start_job(global, &unbounded_admin, &cluster_path, request.spec, previous));
+        warn_if_slow(start_job(global, &unbounded_admin, &cluster_path, request, previous));
     let (job, mut monitor) = match signals.defer_first_signal(submission).await {
         Ok(started) => started?,
         Err(signal) => {
@@ -156,7 +178,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         monitor.ignore_broken_pipe();
         suspension = Some(JobChange::Suspend {
             timeout: arguments.suspend_timeout,
-            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+            requester: arguments.requester.get_requester(),
         });
     }
 }
@@ -177,15 +199,42 @@ struct JobRequest {
     space_options: SpaceOptions,
     /// The variables that are set by their full names, and the patterns such as `OMP_*`.
     named_variables: BTreeSet<String>,
-    may_resume: bool,
+    resume_mode: ResumeMode,
+}
+
+/// Which stopped job of its space `run` continues.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ResumeMode {
+    Never,
+    Always,
+    /// Only one that an allocation has suspended.
+    AfterRequeue,
+}
+
+impl ResumeMode {
+    fn allows_resume(self, job: &JobSummary) -> bool {
+        match job.state {
+            JobState::Finished | JobState::Cancelled => false,
+            _ if self == Self::Always => true,
+            JobState::Running => true,
+            JobState::Failed => false,
+            JobState::Suspending | JobState::Suspended => {
+                job.suspension_requester == Some(SuspensionRequester::Allocation)
+            }
+        }
+    }
 }
 
 impl Arguments {
     fn build_request(&self) -> anyhow::Result<JobRequest> {
-        let file = match &self.job_file {
+        let mut file = match &self.job_file {
             Some(path) => JobFile::load(path)?,
             None => JobFile { groups: vec![self.build_group()], ..JobFile::default() },
         };
+        for group in &mut file.groups {
+            group.stream_count = self.stream_count.or(group.stream_count);
+            group.program_files.extend(self.program_files.iter().cloned());
+        }
         let space = self.space.clone().or_else(|| file.space.clone());
         ensure!(
             space.is_some() || !self.resume,
@@ -210,7 +259,12 @@ impl Arguments {
             .map(|argument| argument.split_once('=').map_or(&**argument, |(name, _)| name).into())
             .chain(file.groups.iter().flat_map(|group| group.environment.keys().cloned()))
             .collect();
-        Ok(JobRequest { spec, space_options, named_variables, may_resume: self.resume })
+        let resume_mode = match (self.resume, self.requeued) {
+            (false, _) => ResumeMode::Never,
+            (true, false) => ResumeMode::Always,
+            (true, true) => ResumeMode::AfterRequeue,
+        };
+        Ok(JobRequest { spec, space_options, named_variables, resume_mode })
     }
 
     fn build_group(&self) -> Group {
@@ -220,6 +274,8 @@ impl Arguments {
             command: self.command.clone(),
             environment: BTreeMap::new(),
             working_directory: ".".into(),
+            stream_count: None,
+            program_files: Vec::new(),
         }
     }
 }
@@ -248,23 +304,27 @@ async fn check_request(admin: &Admin, request: &JobRequest) -> anyhow::Result<Op
             space.name
         );
     }
-    if request.may_resume { find_job_to_resume(admin, request).await } else { Ok(None) }
+    match request.resume_mode {
+        ResumeMode::Never => Ok(None),
+        ResumeMode::Always | ResumeMode::AfterRequeue => find_job_to_resume(admin, request).await,
+    }
 }
 
 /// Returns the job of the space that runs the requested workers. Fails if the space has only others.
 async fn find_job_to_resume(
     admin: &Admin,
-    JobRequest { spec, named_variables, .. }: &JobRequest,
+    JobRequest { spec, named_variables, resume_mode, .. }: &JobRequest,
 ) -> anyhow::Result<Option<JobSummary>> {
     let mut result = Ok(None);
-    for job in admin.list_jobs().await?.into_iter().filter(|job| job.space == spec.space) {
+    for mut job in admin.list_jobs().await?.into_iter().filter(|job| job.space == spec.space) {
         let (id, mut stored) = (job.id, admin.get_job_spec(job.id).await?);
         let Some(conflict) = find_conflict(&stored, spec, named_variables) else {
             let updated = adopt_search_paths(stored.clone(), spec);
-            if updated != stored && matches!(job.state, JobState::Suspended | JobState::Failed) {
+            let is_stopped = matches!(job.state, JobState::Suspended | JobState::Failed);
+            if updated != stored && is_stopped && resume_mode.allows_resume(&job) {
                 store_spec(admin, &job, updated.clone()).await?;
                 print_notice!("tuplelog: job {id} now has the search paths of this command");
-                stored = updated;
+                (job, stored) = (admin.get_job(id).await?, updated);
             }
             let kept_settings = list_kept_job_settings(&stored, spec);
             if !kept_settings.is_empty() {
@@ -289,7 +349,7 @@ async fn start_job(
     global: &GlobalOptions,
     admin: &Admin,
     cluster_path: &Path,
-    spec: JobSpec,
+    JobRequest { spec, resume_mode, .. }: JobRequest,
     previous: Option<JobSummary>,
 ) -> anyhow::Result<(JobSummary, JobMonitor)> {
     let Some(mut job) = previous else {
@@ -300,9 +360,14 @@ async fn start_job(
     };
     let mut monitor = JobMonitor::new(global, admin, &job, BTreeSet::new());
     monitor.skip_existing_output();
-    if !matches!(job.state, JobState::Finished | JobState::Cancelled) {
-        job = admin.change_job(&job, JobChange::Resume).await?;
-        print_notice!("tuplelog: resumed job {} in space {:?}", job.id, job.space);
+    // An operator who suspends the job meanwhile changes its revision.
+    while resume_mode.allows_resume(&job) {
+        let revision = job.revision;
+        job = admin.change_job_at_revision(job.id, revision, JobChange::Resume).await?;
+        if job.state == JobState::Running || job.revision == revision {
+            print_notice!("tuplelog: resumed job {} in space {:?}", job.id, job.space);
+            break;
+        }
     }
     Ok((job, monitor))
 }

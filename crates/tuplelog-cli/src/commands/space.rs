@@ -6,10 +6,9 @@ use anyhow::ensure;
 use serde::Serialize;
 use serde_json::json;
 use tuplelog_admin::Admin;
-use tuplelog_protocol::control::{ControlRequest, JobChange};
+use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{JobId, SpaceId};
-use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState};
-use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::inspect::{ProcessFilter, ProcessState};
 use tuplelog_protocol::space::Space;
 use tuplelog_protocol::tuple::validate_name;
 
@@ -102,13 +101,13 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Inspect { name } => global.print_record(&inspect_space(&admin, name).await?)?,
         Arguments::Delete { name, force } => {
+            global.check_unlogged_change("space delete")?;
             let space = admin.find_space(&name).await?.id;
             if force {
-                stop_jobs(&admin, &name).await?;
+                admin.delete_space(space).await?;
             } else {
-                ensure_jobs_have_ended(&admin, &name).await?;
+                admin.request_control(ControlRequest::DeleteIdleSpace { space }).await?;
             }
-            admin.delete_space(space).await?;
             admin.wait_for_feed(report_pending_shards).await?;
             global.print_report(&json!({ "deleted": name }), &format!("deleted space {name:?}"))?;
         }
@@ -155,28 +154,4 @@ async fn inspect_space(admin: &Admin, name: String) -> anyhow::Result<SpaceDetai
         finished_count: processes.iter().filter(|row| row.state == ProcessState::Finished).count(),
         jobs: jobs.iter().filter(|job| job.space == space.name).map(|job| job.id).collect(),
     })
-}
-
-async fn ensure_jobs_have_ended(admin: &Admin, space: &str) -> anyhow::Result<()> {
-    for job in admin.list_jobs().await?.iter().filter(|job| !has_ended(job)) {
-        ensure!(
-            job.space != space,
-            "job {} in space {space:?} is running or can be resumed; cancel it, or pass --force",
-            job.id
-        );
-    }
-    Ok(())
-}
-
-fn has_ended(job: &JobSummary) -> bool {
-    matches!(job.state, JobState::Finished | JobState::Cancelled)
-}
-
-async fn stop_jobs(admin: &Admin, space: &str) -> anyhow::Result<()> {
-    let mut jobs = admin.list_jobs().await?;
-    jobs.retain(|job| job.space == space);
-    for job in jobs.iter().filter(|job| !has_ended(job)) {
-        admin.change_job(job, JobChange::Cancel).await?;
-    }
-    Ok(())
 }

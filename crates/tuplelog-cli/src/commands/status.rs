@@ -96,7 +96,7 @@ impl Overview {
         });
         let sections = [
             Some(self.format_summary()),
-            format_section("Resumed jobs that wait for replays", &activity.held_jobs),
+            format_section("Replay barriers", &activity.replay_barriers),
             format_section("Recoveries in progress", &activity.recoveries),
             format_section("Slow recoveries", &activity.slow_recoveries),
             format_section("Servers", &status.servers),

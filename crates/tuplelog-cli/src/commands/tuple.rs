@@ -1,10 +1,12 @@
 //! `tuplelog tuple`. Each put, take or read is a short logical process of its own.
 
+use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use rustix::io::Errno;
 use serde_json::json;
 use tuplelog::{AsyncProcess, OpenOptions};
 use tuplelog_admin::{Admin, AdminError};
@@ -89,6 +91,7 @@ pub struct MatchArguments {
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments {
         Arguments::Put { space, fields } => {
+            global.check_unlogged_change("tuple put")?;
             let tuple = Tuple(fields);
             tuple.validate()?;
             let mut process = space.open_process(global).await?;
@@ -99,7 +102,10 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 .context("the tuple was put, but its process was not finished")?;
             global.print_report(&convert_to_json(&tuple), &tuple.to_string())?;
         }
-        Arguments::Take(arguments) => return match_tuple(global, arguments, Access::Take).await,
+        Arguments::Take(arguments) => {
+            global.check_unlogged_change("tuple take")?;
+            return match_tuple(global, arguments, Access::Take).await;
+        }
         Arguments::Read(arguments) => return match_tuple(global, arguments, Access::Read).await,
         Arguments::List { space, fields, limit } => {
             list_tuples(global, &space.space, fields, limit).await?
@@ -162,18 +168,20 @@ async fn match_tuple(
     let remaining = timeout.saturating_sub(start_time.elapsed()).min(MAX_TIMEOUT);
     let mut stop_signal = None;
     let stop = async { stop_signal = Some(signals.receive_signal().await) };
-    let tuple = process.match_until(template, access, remaining, stop).await?;
+    let name = process.name().to_owned();
+    // Until its `finish`, the log of the process has the result.
+    let advice = format!(
+        "`tuplelog process history {name}` prints the result, and `tuplelog process finish {name}` \
+         then frees it"
+    );
+    let tuple = (process.match_until(template, access, remaining, stop).await)
+        .map_err(|cause| anyhow!("{cause}; the call may have matched: {advice}"))?;
     let exit_code = match (tuple, stop_signal) {
         (Some(tuple), _) => {
-            global.print_report(&convert_to_json(&tuple), &format_contents(&tuple)).map_err(
-                |cause| {
-                    // This is no `io::Error`, so that a broken pipe is reported too.
-                    anyhow!(
-                        "cannot print the tuple: {cause}; `tuplelog process history {}` has it",
-                        process.name()
-                    )
-                },
-            )?;
+            (global.print_report(&convert_to_json(&tuple), &format_contents(&tuple)))
+                .and_then(|()| sync_output())
+                // This is no `io::Error`, so that a broken pipe is reported too.
+                .map_err(|cause| anyhow!("cannot print the tuple: {cause}; {advice}"))?;
             ExitCode::SUCCESS
         }
         (None, Some(signal)) => get_exit_code(signal),
@@ -182,8 +190,22 @@ async fn match_tuple(
             ExitCode::from(NO_MATCH_EXIT_CODE)
         }
     };
-    process.finish().await?;
+    // The result has been delivered, so a failure status would make a script discard it.
+    if let Err(cause) = process.finish().await {
+        print_notice!(
+            "tuplelog: {cause}; `tuplelog process finish {name}` frees the log of this call"
+        );
+    }
     Ok(exit_code)
+}
+
+/// A file system may report a failed write only now, and the `finish` frees the only other copy.
+fn sync_output() -> io::Result<()> {
+    match rustix::fs::fdatasync(io::stdout()) {
+        // It is a pipe, a socket or a terminal.
+        Err(Errno::INVAL | Errno::ROFS) => Ok(()),
+        result => Ok(result?),
+    }
 }
 
 /// Returns `None`, which matches every tuple, if `fields` is empty.

@@ -123,7 +123,7 @@ fn disable_new_system_calls() -> io::Result<()> {
 
 #[test]
 fn job_runs_and_restarts_without_the_system_calls_of_recent_kernels() {
-    let mut command = build_command("run -- sh -c");
+    let mut command = build_command("run --stream-count 0 -- sh -c");
     command.arg("echo $TUPLELOG_ASSIGNMENT; test $TUPLELOG_ASSIGNMENT = 1:2");
     // SAFETY: the function makes only system calls.
     unsafe { command.pre_exec(disable_new_system_calls) };
@@ -135,7 +135,7 @@ fn job_runs_and_restarts_without_the_system_calls_of_recent_kernels() {
 
 #[test]
 fn job_ends_under_a_launcher_that_ignores_sigchld() {
-    let mut command = build_command("run -- true");
+    let mut command = build_command("run --stream-count 0 -- true");
     // SAFETY: the closure makes only a system call, which installs no handler.
     unsafe {
         command.pre_exec(|| {
@@ -179,7 +179,8 @@ fn faults_of_the_machine_are_reported_apart_from_those_of_the_command() {
     cluster.0.stop_node("agent-0").unwrap();
     let directory = cluster.0.directory().to_owned();
     let submit_job = |arguments: &str, working_directory: &Path| {
-        let mut command = cluster.build_command(&format!("run --detach --space {arguments}"));
+        let mut command =
+            cluster.build_command(&format!("run --stream-count 0 --detach --space {arguments}"));
         Background::spawn(command.current_dir(working_directory)).expect_exit(0);
     };
     submit_job("program -- ./no-such-program", &directory);
@@ -206,7 +207,7 @@ fn full_data_directory_is_a_fault_of_the_machine() {
     // Reading the link never ends, so it must be gone before the cluster stops.
     let _link = tempfile::TempPath::try_from_path(record_path).unwrap();
 
-    cluster.get_json("run --detach --space test -- true");
+    cluster.get_json("run --stream-count 0 --detach --space test -- true");
 
     let cause = wait_until("it fails", || get_last_failure(&cluster.0.cluster_file(), "test"));
     assert!(

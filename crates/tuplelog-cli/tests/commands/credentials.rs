@@ -65,5 +65,5 @@ fn agent_that_starts_before_the_servers_after_a_renewal_waits_for_them() {
     });
     assert!(cluster.0.is_node_running("agent-0").unwrap());
     cluster.0.start_stopped_nodes().unwrap();
-    cluster.expect_exit("run -- true", 0);
+    cluster.expect_exit("run --stream-count 0 -- true", 0);
 }

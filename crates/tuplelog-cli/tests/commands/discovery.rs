@@ -259,8 +259,12 @@ fn worker_recovers_while_the_only_seed_is_down() {
     let script = r#"cd "$1"
         if mkdir started; then until [ -e crash ]; do sleep 0.05; done; exit 1; fi
         "$0" tuple put item && "$0" job list && touch recovered"#;
-    let mut run =
-        build_machine_command(parent, "operator", "client", "run --detach --space test -- sh -c");
+    let mut run = build_machine_command(
+        parent,
+        "operator",
+        "client",
+        "run --stream-count 0 --detach --space test -- sh -c",
+    );
     expect_exit(run.args([script, EXECUTABLE]).arg(parent).output().unwrap(), 0);
     wait_until("the worker runs", || parent.join("started").exists().then_some(()));
 

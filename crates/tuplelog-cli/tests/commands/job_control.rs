@@ -81,7 +81,7 @@ fn job_with_more_variables_than_a_server_decodes_is_refused() {
     let path = directory.path().join("job.toml");
     let format_group = |index| format!("[[group]]\nname = 'g{index}'\ncommand = ['true']\n");
     std::fs::write(&path, String::from_iter((0..3200).map(format_group))).unwrap();
-    let mut command = cluster.build_command("run --env V*");
+    let mut command = cluster.build_command("run --stream-count 0 --env V*");
     command.arg(&path).envs((0..200).map(|index| (format!("V{index}"), "")));
 
     assert!(Background::spawn(&mut command).expect_exit(1).1.contains("limit"));

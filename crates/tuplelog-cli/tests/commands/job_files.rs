@@ -29,7 +29,8 @@ fn job_file_with_crlf_and_a_byte_order_mark_sets_groups_and_space() {
     let cluster = TestCluster::start(1);
     let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
 
-    let (stdout, _) = expect_exit(run_job_file(cluster.build_command("run"), &text), 0);
+    let (stdout, _) =
+        expect_exit(run_job_file(cluster.build_command("run --stream-count 0"), &text), 0);
 
     let mut lines: Vec<&str> = stdout.lines().collect();
     lines.sort_unstable();

@@ -102,7 +102,8 @@ fn sigint_detaches_and_the_job_continues() {
 fn names_and_arguments_stay_text() {
     let cluster = TestCluster::start(1);
     let directory = cluster.0.directory().join("nested/output");
-    let mut command = cluster.build_command("run --space ../s --name ../w --output-dir");
+    let mut command =
+        cluster.build_command("run --stream-count 0 --space ../s --name ../w --output-dir");
     command.arg(&directory).args(["--", "printf", "%s", "$HOME; `id`"]);
 
     let (stdout, _) = expect_exit(command.output().unwrap(), 0);
@@ -115,7 +116,8 @@ fn names_and_arguments_stay_text() {
 fn workers_get_the_search_paths_and_the_selected_variables_of_run() {
     let cluster = TestCluster::start(1);
     let print_variables = |options: &str| {
-        let mut command = cluster.build_command(&format!("run {options} -- sh -c"));
+        let mut command =
+            cluster.build_command(&format!("run --stream-count 0 {options} -- sh -c"));
         command.arg("echo $PYTHONPATH,$MODEL_A,$MODEL_B,$DEPTH,$TUPLELOG_RANK");
         command.envs([("PYTHONPATH", "p"), ("MODEL_A", "a"), ("MODEL_B", "b"), ("DEPTH", "d")]);
         expect_exit(command.env("TUPLELOG_RANK", "9").output().unwrap(), 0).0

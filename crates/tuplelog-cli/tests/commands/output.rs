@@ -20,7 +20,7 @@ fn jobs_with_one_output_directory_show_only_their_own_output() {
     let directory = cluster.0.directory().join("shared");
 
     for space in ["first", "second"] {
-        let command = cluster.build_command(&format!("run --space {space}"));
+        let command = cluster.build_command(&format!("run --stream-count 0 --space {space}"));
         let (stdout, stderr) = spawn_echo(command, &directory, space).expect_exit(0);
         assert_eq!(stdout, format!("[worker-0] {space}\n"));
         assert_eq!(stderr.contains("shared/second/"), space == "second", "{stderr}");
@@ -34,8 +34,12 @@ fn jobs_with_one_output_directory_show_only_their_own_output() {
 #[test]
 fn concurrent_clusters_with_one_output_directory_show_only_their_own_output() {
     let directory = tempfile::tempdir().unwrap();
-    let jobs = ["first", "second"]
-        .map(|text| (text, spawn_echo(build_command("run --space same"), directory.path(), text)));
+    let jobs = ["first", "second"].map(|text| {
+        (
+            text,
+            spawn_echo(build_command("run --stream-count 0 --space same"), directory.path(), text),
+        )
+    });
 
     for (text, job) in jobs {
         assert_eq!(job.expect_exit(0).0, format!("[worker-0] {text}\n"));
@@ -48,7 +52,8 @@ fn output_of_an_earlier_release_is_neither_shown_nor_changed() {
     let path = directory.path().join("worker-0.1.log");
     fs::write(&path, "old\n").unwrap();
 
-    let (stdout, _) = spawn_echo(build_command("run"), directory.path(), "new").expect_exit(0);
+    let (stdout, _) =
+        spawn_echo(build_command("run --stream-count 0"), directory.path(), "new").expect_exit(0);
 
     assert_eq!(stdout, "[worker-0] new\n");
     assert_eq!(fs::read_to_string(path).unwrap(), "old\n");
@@ -63,7 +68,7 @@ fn job_finishes_while_the_streams_of_the_agent_and_of_run_are_on_a_full_disk() {
     std::os::unix::fs::symlink("/dev/full", &log_path).unwrap();
     cluster.0.start_stopped_nodes().unwrap();
 
-    let mut command = cluster.build_command("run --space test -- seq 100000");
+    let mut command = cluster.build_command("run --stream-count 0 --space test -- seq 100000");
     let open_full_disk = || File::options().write(true).open("/dev/full").unwrap();
     Background::spawn(command.stdout(open_full_disk()).stderr(open_full_disk())).expect_exit(0);
 
@@ -74,7 +79,7 @@ fn job_finishes_while_the_streams_of_the_agent_and_of_run_are_on_a_full_disk() {
 #[test]
 fn worker_continues_while_its_output_file_cannot_grow_and_the_gap_is_marked() {
     let cluster = TestCluster::start(1);
-    let mut command = cluster.build_command("run --space test -- sh -ec");
+    let mut command = cluster.build_command("run --stream-count 0 --space test -- sh -ec");
     command.current_dir(cluster.0.directory()).arg(
         "wait_for_file() { until test -e $1; do sleep 0.05; done; }
         echo $PPID; wait_for_file full; seq 100000; touch printed; wait_for_file freed; echo end",
@@ -99,7 +104,7 @@ fn worker_continues_while_its_output_file_cannot_grow_and_the_gap_is_marked() {
 #[test]
 fn lines_after_a_truncation_of_the_output_file_are_shown() {
     let directory = tempfile::tempdir().unwrap();
-    let mut command = build_command("run --output-dir . -- sh -c");
+    let mut command = build_command("run --stream-count 0 --output-dir . -- sh -c");
     let script =
         "echo before the truncation; while test ! -e stop; do sleep 0.05; done; echo after";
     let mut job = Background::spawn(command.arg(script).current_dir(&directory));
@@ -177,7 +182,8 @@ fn output_directory_that_another_user_created_first_is_refused() {
     fs::create_dir(&directory).unwrap();
     std::os::unix::fs::chown(&directory, Some(12345), None).unwrap();
 
-    let (_, stderr) = spawn_echo(build_command("run"), &directory, "text").expect_exit(1);
+    let (_, stderr) =
+        spawn_echo(build_command("run --stream-count 0"), &directory, "text").expect_exit(1);
 
     assert!(stderr.contains("belongs to user id 12345"), "{stderr}");
 }

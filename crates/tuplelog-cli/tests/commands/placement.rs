@@ -61,7 +61,8 @@ fn program_that_only_one_agent_has_runs_there_even_with_a_limit_of_one_failure()
     std::fs::create_dir(&program_directory).unwrap();
     symlink("/bin/sh", program_directory.join("model")).unwrap();
 
-    let mut command = cluster.build_command("run -n 20 --max-failures 1 -- model -c true");
+    let mut command =
+        cluster.build_command("run --stream-count 0 -n 20 --max-failures 1 -- model -c true");
 
     Background::spawn(command.env_remove("PATH")).expect_exit(0);
     assert_agent(&cluster, "third", "active", 0);
@@ -70,7 +71,7 @@ fn program_that_only_one_agent_has_runs_there_even_with_a_limit_of_one_failure()
 #[test]
 fn command_that_fails_on_every_agent_fails_the_job_and_quarantines_none() {
     let cluster = TestCluster::start(3);
-    let mut command = cluster.build_command("run -- sh -c");
+    let mut command = cluster.build_command("run --stream-count 0 -- sh -c");
 
     let (stdout, stderr) = Background::spawn(command.arg("echo started; exit 3")).expect_exit(1);
 

@@ -101,7 +101,7 @@ fn old_program_finishes_a_job_after_a_changed_one_has_diverged() {
     fixture.wait_for_file("opened-0-8");
     wait_until("status names the awaited process", || {
         let status = cluster.get_json("status");
-        (status["held_jobs"][0]["awaited_processes"] == json!(["worker-1"])).then_some(())
+        (status["replay_barriers"][0]["awaited_streams"] == json!(["worker-1"])).then_some(())
     });
     fixture.write_file("start-1", "");
     assert!(fixture.attach_job(1).1.contains("worker-1"));
@@ -303,10 +303,14 @@ fn job_resumes_with_the_programs_of_a_new_search_path() {
         symlink(program, fixture.get_path(environment).join("model")).unwrap();
     }
     for space in ["first", "second"] {
-        run_command("old", &format!("run --space {space} --max-failures 1 -- model"), 1);
+        run_command(
+            "old",
+            &format!("run --space {space} --stream-count 0 --max-failures 1 -- model"),
+            1,
+        );
     }
 
-    run_command("new", "run --resume --space first --max-failures 1 -- model", 0);
+    run_command("new", "run --resume --space first --stream-count 0 --max-failures 1 -- model", 0);
 
     assert!(run_command("new", "job update second", 1).1.contains("nothing to update"));
     assert!(run_command("new", "job update second --group x --standby", 1).1.contains("worker"));
@@ -432,7 +436,7 @@ fn standby_counts_retention_from_a_checkpoint_that_committed_after_its_gather() 
     // This stands for a commit of the original that was delayed. Nothing restores the checkpoint.
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let admin = Admin::connect(&cluster.0.cluster_file()).unwrap();
-        let opened = admin.describe_process("test", "worker-0").await.unwrap();
+        let opened = admin.describe_process("test", "worker-0", 0).await.unwrap();
         let id = CheckpointId { incarnation: opened.incarnation, counter: 1 };
         let manifest = CheckpointManifest {
             mark: CheckpointMark { id, sequence: Sequence(7) },

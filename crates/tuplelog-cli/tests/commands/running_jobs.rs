@@ -65,7 +65,7 @@ fn retention_rate_counts_tuples_that_go_to_a_waiting_take() {
 fn run_shows_a_progress_bar_before_its_newline_and_then_the_whole_line() {
     let cluster = TestCluster::start(1);
     let script = r"printf '\r10\r20'; until [ -e end ]; do sleep 0.1; done; echo ' done'";
-    let mut command = cluster.build_command("run -- sh -c");
+    let mut command = cluster.build_command("run --stream-count 0 -- sh -c");
     let mut job = Background::spawn(command.arg(script).current_dir(cluster.0.directory()));
 
     assert_eq!(job.read_line(), "[worker-0] 20\n");

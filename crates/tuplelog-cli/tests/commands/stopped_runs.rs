@@ -88,8 +88,8 @@ fn restored_job_writes_its_output_to_the_restored_directory_or_to_that_of_an_upd
 #[test]
 fn job_logs_prints_the_newest_output_of_a_space_while_the_cluster_is_stopped() {
     let cluster = TestCluster::start(1);
-    cluster.expect_exit("run --space test --name first -- echo old", 0);
-    cluster.expect_exit("run --space test --name second -- echo new", 0);
+    cluster.expect_exit("run --stream-count 0 --space test --name first -- echo old", 0);
+    cluster.expect_exit("run --stream-count 0 --space test --name second -- echo new", 0);
     cluster.0.stop().unwrap();
 
     let (output, notice) = cluster.expect_exit("job logs test", 0);

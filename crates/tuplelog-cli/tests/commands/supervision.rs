@@ -90,7 +90,8 @@ fn job_continues_after_the_whole_cluster_is_stopped_and_started() {
 fn worker_that_exits_with_code_0_when_its_agent_stops_is_not_finished() {
     let mut cluster = TestCluster::start(1);
     let script = "trap 'exit 0' TERM; echo started; sleep 600 & wait";
-    let mut job = Background::spawn(cluster.build_command("run -- sh -c").arg(script));
+    let mut job =
+        Background::spawn(cluster.build_command("run --stream-count 0 -- sh -c").arg(script));
     assert_eq!(job.read_line(), "[worker-0] started\n");
 
     cluster.0.stop_node("agent-0").unwrap();
@@ -103,7 +104,7 @@ fn worker_that_exits_with_code_0_when_its_agent_stops_is_not_finished() {
 fn agent_that_is_killed_while_it_starts_workers_leaves_none_unrecorded() {
     let mut cluster = TestCluster::start(1);
     let pid_path = cluster.0.directory().join("pids");
-    let mut command = cluster.build_command("run --detach -n 100 -- sh -c");
+    let mut command = cluster.build_command("run --stream-count 0 --detach -n 100 -- sh -c");
     command.arg("echo $$ >> $0; exec sleep 600").arg(&pid_path);
     expect_exit(command.output().unwrap(), 0);
     let read_pids = || -> BTreeSet<u32> {
