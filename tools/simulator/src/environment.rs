@@ -15,6 +15,7 @@ use tuplelog_router::{Endpoint, Transmit};
 use tuplelog_session::AgentEvent;
 
 use crate::checkpoint_store::StoreEvent;
+use crate::execution::OutputSync;
 use crate::lasting_faults::LastingFault;
 use crate::replica_states::ReplicaStates;
 use crate::scenario::Scenario;
@@ -33,7 +34,7 @@ const PACKET_HEADER_BYTES: u64 = 60;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Node {
     Server(usize),
-    /// One execution of a worker. Each has its own index.
+    /// One execution of a stream. Each has its own index, and so its own pauses and links.
     Worker(usize),
     Agent(usize),
     Operator,
@@ -99,8 +100,13 @@ pub(crate) enum Event {
         boot_count: u32,
         event: EndpointEvent,
     },
+    /// The command of a worker exits, or its shim kills it.
+    EndWorker(ExitCause),
+    OutputSynced(OutputSync),
+    /// The connection of this execution to the checkpoint store has closed.
+    StreamClosed(usize),
     WorkerExit {
-        execution: usize,
+        worker_id: usize,
         cause: ExitCause,
     },
     /// A worker tells its agent that it reaches no server.

@@ -1,7 +1,8 @@
 //! Checks how a process ends.
 //!
-//! A `finish` may commit without an answer. Others then learn of it from `AlreadyFinished`, so that
-//! error has to be as sound as the answer: only the newest incarnation finishes a process.
+//! An external process asks to finish with `finish`, and a worker by exiting with 0 after the `finish` of
+//! every stream. That may commit without an answer. Others then learn of it from `AlreadyFinished`,
+//! so that error has to be as sound as the answer: only the newest incarnation finishes a process.
 
 use tuplelog_protocol::ids::Incarnation;
 
@@ -11,8 +12,8 @@ use crate::{Violation, ensure};
 #[derive(Default)]
 pub(crate) struct FinishHistory {
     newest_opened: Incarnation,
-    /// The newest incarnation that has called `finish`, or 0.
-    newest_caller: Incarnation,
+    /// The newest incarnation that has asked to finish, or 0.
+    newest_requester: Incarnation,
     is_finished: bool,
 }
 
@@ -22,17 +23,17 @@ impl FinishHistory {
         self.is_finished
     }
 
-    pub fn is_called(&self) -> bool {
-        self.newest_caller > Incarnation(0)
+    pub fn is_requested(&self) -> bool {
+        self.newest_requester > Incarnation(0)
     }
 
     pub fn record_open(&mut self, incarnation: Incarnation) -> Result<(), Violation> {
         self.newest_opened = incarnation.max(self.newest_opened);
-        self.check_caller_is_newest()
+        self.check_requester_is_newest()
     }
 
-    pub fn record_call(&mut self, incarnation: Incarnation) {
-        self.newest_caller = incarnation.max(self.newest_caller);
+    pub fn record_request(&mut self, incarnation: Incarnation) {
+        self.newest_requester = incarnation.max(self.newest_requester);
     }
 
     pub fn record_acknowledgement(&mut self, incarnation: Incarnation) -> Result<(), Violation> {
@@ -48,17 +49,17 @@ impl FinishHistory {
     /// `incarnation` is that of the refused execution, or 0 if its open has not committed.
     pub fn record_refusal(&mut self, incarnation: Incarnation) -> Result<(), Violation> {
         ensure!(
-            incarnation < self.newest_caller,
-            "incarnation {incarnation} got `AlreadyFinished`, and no later one has called `finish`"
+            incarnation < self.newest_requester,
+            "incarnation {incarnation} got `AlreadyFinished`, and no later one has asked to finish"
         );
         self.is_finished = true;
-        self.check_caller_is_newest()
+        self.check_requester_is_newest()
     }
 
-    fn check_caller_is_newest(&self) -> Result<(), Violation> {
+    fn check_requester_is_newest(&self) -> Result<(), Violation> {
         ensure!(
-            !self.is_finished || self.newest_caller >= self.newest_opened,
-            "R10: a process has finished, and its incarnation {} has not called `finish`",
+            !self.is_finished || self.newest_requester >= self.newest_opened,
+            "R10: a process has finished, and its incarnation {} has not asked to finish",
             self.newest_opened
         );
         Ok(())
@@ -73,7 +74,7 @@ mod tests {
     fn call_finish() -> FinishHistory {
         let mut history = FinishHistory::default();
         history.record_open(Incarnation(1)).unwrap();
-        history.record_call(Incarnation(1));
+        history.record_request(Incarnation(1));
         history
     }
 

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::environment::Environment;
 use crate::program::{format_process_name, list_tuples};
+use crate::script::Script;
 use crate::{Violation, ensure};
 
 const MACHINE_NAME: &str = "simulated";
@@ -55,10 +56,15 @@ impl History {
         entries.push(Entry { time_ns, event });
     }
 
-    pub fn record_start(&mut self, now: Instant, execution: usize, process_index: usize) {
-        let process = format_process_name(process_index);
+    pub fn record_start(&mut self, now: Instant, execution: usize, script: &Script) {
+        let process = format_process_name(script.streams[script.stream_index]);
         self.files.insert(execution, Vec::new());
         self.record_event(now, execution, Event::Start { process, machine: MACHINE_NAME.into() });
+        if script.has_siblings() {
+            let worker = format_process_name(script.streams[0]);
+            let event = Event::Stream { worker, stream_count: script.streams.len() as u32 };
+            self.record_event(now, execution, event);
+        }
     }
 
     /// Returns the first violation so far. Processes must have finished only if `is_complete`.

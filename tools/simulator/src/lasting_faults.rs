@@ -8,7 +8,6 @@ use tuplelog_protocol::cluster::Member;
 
 use crate::disk_faults::SETTLING_TIME;
 use crate::environment::Node;
-use crate::submitter::Submitter;
 use crate::supervision::LinkFault;
 use crate::world::World;
 use crate::{Violation, ensure};
@@ -164,14 +163,6 @@ impl World {
         let fault = self.inject_lasting_fault(kind);
         let mut progress = (self.job.count_completed_calls(), self.environment.now);
         while let Some(job) = self.describe_running_job() {
-            // With peer checkpoints turned off, a worker has no socket through which its agent could
-            // confirm its `finish`. It is left to wait, because it may have results to write.
-            if kind == LastingFaultKind::IsolatedWorkers
-                && self.environment.scenario.peer_checkpoint_period.is_none()
-                && self.submitter.as_ref().is_some_and(Submitter::have_processes_finished)
-            {
-                break;
-            }
             let (call_count, now) = (self.job.count_completed_calls(), self.environment.now);
             if call_count > progress.0 {
                 progress = (call_count, now);

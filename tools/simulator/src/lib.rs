@@ -15,6 +15,7 @@ mod collective;
 mod disk;
 mod disk_faults;
 mod environment;
+mod execution;
 mod faults;
 mod finish;
 mod history;

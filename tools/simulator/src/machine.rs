@@ -1,6 +1,7 @@
 //! A worker machine: the production agent, with a model of its runtime, its records and its shims.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Instant;
 
 use tuplelog_agent::core::{Action, Agent, StopSignal};
@@ -16,11 +17,17 @@ use crate::{Violation, ensure};
 struct Record {
     worker: AssignmentId,
     placement_token: u64,
-    /// `None` if the worker could not start.
-    execution: Option<usize>,
+    /// Its id and those of its other streams. It is empty if the worker could not start.
+    executions: Range<usize>,
     exit: Option<ExitCause>,
     /// Whether the running agent has been told of `exit`.
     is_exit_delivered: bool,
+}
+
+impl Record {
+    fn get_worker_id(&self) -> Option<usize> {
+        self.executions.clone().next()
+    }
 }
 
 pub(crate) struct Machine {
@@ -70,7 +77,7 @@ impl Machine {
 
     /// Lists the agent and its workers.
     pub fn list_nodes(&self) -> impl Iterator<Item = Node> {
-        let executions = self.records.values().filter_map(|record| record.execution);
+        let executions = self.records.values().flat_map(|record| record.executions.clone());
         executions.map(Node::Worker).chain([Node::Agent(self.index)])
     }
 
@@ -105,8 +112,8 @@ impl Machine {
         self.agent.take()?;
         self.store.take()?.stop(environment);
         self.start_at = restart_at;
-        for execution in self.records.values().filter_map(|record| record.execution) {
-            job.end_execution(environment, execution, ExitCause::Unknown);
+        for worker_id in self.records.values().filter_map(Record::get_worker_id) {
+            job.end_worker(environment, worker_id, ExitCause::Unknown);
         }
         for (_, record) in self.records.extract_if(.., |_, _| environment.random.u8(..4) == 0) {
             job.supervision.record_lost_record(record.worker);
@@ -132,11 +139,15 @@ impl Machine {
                 Some(store) => store.handle_event(environment, *event),
                 None => refuse_connection(environment, &event),
             },
-            (Event::WorkerExit { execution, cause }, _) => {
+            (Event::WorkerExit { worker_id, cause }, _) => {
                 let mut records = self.records.values_mut();
-                if let Some(record) = records.find(|record| record.execution == Some(execution)) {
+                if let Some(record) =
+                    records.find(|record| record.get_worker_id() == Some(worker_id))
+                {
                     record.exit = Some(cause);
                 }
+            }
+            (Event::StreamClosed(execution), _) => {
                 self.store.iter_mut().for_each(|store| store.handle_worker_exit(now, execution));
             }
             (Event::WorkerIsolated(worker), Some(agent)) => {
@@ -213,12 +224,12 @@ impl Machine {
             Action::Signal(worker, signal) => {
                 let record = &self.records[&worker.process];
                 ensure!(record.worker == worker, "worker {worker} was signaled after its exit");
-                if let Some(execution) = record.execution {
+                if let Some(worker_id) = record.get_worker_id() {
                     if !self.agent.as_ref().is_some_and(Agent::is_stopping) {
-                        job.supervision.check_replacement(environment, execution)?;
+                        job.supervision.check_replacement(environment, worker_id)?;
                     }
                     let cause = if signal == StopSignal::Kill { SIGKILL } else { SIGTERM };
-                    job.end_execution(environment, execution, cause);
+                    job.end_worker(environment, worker_id, cause);
                 }
             }
             Action::RemoveRecord(process) => self.remove_record(process)?,
@@ -245,14 +256,20 @@ impl Machine {
         let worker = assignment.get_id();
         self.remove_record(worker.process)?;
         let is_broken = environment.is_faulty && environment.now < self.broken_until;
-        let execution = (!is_broken).then(|| job.start_assigned_execution(environment, assignment));
-        environment.worker_machines.extend(execution.map(|execution| (execution, self.index)));
-        job.supervision.record_start(assignment, self.index, execution)?;
+        let executions = if is_broken {
+            0..0
+        } else {
+            let worker_id =
+                job.start_worker(environment, assignment.name.clone(), Some(assignment));
+            worker_id..job.execution_count + 1
+        };
+        environment.worker_machines.extend(executions.clone().map(|index| (index, self.index)));
+        job.supervision.record_start(assignment, self.index, executions.clone())?;
         let exit = is_broken.then(|| ExitCause::MachineFault("stale file handle".into()));
         let record = Record {
             worker,
             placement_token: assignment.placement_token,
-            execution,
+            executions,
             exit,
             is_exit_delivered: false,
         };

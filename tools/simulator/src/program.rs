@@ -27,6 +27,7 @@ use crate::script::{BALLAST_BYTES, BALLAST_TAG, Label, RESIDENT_TAG, Script, Ste
 const CHUNK_THRESHOLD_BYTES: u32 = 512;
 pub(crate) const SPACE_NAME: &str = "simulation";
 pub(crate) const GROUP_NAME: &str = "process";
+pub(crate) const COMMAND_GROUP_NAME: &str = "command";
 
 /// How the code of an execution differs from the original.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,7 +50,7 @@ pub(crate) struct Program {
     taken_count: u64,
     /// The value to put for the counter.
     next_counter: i64,
-    result_hash: u64,
+    pub result_hash: u64,
     /// The outputs of the calls that the current collective has completed.
     #[serde(skip)]
     collective_outputs: Vec<CallOutput>,
@@ -97,7 +98,7 @@ fn generate_payload(random: &mut Rng, scenario: &Scenario) -> Bytes {
     let is_large = scenario.has_large_values && random.u8(..50) == 0;
     let length =
         if is_large { CHUNK_BYTES + 100 } else { choose(random, [8, 8, 100, 400, 600, 5000]) };
-    generate_bytes(random, length)
+    generate_bytes(random, length.min(scenario.workload.max_payload_bytes.unwrap_or(length)))
 }
 
 fn generate_bytes(random: &mut Rng, length: usize) -> Bytes {
@@ -150,11 +151,12 @@ impl Program {
             Step::PutCounter => Call::Put(vec![tuple!["counter", self.next_counter]]),
             Step::Record => Call::Record(Value::Int(entropy)),
             Step::PollSuspension => Call::IsSuspendRequested,
-            Step::Spawn(index) => Call::Spawn {
-                name: format_process_name(index),
+            Step::Spawn { process_index, stream_count } => Call::Spawn {
+                name: format_process_name(process_index),
                 command: vec!["child".into()],
-                stream_count: 1,
+                stream_count,
             },
+            Step::Local(step) => unreachable!("{step:?} is no call"),
             Step::Collective { collective, has_mismatch } => {
                 match evaluate_collective(
                     &self.bind_operand(&collective),
@@ -167,6 +169,19 @@ impl Program {
             }
             Step::Finish => Call::Finish,
         }
+    }
+
+    /// Returns whether the `finish` of `script` has returned.
+    pub fn has_ended(&self, script: &Script) -> bool {
+        self.step_index == script.steps.len()
+    }
+
+    pub fn absorb_message(&mut self, hash: u64) {
+        self.result_hash = xxh3_64_with_seed(&hash.to_le_bytes(), self.result_hash);
+    }
+
+    pub fn complete_local_step(&mut self) {
+        self.step_index += 1;
     }
 
     pub fn is_changed(&self) -> bool {

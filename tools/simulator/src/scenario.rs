@@ -1,6 +1,7 @@
 //! The parameters of one run. Each seed enables its own subset of the faults, because some bugs
 //! show only when other faults do not mask them.
 
+use std::iter::repeat_with;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -31,11 +32,14 @@ pub enum ScenarioClass {
     /// The clusters and faults of `Protocol`, with values of several chunks, a quota that a few of them
     /// fill, and a memory limit.
     Limits,
+    /// The clusters and faults of `Features`, with workers of several streams, and plain commands.
+    Streams,
 }
 
 impl ScenarioClass {
     /// Every class, in the order of their seeds.
-    pub const ALL: [Self; 4] = [Self::Protocol, Self::Features, Self::Stability, Self::Limits];
+    pub const ALL: [Self; 5] =
+        [Self::Protocol, Self::Features, Self::Stability, Self::Limits, Self::Streams];
     const SEED_COUNT: u64 = 1_000_000_000;
 
     /// Returns the first seed of the class.
@@ -68,6 +72,10 @@ pub(crate) struct Workload {
     pub has_deep_shard: bool,
     /// Whether workers are often killed in a put of several chunked tuples, of which others have taken one.
     pub has_interrupted_puts: bool,
+    /// The number of workers that declare no stream.
+    pub command_count: u32,
+    /// Keeps a round within a small retention limit, since streams checkpoint only between rounds.
+    pub max_payload_bytes: Option<usize>,
 }
 
 /// The parameters of one run.
@@ -90,6 +98,7 @@ pub struct Scenario {
     /// How and when the job is ended early. Only a job that agents run can be.
     pub(crate) abort: Option<(Abort, Duration)>,
     pub(crate) worker_count: u32,
+    pub(crate) stream_count: u32,
     pub(crate) round_count: u32,
     pub(crate) workload: Workload,
     /// Replaces the faults and the scripts of the other classes.
@@ -128,7 +137,31 @@ impl Scenario {
             ScenarioClass::Features => Self::draw_small_cluster(seed, random).add_features(random),
             ScenarioClass::Stability => Self::draw_large_cluster(seed, random),
             ScenarioClass::Limits => Self::draw_small_cluster(seed, random).add_limits(random),
+            ScenarioClass::Streams => repeat_with(|| Self::draw_small_cluster(seed, random))
+                .find(|scenario| scenario.agent_count > 0)
+                .expect("the iterator has no end")
+                .add_features(random)
+                .add_streams(random),
         }
+    }
+
+    fn add_streams(mut self, random: &mut Rng) -> Self {
+        self.worker_count = self.worker_count.min(3);
+        self.stream_count = random.u32(2..=4);
+        self.uses_standbys = false;
+        // A read-only replay of several streams needs a stopped job.
+        self.fault_kinds.retain(|kind| *kind != FaultKind::ReplayReadOnly);
+        let has_small_limit = random.bool();
+        let workload = &mut self.workload;
+        workload.limits = SpaceLimits::default();
+        workload.limits.replay_budget = Duration::from_secs(choose(random, [1, 30]));
+        if has_small_limit {
+            workload.limits.retention_limit_bytes = 32 << 10;
+            workload.max_payload_bytes = Some(600);
+        }
+        workload.command_count = random.u32(0..=2);
+        (workload.has_noisy_payloads, workload.has_deep_shard) = (false, false);
+        self
     }
 
     fn add_limits(mut self, random: &mut Rng) -> Self {
@@ -159,6 +192,7 @@ impl Scenario {
                 && self.tuple_limits == TupleLimits::PRODUCTION,
             has_mismatched_collectives: self.seed.is_multiple_of(3),
             has_interrupted_puts: self.seed.is_multiple_of(4),
+            ..Workload::default()
         };
         self.control = draw_control_config(random);
         let suspension_count =
@@ -240,6 +274,7 @@ impl Scenario {
             spare_slot_count: random.u32(0..=2),
             abort: (agent_count > 0 && random.u8(..5) == 0).then_some(abort),
             worker_count,
+            stream_count: 1,
             round_count: random.u32(10..=40),
             workload: Workload::default(),
             stability: None,

@@ -52,8 +52,12 @@ pub(crate) enum Step {
     Record,
     /// Asks whether the job is suspending. If so, the program saves a final checkpoint and exits.
     PollSuspension,
-    /// Spawns the process with this index.
-    Spawn(usize),
+    /// Spawns the worker whose stream 0 has `process_index`.
+    Spawn {
+        process_index: usize,
+        stream_count: u32,
+    },
+    Local(LocalStep),
     /// The program replaces the operand with one that depends on its state.
     Collective {
         collective: Collective,
@@ -63,12 +67,32 @@ pub(crate) enum Step {
     Finish,
 }
 
+/// What one of several streams does besides its calls.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LocalStep {
+    /// Sends a message to the next stream of the worker, in a ring.
+    Send,
+    /// Waits for the message of the previous stream.
+    Receive,
+    /// Saves a part if stream 0 says so. No message crosses it.
+    CheckpointBoundary,
+}
+
 /// The script of one logical process.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Script {
     pub steps: Vec<Step>,
     /// In a coupled job, the indexes of the exchanges. Each is one call.
     pub coupled_rounds: Range<usize>,
+    /// The index of the process of each stream of its worker.
+    pub streams: Vec<usize>,
+    pub stream_index: usize,
+}
+
+impl Script {
+    pub fn has_siblings(&self) -> bool {
+        self.streams.len() > 1
+    }
 }
 
 fn select((tag, key, qualifier): Label) -> Template {
@@ -81,7 +105,9 @@ fn take_one(template: Template) -> Step {
 
 struct Generator {
     random: Rng,
+    /// The patterns treat each stream as a worker. Those with stream index 0 come first.
     worker_count: usize,
+    stream_count: usize,
     /// Whether a halo exchange puts and takes in one call.
     has_combined_calls: bool,
     /// The initial workers, and then the spawned ones.
@@ -89,9 +115,15 @@ struct Generator {
     increment_count: i64,
 }
 
-/// Returns the scripts of the `worker_count` initial workers, followed by those of spawned ones.
+/// Returns the scripts of the streams of the initial workers, followed by those of spawned ones.
 pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
-    let worker_count = scenario.worker_count as usize;
+    let (job_size, stream_count) = (scenario.worker_count as usize, scenario.stream_count as usize);
+    let worker_count = job_size * stream_count;
+    let create_script = |index: usize| Script {
+        streams: (index % job_size..worker_count).step_by(job_size).collect(),
+        stream_index: index / job_size,
+        ..Script::default()
+    };
     if let Some(plan) = &scenario.stability {
         let generate = |worker| generate_coupled_script(scenario, plan.ballast_count, worker);
         return (0..i64::from(scenario.worker_count)).map(generate).collect();
@@ -99,7 +131,8 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
     let mut generator = Generator {
         random: Rng::with_seed(!scenario.seed),
         worker_count,
-        scripts: vec![Script::default(); worker_count],
+        stream_count,
+        scripts: (0..worker_count).map(create_script).collect(),
         increment_count: 0,
         has_combined_calls: !scenario.seed.is_multiple_of(2),
     };
@@ -121,15 +154,21 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
                 Generator::add_spawn,
             ],
         );
+        let first_indexes = Vec::from_iter(generator.scripts.iter().map(|own| own.steps.len()));
         add_round(&mut generator, round);
-        if scenario.workload.has_cooperative_stops {
-            (0..worker_count).for_each(|worker| generator.add(worker, Step::PollSuspension));
+        if stream_count > 1 {
+            generator.add_messages(&first_indexes[..worker_count]);
         }
+        if scenario.workload.has_cooperative_stops {
+            (0..job_size).for_each(|worker| generator.add(worker, Step::PollSuspension));
+        }
+        generator.add_checkpoint_boundary();
         while scenario.workload.has_collectives && generator.random.bool() {
             let quota_bytes = scenario.quota_bytes_per_log.unwrap_or(u64::MAX);
             let limit_bytes = scenario.workload.limits.retention_limit_bytes.min(quota_bytes);
             let has_mismatch = scenario.workload.has_mismatched_collectives && round % 4 == 0;
             generator.add_collective(limit_bytes, has_mismatch);
+            generator.add_checkpoint_boundary();
         }
     }
     generator.add(0, take_one(template!["counter", generator.increment_count]));
@@ -158,12 +197,32 @@ fn generate_coupled_script(scenario: &Scenario, ballast_count: u32, worker: i64)
     steps
         .extend(batches().map(|batch| Step::TakeEach(batch.iter().copied().map(select).collect())));
     steps.push(Step::Finish);
-    Script { steps, coupled_rounds }
+    Script { steps, coupled_rounds, streams: vec![worker as usize], stream_index: 0 }
 }
 
 impl Generator {
     fn add(&mut self, worker: usize, step: Step) {
         self.scripts[worker].steps.push(step);
+    }
+
+    /// Adds a message from each stream to the next, to the round that begins at `first_indexes`. Either all
+    /// are sent at its start or all are received at its end, so that it cannot deadlock.
+    fn add_messages(&mut self, first_indexes: &[usize]) {
+        let is_sent_first = self.random.bool();
+        for (Script { steps, .. }, &first_index) in self.scripts.iter_mut().zip(first_indexes) {
+            let index = self.random.usize(first_index..=steps.len());
+            let (send_index, receive_index) =
+                if is_sent_first { (first_index, index) } else { (index, steps.len()) };
+            steps.insert(receive_index, Step::Local(LocalStep::Receive));
+            steps.insert(send_index, Step::Local(LocalStep::Send));
+        }
+    }
+
+    fn add_checkpoint_boundary(&mut self) {
+        for script in self.scripts[..self.worker_count].iter_mut().filter(|own| own.has_siblings())
+        {
+            script.steps.push(Step::Local(LocalStep::CheckpointBoundary));
+        }
     }
 
     /// Returns a template for every key of `tag` in `round`, which is a scatter.
@@ -268,7 +327,8 @@ impl Generator {
         let attempt_count = 1 + u64::from(has_mismatch);
         let random = &mut self.random;
         // The groups differ in size, and overlap.
-        let size = random.u32(2..=self.worker_count as u32);
+        let job_size = self.worker_count / self.stream_count;
+        let size = random.u32(2..=job_size as u32);
         let is_affordable = |element_count: &u32| {
             let message_bytes = u64::from(*element_count) * 8 + COLLECTIVE_MESSAGE_OVERHEAD_BYTES;
             attempt_count * 2 * u64::from(size + 1) * message_bytes <= limit_bytes / 2
@@ -287,10 +347,18 @@ impl Generator {
     }
 
     fn add_spawn(&mut self, round: i64) {
-        let (parent, label) = (self.random.usize(..self.worker_count), ("child", 0, round));
-        self.add(parent, Step::Spawn(self.scripts.len()));
-        let steps = vec![Step::Record, Step::Put(vec![label])];
-        self.scripts.push(Script { steps, ..Script::default() });
-        self.add(parent, take_one(select(label)));
+        let (parent, process_index) = (self.random.usize(..self.worker_count), self.scripts.len());
+        let stream_count = self.random.usize(1..=self.stream_count.min(2));
+        self.add(parent, Step::Spawn { process_index, stream_count: stream_count as u32 });
+        for stream_index in 0..stream_count {
+            let label = ("child", stream_index as i64, round);
+            self.scripts.push(Script {
+                steps: vec![Step::Record, Step::Put(vec![label])],
+                streams: (process_index..process_index + stream_count).collect(),
+                stream_index,
+                ..Script::default()
+            });
+            self.add(parent, take_one(select(label)));
+        }
     }
 }

@@ -196,7 +196,10 @@ impl Server {
                 }
             }
             Event::Timer => return self.run_process(environment),
-            Event::WorkerExit { .. }
+            Event::EndWorker(_)
+            | Event::OutputSynced(_)
+            | Event::StreamClosed(_)
+            | Event::WorkerExit { .. }
             | Event::WorkerIsolated(..)
             | Event::Store(_)
             | Event::Agent(_) => {

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, JobChange};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, JobChange, SuspensionRequester};
 use tuplelog_protocol::ids::{ShardId, SpaceId};
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{JobSpec, JobState, Launch, ProcessGroup};
@@ -11,7 +11,7 @@ use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_router::Router;
 
 use crate::environment::{Address, Environment, Event, Node};
-use crate::program::{GROUP_NAME, SPACE_NAME, build_space_settings};
+use crate::program::{COMMAND_GROUP_NAME, GROUP_NAME, SPACE_NAME, build_space_settings};
 use crate::program_change::InstalledVersion;
 use crate::scenario::choose;
 use crate::worker::Job;
@@ -67,11 +67,6 @@ impl Submitter {
             self.job.as_ref().is_some_and(|job| job.state == JobState::Finished)
         };
         (!has_ended).then(|| format!("the job did not end: {:?}", self.job))
-    }
-
-    /// Returns whether every process has finished, even if its worker has not exited.
-    pub fn have_processes_finished(&self) -> bool {
-        self.job.as_ref().is_some_and(|job| job.finished_count == job.process_count)
     }
 
     pub fn handle_event(
@@ -152,7 +147,7 @@ impl Submitter {
                 let timeout_ms = choose(&mut environment.random, [0, 300, 5000]);
                 JobChange::Suspend {
                     timeout: Duration::from_millis(timeout_ms),
-                    requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+                    requester: SuspensionRequester::Operator,
                 }
             }
             (None, JobState::Suspending | JobState::Suspended | JobState::Failed)
@@ -226,16 +221,21 @@ impl Submitter {
 
 fn build_spec(scenario: &Scenario) -> JobSpec {
     let launch = Launch { command: vec!["worker".into()], ..Launch::default() };
+    let create_group = |name: &str, count, stream_count| ProcessGroup {
+        name: name.into(),
+        count,
+        launch: launch.clone(),
+        stream_count,
+        program_files: Vec::new(),
+    };
+    let groups = [
+        create_group(GROUP_NAME, scenario.worker_count, scenario.stream_count),
+        create_group(COMMAND_GROUP_NAME, scenario.workload.command_count, 0),
+    ];
     JobSpec {
         space: SPACE_NAME.into(),
         space_settings: build_space_settings(scenario),
-        groups: vec![ProcessGroup {
-            name: GROUP_NAME.into(),
-            count: scenario.worker_count,
-            launch,
-            program_files: Vec::new(),
-            stream_count: 1,
-        }],
+        groups: groups.into_iter().filter(|group| group.count > 0).collect(),
         output_directory: None,
         // Faults are so frequent that a process can be killed many times without progress.
         max_failure_count: 1000,

@@ -10,6 +10,7 @@
 //! assignment has ended, which its worker may learn much later.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::{AssignmentEpoch, ProcessId, ShardId};
@@ -70,7 +71,7 @@ struct MachineHistory {
 
 /// How far a worker has come. It renews its own lease once it is `Open`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum WorkerPhase {
+enum WorkerPhase {
     Standby,
     Opening,
     Open,
@@ -80,6 +81,9 @@ struct WorkerHistory {
     assignment: AssignmentId,
     machine_index: usize,
     phase: WorkerPhase,
+    executions: Range<usize>,
+    /// The streams that renew the lease: those that have opened, and not ended.
+    open_executions: BTreeSet<usize>,
     silence: Silence,
     /// Its start, or the end of the last new call of any of its streams.
     progressed_at: Instant,
@@ -103,9 +107,9 @@ pub(crate) struct SupervisionHistory {
     confirmed_at: Instant,
     control_state: ControlState,
     machines: Vec<MachineHistory>,
-    /// The running executions that agents started.
+    /// The running workers that agents started, by their id.
     workers: BTreeMap<usize, WorkerHistory>,
-    /// The processes that have called `finish`, which can commit after its caller was restarted.
+    /// The processes whose worker has exited with 0, which can be reported after a restart.
     finishing_processes: BTreeSet<ProcessId>,
     /// The processes whose program has failed and made no new call since. They may try other agents.
     failing_processes: BTreeSet<ProcessId>,
@@ -134,12 +138,12 @@ impl SupervisionHistory {
         }
     }
 
-    /// `execution` is `None` if the worker could not start.
+    /// `worker_id` is `None` if the worker could not start.
     pub fn record_start(
         &mut self,
         assignment: &Assignment,
         machine_index: usize,
-        execution: Option<usize>,
+        executions: Range<usize>,
     ) -> Result<(), Violation> {
         let phase = if assignment.is_standby { WorkerPhase::Standby } else { WorkerPhase::Opening };
         let assignment = assignment.get_id();
@@ -153,6 +157,8 @@ impl SupervisionHistory {
             assignment,
             machine_index,
             phase,
+            executions: executions.clone(),
+            open_executions: BTreeSet::new(),
             silence: self.machines[machine_index].agent_silence,
             progressed_at: self.sampled_at,
             has_waited_at_barrier: false,
@@ -162,39 +168,35 @@ impl SupervisionHistory {
             // The exit report of the first start may still be on its way.
             is_replaced: is_repeated || has_assignment_ended(&self.control_state, assignment),
         };
-        self.workers.extend(execution.map(|execution| (execution, worker)));
+        self.workers.extend(executions.min().map(|worker_id| (worker_id, worker)));
         Ok(())
     }
 
-    pub fn get_assignment(&self, execution: usize) -> Option<AssignmentId> {
-        self.workers.get(&execution).map(|worker| worker.assignment)
+    pub fn get_assignment(&self, worker_id: usize) -> Option<AssignmentId> {
+        self.workers.get(&worker_id).map(|worker| worker.assignment)
     }
 
-    pub fn record_phase(&mut self, execution: usize, phase: WorkerPhase) {
-        self.workers.entry(execution).and_modify(|worker| worker.phase = phase);
-    }
-
-    pub fn record_finish_call(&mut self, execution: usize) {
+    pub fn record_successful_exit(&mut self, worker_id: usize) {
         self.finishing_processes
-            .extend(self.workers.get(&execution).map(|own| own.assignment.process));
+            .extend(self.workers.get(&worker_id).map(|own| own.assignment.process));
     }
 
-    /// Records that `execution` waits at the replay barrier. `is_slot_needed` tells whether another process lacks a worker.
-    pub fn record_barrier_wait(&mut self, execution: usize, now: Instant, is_slot_needed: bool) {
-        let Some(worker) = self.workers.get_mut(&execution) else { return };
+    /// Records that `worker_id` waits at the replay barrier. `is_slot_needed` tells whether another process lacks a worker.
+    pub fn record_barrier_wait(&mut self, worker_id: usize, now: Instant, is_slot_needed: bool) {
+        let Some(worker) = self.workers.get_mut(&worker_id) else { return };
         worker.has_waited_at_barrier = true;
         if is_slot_needed {
             worker.stoppable_at = Some(now);
         }
     }
 
-    pub fn record_program_failure(&mut self, execution: usize) {
+    pub fn record_program_failure(&mut self, worker_id: usize) {
         self.failing_processes
-            .extend(self.workers.get(&execution).map(|own| own.assignment.process));
+            .extend(self.workers.get(&worker_id).map(|own| own.assignment.process));
     }
 
-    pub fn record_new_call(&mut self, execution: usize) {
-        if let Some(worker) = self.workers.get_mut(&execution) {
+    pub fn record_new_call(&mut self, worker_id: usize) {
+        if let Some(worker) = self.workers.get_mut(&worker_id) {
             (worker.progressed_at, worker.started_at) = (self.sampled_at, None);
             // A move may already be decided, and a worker younger than `SAMPLE_INTERVAL` may have no sample.
             if self.failing_processes.remove(&worker.assignment.process) {
@@ -203,9 +205,21 @@ impl SupervisionHistory {
         }
     }
 
-    /// Returns the machine of `execution`, if an agent started it.
-    pub fn record_exit(&mut self, execution: usize) -> Option<usize> {
-        self.workers.remove(&execution).map(|worker| worker.machine_index)
+    pub fn record_open(&mut self, worker_id: usize, index: usize) {
+        if let Some(worker) = self.workers.get_mut(&worker_id) {
+            worker.phase = WorkerPhase::Open;
+            worker.open_executions.insert(index);
+        }
+    }
+
+    pub fn record_close(&mut self, index: usize) {
+        if let Some((_, worker)) = self.workers.range_mut(..=index).next_back() {
+            worker.open_executions.remove(&index);
+        }
+    }
+
+    pub fn record_exit(&mut self, worker_id: usize) {
+        self.workers.remove(&worker_id);
     }
 
     pub fn record_lost_record(&mut self, assignment: AssignmentId) {
@@ -242,9 +256,9 @@ impl SupervisionHistory {
                 || environment.get_muted_machine() == Some(machine_index)
                 || !relays.iter().any(|&relay| is_connected(environment, node, relay))
         };
-        let is_heard = |execution, worker: &WorkerHistory| {
-            worker.phase == WorkerPhase::Open
-                && !is_silent(Node::Worker(execution), worker.machine_index)
+        let is_heard = |worker: &WorkerHistory| {
+            let mut executions = worker.open_executions.iter();
+            executions.any(|&index| !is_silent(Node::Worker(index), worker.machine_index))
         };
         for (index, machine) in self.machines.iter_mut().enumerate() {
             let is_agent_silent = is_silent(Node::Agent(index), index);
@@ -252,15 +266,13 @@ impl SupervisionHistory {
             let is_silenced = link_fault == Some(LinkFault::Silencing);
             machine.agent_silence.add_sample(is_agent_silent || is_silenced, elapsed, lease);
             let is_machine_silent = is_agent_silent
-                && !(self.workers.iter()).any(|(&execution, worker)| {
-                    worker.machine_index == index && is_heard(execution, worker)
-                });
+                && !self.workers.values().any(|own| own.machine_index == index && is_heard(own));
             let is_suspected =
                 machine.total_silence.add_sample(is_machine_silent, elapsed, SUSPICION_TIMEOUT);
-            let workers = self.workers.iter_mut().filter(|(_, own)| own.machine_index == index);
-            for (&execution, worker) in workers {
-                let is_worker_silent = is_agent_silent && !is_heard(execution, worker);
-                let nodes = [Node::Worker(execution), Node::Agent(index)];
+            for worker in self.workers.values_mut().filter(|own| own.machine_index == index) {
+                let is_worker_silent = is_agent_silent && !is_heard(worker);
+                let streams = worker.executions.clone().map(Node::Worker);
+                let nodes = Vec::from_iter(streams.chain([Node::Agent(index)]));
                 let has_lost_link = link_fault.is_some()
                     || (environment.cut_links.iter())
                         .any(|link| nodes.contains(&link.0) || nodes.contains(&link.1));
@@ -286,8 +298,8 @@ impl SupervisionHistory {
         state: ControlState,
     ) -> Result<(), Violation> {
         self.control_state = state;
-        for execution in Vec::from_iter(self.workers.keys().copied()) {
-            let worker = self.workers.get_mut(&execution).expect("the worker runs");
+        for worker_id in Vec::from_iter(self.workers.keys().copied()) {
+            let worker = self.workers.get_mut(&worker_id).expect("the worker runs");
             let AssignmentId { process, epoch } = worker.assignment;
             if worker.phase == WorkerPhase::Standby
                 && self.control_state.get_assigned_agent(process, epoch).is_some()
@@ -298,7 +310,7 @@ impl SupervisionHistory {
             if worker.phase != WorkerPhase::Standby
                 && has_assignment_ended(&self.control_state, worker.assignment)
             {
-                self.check_replacement(environment, execution)?;
+                self.check_replacement(environment, worker_id)?;
             }
         }
         let state = &self.control_state;
@@ -315,13 +327,13 @@ impl SupervisionHistory {
         Ok(())
     }
 
-    /// Checks that the cluster had a cause to unassign, kill or fence `execution`.
+    /// Checks that the cluster had a cause to unassign, kill or fence `worker_id`.
     pub fn check_replacement(
         &mut self,
         environment: &mut Environment,
-        execution: usize,
+        worker_id: usize,
     ) -> Result<(), Violation> {
-        let Some(worker) = self.workers.get_mut(&execution) else { return Ok(()) };
+        let Some(worker) = self.workers.get_mut(&worker_id) else { return Ok(()) };
         let WorkerHistory { assignment, phase, .. } = *worker;
         if phase == WorkerPhase::Standby || std::mem::replace(&mut worker.is_replaced, true) {
             return Ok(());
@@ -337,7 +349,7 @@ impl SupervisionHistory {
         if self.is_job_stopping
             || self.failing_processes.contains(&assignment.process)
             || is_recent(self.job_stopping_at.max(worker.stoppable_at))
-            // The `finish` of an earlier worker has committed.
+            // The exit of an earlier worker has finished the process.
             || phase == WorkerPhase::Opening && self.finishing_processes.contains(&assignment.process)
         {
             return Ok(());
@@ -427,6 +439,8 @@ mod tests {
                 assignment: AssignmentId { process: ProcessId(1), epoch: AssignmentEpoch(2) },
                 machine_index: 0,
                 phase: WorkerPhase::Open,
+                executions: 0..1,
+                open_executions: BTreeSet::from([0]),
                 silence: history.machines[0].agent_silence,
                 progressed_at: environment.now,
                 has_waited_at_barrier: false,

@@ -34,6 +34,11 @@ fn fixed_seeds_with_limits_keep_every_promise() {
     check_seeds(list_seeds(ScenarioClass::Limits, 16));
 }
 
+#[test]
+fn fixed_seeds_with_streams_keep_every_promise() {
+    check_seeds(list_seeds(ScenarioClass::Streams, 100));
+}
+
 /// A server reboots, and a worker machine loses three servers, which once evicted all three.
 #[test]
 fn large_cluster_reacts_in_proportion() {
@@ -44,8 +49,9 @@ fn large_cluster_reacts_in_proportion() {
 
 #[test]
 fn seed_reproduces_its_run() {
-    let seeds =
-        list_seeds(ScenarioClass::Protocol, 16).chain(list_seeds(ScenarioClass::Features, 8));
+    let seeds = list_seeds(ScenarioClass::Protocol, 16)
+        .chain(list_seeds(ScenarioClass::Features, 8))
+        .chain(list_seeds(ScenarioClass::Streams, 4));
     Vec::from_iter(seeds)
         .into_par_iter()
         .for_each(|seed| assert_eq!(simulate(seed), simulate(seed), "seed {seed}"));

@@ -111,6 +111,7 @@ impl Scenario {
             uses_standbys: random.bool(),
             abort: None,
             worker_count: AGENT_COUNT as u32,
+            stream_count: 1,
             // More than a run can complete. It is cut short at the end.
             round_count: 2000,
             workload: Workload {
