@@ -1,6 +1,5 @@
 """One member of an ensemble of the Veros ocean model. It knows nothing of tuplelog."""
 
-import uuid
 from pathlib import Path
 from typing import Any, Final
 
@@ -50,14 +49,16 @@ class Member:
         difference = numpy.mean(forecasts, axis=0) - forecasts[self._index]
         self._add_temperature(RELAXATION_FACTOR * difference)
 
-    def write_snapshot(self, output_directory: Path) -> None:
-        """Write one NetCDF file for this cycle. A repeated call replaces it atomically."""
-        temporary_path = output_directory / f".{uuid.uuid4().hex}"
+    @property
+    def snapshot_name(self) -> str:
+        return f"member-{self._index}.{self.cycle:04}.nc"
+
+    def write_snapshot(self, path: Path) -> None:
+        """Write one NetCDF file for this cycle."""
         snapshot = self._state.diagnostics["snapshot"]
-        snapshot.output_path, snapshot.output_frequency = str(temporary_path), 1
+        snapshot.output_path, snapshot.output_frequency = str(path), 1
         snapshot.output(self._state)
         snapshot.output_frequency = None
-        temporary_path.replace(output_directory / f"member-{self._index}.{self.cycle:04}.nc")
 
     def write_restart(self, path: Path) -> None:
         self._set_settings(restart_output_filename=str(path))

@@ -16,4 +16,4 @@ for _ in range(cycle_count):
     forecasts = [member.compute_forecast() for member in members]
     for member in members:
         member.assimilate_forecasts(forecasts)
-        member.write_snapshot(output_directory)
+        member.write_snapshot(output_directory / member.snapshot_name)

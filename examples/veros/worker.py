@@ -21,7 +21,9 @@ with tuplelog.open() as process:
         print(f"restored cycle {member.cycle}")
     while member.cycle < cycle_count:
         member.assimilate_forecasts(process.allgather(member.compute_forecast()))
-        member.write_snapshot(output_directory)
+        snapshot_path = output_directory / member.snapshot_name
+        member.write_snapshot(process.create_staging_path(snapshot_path))
+        process.publish(snapshot_path)
         if process.is_checkpoint_due():
             member.write_restart(process.restart_path)
             process.checkpoint_file(process.restart_path)
