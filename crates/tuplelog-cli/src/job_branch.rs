@@ -51,7 +51,11 @@ pub async fn branch_job(
     let source = admin.find_space(&job.space).await?;
     let target = admin.reserve_space(name, source.settings.clone()).await?;
     let (token, space) = (fastrand::u64(..), target.id);
-    let options = OpenOptions::new().cluster(cluster_path).external(true).deadline(DEFAULT_TIMEOUT);
+    let options = OpenOptions::new()
+        .sync_output(false)
+        .cluster(cluster_path)
+        .external(true)
+        .deadline(DEFAULT_TIMEOUT);
     let copy = SpaceCopy { admin, options, source, target };
     let branch = Branch { token, source: job.id, revision: job.revision, space, output_directory };
     let error = match copy.copy_contents().await {

@@ -46,6 +46,7 @@ pub mod collectives;
 mod fork;
 mod host_program;
 mod options;
+mod output_sync;
 mod process;
 mod publish;
 mod replay_result;

@@ -60,6 +60,7 @@ pub struct OpenOptions {
     name: Option<String>,
     space_settings: SpaceSettings,
     deadline: Option<Duration>,
+    sync_output: Option<bool>,
     mode: OpenMode,
     is_external: bool,
     copy_target: Option<CopyTarget>,
@@ -118,6 +119,14 @@ impl OpenOptions {
     #[must_use]
     pub fn deadline(self, deadline: Duration) -> Self {
         Self { deadline: Some(deadline), ..self }
+    }
+
+    /// Chooses whether a checkpoint or `finish` counts only once the earlier file writes of the machine are
+    /// synced, instead of `TUPLELOG_SYNC_OUTPUT`. The default is `true`. A program whose only output files are
+    /// those of [`Process::publish`] does not need that.
+    #[must_use]
+    pub fn sync_output(self, sync_output: bool) -> Self {
+        Self { sync_output: Some(sync_output), ..self }
     }
 
     /// Allows a worker to open a process that is no part of it. Nothing restarts, replays or suspends
@@ -297,6 +306,10 @@ impl OpenOptions {
             peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
             deadline: self.deadline.or(is_replay.then_some(REPLAY_DEADLINE)),
             copy_target: self.copy_target,
+            syncs_output: self
+                .sync_output
+                .or(parse_variable(variables, environment::SYNC_OUTPUT)?)
+                .unwrap_or(true),
             time_since_launch: now.saturating_sub(launch_time.map_or(now, Duration::from_millis)),
             ..SessionOptions::new(space, name, seed)
         };

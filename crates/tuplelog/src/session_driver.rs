@@ -19,6 +19,7 @@ use tuplelog_transport::{ConnectError, Dialer, Driver};
 
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
+use crate::output_sync::OutputSync;
 use crate::replay_result::ReplayReporter;
 use crate::shim_connection::ShimConnection;
 use crate::{Error, Result};
@@ -41,6 +42,7 @@ pub(crate) struct State {
     driver: Driver<Session>,
     agent_link: Option<AgentLink>,
     shim: Option<ShimConnection>,
+    output_sync: OutputSync,
     progress: Progress,
     replay_reporter: Option<ReplayReporter>,
     is_caller_polling: bool,
@@ -82,6 +84,7 @@ impl State {
         if let Some(link) = &mut self.agent_link {
             link.deliver_events(&mut self.driver);
         }
+        self.output_sync.deliver_completion(self.driver.endpoint_mut());
         let outcome = self.driver.poll(context);
         let session = self.driver.endpoint_mut();
         if let Some(link) = &mut self.agent_link {
@@ -107,7 +110,7 @@ impl State {
                     self.shim.iter_mut().for_each(ShimConnection::confirm_open);
                     self.replay_reporter.iter_mut().for_each(ReplayReporter::record_open);
                 }
-                Event::SyncOutput => unreachable!("`syncs_output` is false"),
+                Event::SyncOutput => self.output_sync.start(session),
                 Event::Promoted => self.shim.iter().for_each(ShimConnection::report_promotion),
                 Event::CallCompleted(output) => self.progress.output = Some(output),
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
@@ -173,8 +176,10 @@ impl SessionDriver {
         has_shared_runtime: bool,
     ) -> Self {
         let pool = CheckpointPool::default();
+        let driver = Driver::new(dialer, session);
         let state = Arc::new(Mutex::new(State {
-            driver: Driver::new(dialer, session),
+            output_sync: OutputSync::new(driver.waker().clone()),
+            driver,
             agent_link: agent_socket.map(|path| AgentLink::start(path, pool.clone())),
             shim,
             progress: Progress::default(),

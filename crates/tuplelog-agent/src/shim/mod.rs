@@ -33,7 +33,7 @@ use std::{process, thread};
 
 use nix::sys::signal::SigSet;
 use rustix::process::{RawPid, getpid, getppid};
-use tuplelog_protocol::job::ExitCause;
+use tuplelog_protocol::job::{ExitCause, environment};
 
 use self::agent_monitor::AgentMonitor;
 use self::connections::StreamServer;
@@ -98,6 +98,12 @@ pub fn run_shim() -> io::Result<()> {
             // What the worker has left behind can open no stream, and waits for no reply.
             drop(server);
             kill_descendants(&mut events);
+            // This exit may finish the worker, and then nothing writes its files again (R32).
+            if cause == ExitCause::Code(0)
+                && metadata.get_variable(environment::SYNC_OUTPUT) != Some("false")
+            {
+                rustix::fs::sync();
+            }
             cause
         }
         Ok(Err(cause)) => cause,

@@ -145,7 +145,10 @@ impl SpaceName {
     }
 
     async fn open_process(&self, global: &GlobalOptions) -> anyhow::Result<AsyncProcess> {
-        let options = OpenOptions::new().cluster(global.get_cluster_path()?).space(&self.space);
+        let options = OpenOptions::new()
+            .sync_output(false)
+            .cluster(global.get_cluster_path()?)
+            .space(&self.space);
         let name = format_shell_process_name(fastrand::u64(..));
         Ok(options.name(name).deadline(UNAVAILABLE_DEADLINE).open_async().await?)
     }
