@@ -38,7 +38,7 @@ typedef enum {
   TUPLELOG_STATUS_AUTHENTICATION = 6,
   // The cluster was unavailable for longer than the deadline.
   TUPLELOG_STATUS_UNAVAILABLE = 7,
-  // The cluster file, the space or the name is missing or invalid.
+  // The cluster file, the space, the name or the stream is missing or invalid.
   TUPLELOG_STATUS_CONFIGURATION = 8,
   // A read-only replay has reached the end of the log.
   TUPLELOG_STATUS_REPLAY_COMPLETE = 9,
@@ -48,6 +48,8 @@ typedef enum {
   TUPLELOG_STATUS_INTERNAL = 11,
   // The members of a group called different collectives, or their values cannot be combined.
   TUPLELOG_STATUS_COLLECTIVE = 12,
+  // A file of the program differs from the one that its job has pinned.
+  TUPLELOG_STATUS_PROGRAM_CHANGED = 13,
 } tuplelog_status;
 
 // The type of a field. Types never match across each other.
@@ -300,6 +302,13 @@ tuplelog_status tuplelog_spawn(tuplelog_process *process,
                                const char *const *command,
                                size_t word_count);
 
+// Like `tuplelog_spawn`, for a command that opens `stream_count` streams, or with 0 never opens.
+tuplelog_status tuplelog_spawn_with_streams(tuplelog_process *process,
+                                            const char *name,
+                                            const char *const *command,
+                                            size_t word_count,
+                                            int64_t stream_count);
+
 // Copies `value` as the variable `name` of the next `tuplelog_checkpoint_variables`. It replaces a
 // value that was added before the last logged call. Any other duplicate is an invalid argument.
 tuplelog_status tuplelog_add_variable(tuplelog_process *process,
@@ -457,6 +466,26 @@ void tuplelog_free_matches(tuplelog_matches *matches);
 // Null `options` take everything from the environment, as `tuplelog run` sets it up.
 tuplelog_status tuplelog_open(const tuplelog_options *options, tuplelog_process **process);
 
+// Like `tuplelog_open`, for the stream `stream_index` of a worker that declares several.
+tuplelog_status tuplelog_open_stream(const tuplelog_options *options,
+                                     int64_t stream_index,
+                                     tuplelog_process **process);
+
+// Like `tuplelog_open`, but a worker may name another process, space or cluster. Nothing restarts,
+// replays or suspends that process with the worker.
+tuplelog_status tuplelog_open_external(const tuplelog_options *options, tuplelog_process **process);
+
+// Opens the stream `stream_index` of a process only to read its durable checkpoint. The handle makes no
+// calls, and fences and finishes nothing. A worker needs `is_external` for any process but its own.
+tuplelog_status tuplelog_open_read_only(const tuplelog_options *options,
+                                        int64_t stream_index,
+                                        bool is_external,
+                                        tuplelog_process **process);
+
+// Declares that the program has accepted its restored checkpoint, or needs none. Each of several streams
+// must call it before anything else. With one stream, any call implies it.
+tuplelog_status tuplelog_complete_restore(tuplelog_process *process);
+
 // Declares the work of this stream complete. A worker is finished once all its streams are, and it exits
 // with 0. It fails while a C++ exception unwinds the stack. `tuplelog_close` must still follow.
 tuplelog_status tuplelog_finish(tuplelog_process *process);
@@ -476,7 +505,8 @@ tuplelog_status tuplelog_checkpoint(tuplelog_process *process,
                                     size_t length,
                                     bool wait);
 
-// Returns whether to call `tuplelog_checkpoint` now. The answer must decide nothing else.
+// Returns whether to call `tuplelog_checkpoint` now. The answer must decide nothing else. Only
+// stream 0 may ask, and any other fails its handle. After true, every stream saves its part.
 bool tuplelog_is_checkpoint_due(tuplelog_process *process);
 
 // Returns the checkpoint to resume from and sets `length`, or returns null without one. The bytes
@@ -488,6 +518,12 @@ int64_t tuplelog_rank(const tuplelog_process *process);
 
 // Returns the number of processes in the group, from `TUPLELOG_SIZE`, or -1.
 int64_t tuplelog_size(const tuplelog_process *process);
+
+// Returns the index of the stream among those of its worker, or -1 if `process` is null.
+int64_t tuplelog_stream_index(const tuplelog_process *process);
+
+// Returns the number of streams of the worker, 1 for an external process, or -1 if `process` is null.
+int64_t tuplelog_stream_count(const tuplelog_process *process);
 
 // Sets `staging_path` to the path at which to write the file for `tuplelog_publish` of `path`. The
 // string is valid until the next call of this function. Calls must not depend on it.

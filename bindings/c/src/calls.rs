@@ -9,7 +9,7 @@ use tuplelog::{Process, Result, Template, Tuple};
 use crate::field::{Field, TupleView, convert_each};
 use crate::matches::Matches;
 use crate::pointer::{borrow_slice, borrow_text, require_pointer};
-use crate::process::{Handle, convert_seconds, run_call};
+use crate::process::{Handle, convert_seconds, convert_u32, run_call};
 use crate::status::Status;
 
 /// Runs a call that returns tuples. A null `matches` is refused before the call takes anything.
@@ -242,13 +242,27 @@ pub unsafe extern "C" fn tuplelog_spawn(
     command: *const *const c_char,
     word_count: usize,
 ) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe { tuplelog_spawn_with_streams(process, name, command, word_count, 1) }
+}
+
+/// Like `tuplelog_spawn`, for a command that opens `stream_count` streams, or with 0 never opens.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_spawn_with_streams(
+    process: Option<&mut Handle>,
+    name: *const c_char,
+    command: *const *const c_char,
+    word_count: usize,
+    stream_count: i64,
+) -> Status {
     run_call(process, |process| {
         // SAFETY: the contract is the same.
         let (name, words) = unsafe {
             let words = borrow_slice(command, word_count, usize::MAX, "command")?.iter();
             (borrow_text(name, "name")?, words.map(|&word| borrow_text(word, "a word of command")))
         };
-        process.spawn(name, words.collect::<Result<Vec<_>>>()?)
+        let stream_count = convert_u32(stream_count, "stream_count")?;
+        process.spawn_with_streams(name, words.collect::<Result<Vec<_>>>()?, stream_count)
     })
 }
 

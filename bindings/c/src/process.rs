@@ -114,11 +114,67 @@ pub unsafe extern "C" fn tuplelog_open(
     options: Option<&Options>,
     process: Option<&mut MaybeUninit<*mut Handle>>,
 ) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe { open_handle(options, process, Ok) }
+}
+
+/// Like `tuplelog_open`, for the stream `stream_index` of a worker that declares several.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_open_stream(
+    options: Option<&Options>,
+    stream_index: i64,
+    process: Option<&mut MaybeUninit<*mut Handle>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe { open_handle(options, process, |options| select_stream(options, stream_index)) }
+}
+
+/// Like `tuplelog_open`, but a worker may name another process, space or cluster. Nothing restarts,
+/// replays or suspends that process with the worker.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_open_external(
+    options: Option<&Options>,
+    process: Option<&mut MaybeUninit<*mut Handle>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe { open_handle(options, process, |options| Ok(options.external(true))) }
+}
+
+/// Opens the stream `stream_index` of a process only to read its durable checkpoint. The handle makes no
+/// calls, and fences and finishes nothing. A worker needs `is_external` for any process but its own.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_open_read_only(
+    options: Option<&Options>,
+    stream_index: i64,
+    is_external: bool,
+    process: Option<&mut MaybeUninit<*mut Handle>>,
+) -> Status {
+    let configure = |options: OpenOptions| {
+        select_stream(options.read_only(true).external(is_external), stream_index)
+    };
+    // SAFETY: the contract is the same.
+    unsafe { open_handle(options, process, configure) }
+}
+
+fn select_stream(options: OpenOptions, stream_index: i64) -> Result<OpenOptions> {
+    Ok(options.stream(convert_u32(stream_index, "stream_index")?))
+}
+
+pub(crate) fn convert_u32(value: i64, name: &str) -> Result<u32> {
+    let describe = |_| reject_argument(format!("{name} is {value}; it must be 0 to {}", u32::MAX));
+    u32::try_from(value).map_err(describe)
+}
+
+unsafe fn open_handle(
+    options: Option<&Options>,
+    process: Option<&mut MaybeUninit<*mut Handle>>,
+    configure: impl FnOnce(OpenOptions) -> Result<OpenOptions>,
+) -> Status {
     run_guarded(|| {
         let output = require_pointer(process, "process")?.write(ptr::null_mut());
         // SAFETY: the contract is the same.
         let options = options.map(|options| unsafe { options.convert() }).transpose()?;
-        let process = options.unwrap_or_default().open()?;
+        let process = configure(options.unwrap_or_default())?.open()?;
         enable_line_buffering();
         *output = Box::into_raw(Box::new(Handle {
             process,
@@ -133,6 +189,13 @@ pub unsafe extern "C" fn tuplelog_open(
         }));
         Ok(())
     })
+}
+
+/// Declares that the program has accepted its restored checkpoint, or needs none. Each of several streams
+/// must call it before anything else. With one stream, any call implies it.
+#[unsafe(no_mangle)]
+pub extern "C" fn tuplelog_complete_restore(process: Option<&mut Handle>) -> Status {
+    run_call(process, Process::complete_restore)
 }
 
 /// Declares the work of this stream complete. A worker is finished once all its streams are, and it exits
@@ -211,7 +274,8 @@ pub(crate) unsafe fn copy_checkpoint(
     buffer.append_bytes(data).map(|()| buffer)
 }
 
-/// Returns whether to call `tuplelog_checkpoint` now. The answer must decide nothing else.
+/// Returns whether to call `tuplelog_checkpoint` now. The answer must decide nothing else. Only
+/// stream 0 may ask, and any other fails its handle. After true, every stream saves its part.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_is_checkpoint_due(process: Option<&mut Handle>) -> bool {
     let mut is_due = false;
@@ -246,4 +310,16 @@ pub extern "C" fn tuplelog_rank(process: Option<&Handle>) -> i64 {
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_size(process: Option<&Handle>) -> i64 {
     process.and_then(|handle| handle.process.size()).map_or(-1, i64::from)
+}
+
+/// Returns the index of the stream among those of its worker, or -1 if `process` is null.
+#[unsafe(no_mangle)]
+pub extern "C" fn tuplelog_stream_index(process: Option<&Handle>) -> i64 {
+    process.map_or(-1, |handle| handle.process.stream_index().into())
+}
+
+/// Returns the number of streams of the worker, 1 for an external process, or -1 if `process` is null.
+#[unsafe(no_mangle)]
+pub extern "C" fn tuplelog_stream_count(process: Option<&Handle>) -> i64 {
+    process.map_or(-1, |handle| handle.process.stream_count().into())
 }

@@ -29,7 +29,7 @@ pub enum Status {
     Authentication = 6,
     /// The cluster was unavailable for longer than the deadline.
     Unavailable = 7,
-    /// The cluster file, the space or the name is missing or invalid.
+    /// The cluster file, the space, the name or the stream is missing or invalid.
     Configuration = 8,
     /// A read-only replay has reached the end of the log.
     ReplayComplete = 9,
@@ -39,6 +39,8 @@ pub enum Status {
     Internal = 11,
     /// The members of a group called different collectives, or their values cannot be combined.
     Collective = 12,
+    /// A file of the program differs from the one that its job has pinned.
+    ProgramChanged = 13,
 }
 
 impl From<&Error> for Status {
@@ -54,6 +56,7 @@ impl From<&Error> for Status {
             Error::Configuration(_) => Self::Configuration,
             Error::ReplayComplete { .. } => Self::ReplayComplete,
             Error::Collective { .. } => Self::Collective,
+            Error::ProgramChanged { .. } => Self::ProgramChanged,
             _ => Self::Failed,
         }
     }

@@ -9,6 +9,8 @@ mod fortran_arguments;
 mod host_program;
 #[path = "installed/publish.rs"]
 mod publish;
+#[path = "installed/streams.rs"]
+mod streams;
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -25,6 +27,13 @@ use tuplelog_local::{LocalCluster, LocalOptions, Signal};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const BINDINGS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
+/// Open MPI refuses to run as root, and to start more ranks than there are physical cores.
+const OPEN_MPI_VARIABLES: [(&str, &str); 4] = [
+    ("OMPI_ALLOW_RUN_AS_ROOT", "1"),
+    ("OMPI_ALLOW_RUN_AS_ROOT_CONFIRM", "1"),
+    ("OMPI_MCA_rmaps_base_oversubscribe", "1"),
+    ("PRTE_MCA_rmaps_default_mapping_policy", ":oversubscribe"),
+];
 
 /// The directory that has the installation in `prefix`, and the programs in `programs`.
 static BUILD_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -62,6 +71,11 @@ struct Program(Option<Child>);
 impl Program {
     fn start(command: &mut Command) -> Self {
         Self(Some(command.stdout(Stdio::piped()).spawn().unwrap()))
+    }
+
+    fn read_lines(&mut self) -> impl Iterator<Item = String> + use<> {
+        let stdout = self.0.as_mut().unwrap().stdout.take().unwrap();
+        BufReader::new(stdout).lines().map(Result::unwrap)
     }
 
     /// Returns the standard output.
@@ -454,16 +468,9 @@ fn stencil_with_a_killed_rank_prints_the_totals_of_an_undisturbed_run() {
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
 fn ensemble_member_resumes_after_one_of_its_mpi_ranks_is_killed() {
-    /// Open MPI refuses to run as root, and to start more ranks than there are physical cores.
-    const OPEN_MPI_VARIABLES: [(&str, &str); 4] = [
-        ("OMPI_ALLOW_RUN_AS_ROOT", "1"),
-        ("OMPI_ALLOW_RUN_AS_ROOT_CONFIRM", "1"),
-        ("OMPI_MCA_rmaps_base_oversubscribe", "1"),
-        ("PRTE_MCA_rmaps_default_mapping_policy", ":oversubscribe"),
-    ];
     const SCRIPT: &str = r#"
         mpifort "$1/model.f90" "$1/stencil_mpi.f90" -o plain
-        mpifort "$1/model.f90" "$1/stencil_member.f90" -o member \
+        mpifort "$1/model.f90" "$1/stencil_gather.f90" -o member \
             $(PKG_CONFIG_PATH="$PWD/../prefix/lib/pkgconfig" pkg-config --cflags --libs tuplelog-fortran)
         mpiexec -n 2 ./plain 300 50
         mpiexec -n 2 ./plain 800 50"#;

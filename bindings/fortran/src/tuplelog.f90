@@ -18,6 +18,7 @@ module tuplelog
 
   public :: tuplelog_process, tuplelog_open, tuplelog_finish, tuplelog_close
   public :: tuplelog_rank, tuplelog_size
+  public :: tuplelog_stream_index, tuplelog_stream_count, tuplelog_complete_restore
   public :: tuplelog_put, tuplelog_take, tuplelog_read, tuplelog_try_take, tuplelog_try_read
   public :: tuplelog_put_many, tuplelog_take_each, tuplelog_take_many, tuplelog_read_all
   public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
@@ -46,5 +47,5 @@ module tuplelog
   public :: tuplelog_status_retention_limit, tuplelog_status_authentication
   public :: tuplelog_status_unavailable, tuplelog_status_configuration
   public :: tuplelog_status_replay_complete, tuplelog_status_failed, tuplelog_status_internal
-  public :: tuplelog_status_collective
+  public :: tuplelog_status_collective, tuplelog_status_program_changed
 end module

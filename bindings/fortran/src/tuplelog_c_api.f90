@@ -17,6 +17,7 @@ module tuplelog_c_api
     enumerator :: tuplelog_status_failed = 10
     enumerator :: tuplelog_status_internal = 11
     enumerator :: tuplelog_status_collective = 12
+    enumerator :: tuplelog_status_program_changed = 13
   end enum
 
   enum, bind(c)
@@ -133,12 +134,42 @@ module tuplelog_c_api
   procedure(c_value_collective), bind(c, name="tuplelog_maxloc") :: c_maxloc
   procedure(c_group_query), bind(c, name="tuplelog_rank") :: c_rank
   procedure(c_group_query), bind(c, name="tuplelog_size") :: c_size
+  procedure(c_group_query), bind(c, name="tuplelog_stream_index") :: c_stream_index
+  procedure(c_group_query), bind(c, name="tuplelog_stream_count") :: c_stream_count
 
   interface
     integer(c_int) function c_open(options, process) bind(c, name="tuplelog_open")
       import
       type(c_options), intent(in) :: options
       type(c_ptr), intent(out) :: process
+    end function
+
+    integer(c_int) function c_open_stream(options, stream_index, process) &
+        bind(c, name="tuplelog_open_stream")
+      import
+      type(c_options), intent(in) :: options
+      integer(c_int64_t), value :: stream_index
+      type(c_ptr), intent(out) :: process
+    end function
+
+    integer(c_int) function c_open_external(options, process) bind(c, name="tuplelog_open_external")
+      import
+      type(c_options), intent(in) :: options
+      type(c_ptr), intent(out) :: process
+    end function
+
+    integer(c_int) function c_open_read_only(options, stream_index, is_external, process) &
+        bind(c, name="tuplelog_open_read_only")
+      import
+      type(c_options), intent(in) :: options
+      integer(c_int64_t), value :: stream_index
+      logical(c_bool), value :: is_external
+      type(c_ptr), intent(out) :: process
+    end function
+
+    integer(c_int) function c_complete_restore(process) bind(c, name="tuplelog_complete_restore")
+      import
+      type(c_ptr), value :: process
     end function
 
     integer(c_int) function c_finish(process) bind(c, name="tuplelog_finish")
@@ -280,11 +311,13 @@ module tuplelog_c_api
       type(c_matches), intent(out) :: matches
     end function
 
-    integer(c_int) function c_spawn(process, name, command, count) bind(c, name="tuplelog_spawn")
+    integer(c_int) function c_spawn(process, name, command, count, stream_count) &
+        bind(c, name="tuplelog_spawn_with_streams")
       import
       type(c_ptr), value :: process, name
       type(c_ptr), intent(in) :: command(*)
       integer(c_size_t), value :: count
+      integer(c_int64_t), value :: stream_count
     end function
 
     integer(c_int) function c_checkpoint(process, data, length, wait) &

@@ -7,6 +7,7 @@ module tuplelog_calls
   implicit none
   private
   public :: tuplelog_open, tuplelog_finish, tuplelog_close, tuplelog_rank, tuplelog_size
+  public :: tuplelog_stream_index, tuplelog_stream_count, tuplelog_complete_restore
   public :: tuplelog_put, tuplelog_take, tuplelog_read, tuplelog_try_take, tuplelog_try_read
   public :: tuplelog_put_many, tuplelog_take_each, tuplelog_take_many, tuplelog_read_all
   public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
@@ -45,11 +46,19 @@ contains
 
   !> Opens a process, which fences its earlier incarnations. What is absent comes from the
   !> environment. An unavailable cluster may hold up a call for `deadline` seconds, or forever.
-  subroutine tuplelog_open(process, cluster, space, name, deadline, stat)
+  !> A worker that declares several streams opens each by its index `stream`, from 0. It opens any
+  !> other name, space or cluster only with `external`. With `read_only`, the handle has the durable
+  !> checkpoint, makes no calls, and fences and finishes nothing.
+  subroutine tuplelog_open(process, cluster, space, name, deadline, stat, stream, external, read_only)
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in), optional :: cluster, space, name
     real(real64), intent(in), optional :: deadline
     integer, intent(out), optional :: stat
+    integer, intent(in), optional :: stream
+    logical, intent(in), optional :: external, read_only
+    logical(c_bool) :: is_external, is_read_only
+    integer(c_int64_t) :: stream_index
+    integer(c_int) :: status
     type(c_string), target :: strings(3)
     type(c_options) :: options
     if (present(cluster)) options%cluster = convert_string(cluster, strings(1))
@@ -58,10 +67,37 @@ contains
     if (present(deadline)) options%deadline_seconds = deadline
     ! Any other earlier handle may be in use through a copy of `process`.
     if (process%has_failed_copy) call tuplelog_close(process)
-    call report_status(c_open(options, process%handle), stat)
+    is_external = .false.
+    is_read_only = .false.
+    stream_index = 0
+    if (present(external)) is_external = external
+    if (present(read_only)) is_read_only = read_only
+    if (present(stream)) stream_index = stream
+    if (is_read_only) then
+      status = c_open_read_only(options, stream_index, is_external, process%handle)
+    else if (is_external .and. stream_index /= 0) then
+      call reject_argument("an external process has only stream 0", stat)
+      return
+    else if (is_external) then
+      status = c_open_external(options, process%handle)
+    else if (present(stream)) then
+      status = c_open_stream(options, stream_index, process%handle)
+    else
+      status = c_open(options, process%handle)
+    end if
+    call report_status(status, stat)
   end subroutine
 
-  !> Ends the logical process, and closes `process`. Its name cannot be opened again.
+  !> Declares that the program has accepted its restored checkpoint, or needs none. Each of several
+  !> streams must call it before anything else. With one stream, any call implies it.
+  subroutine tuplelog_complete_restore(process, stat)
+    type(tuplelog_process), intent(inout) :: process
+    integer, intent(out), optional :: stat
+    call report_status(c_complete_restore(process%handle), stat)
+  end subroutine
+
+  !> Declares the work of this stream complete, and closes `process`. A worker is finished once all its
+  !> streams are, and it exits with 0.
   subroutine tuplelog_finish(process, stat)
     type(tuplelog_process), intent(inout) :: process
     integer, intent(out), optional :: stat
@@ -89,6 +125,18 @@ contains
   integer function tuplelog_size(process)
     type(tuplelog_process), intent(in) :: process
     tuplelog_size = int(c_size(process%handle))
+  end function
+
+  !> Returns the index of the stream among those of its worker, from 0.
+  integer function tuplelog_stream_index(process)
+    type(tuplelog_process), intent(in) :: process
+    tuplelog_stream_index = int(c_stream_index(process%handle))
+  end function
+
+  !> Returns the number of streams of the worker, or 1 for an external process.
+  integer function tuplelog_stream_count(process)
+    type(tuplelog_process), intent(in) :: process
+    tuplelog_stream_count = int(c_stream_count(process%handle))
   end function
 
   subroutine put_tuple(process, tuple, stat)
@@ -237,10 +285,13 @@ contains
   end subroutine
 
   !> Adds the process `name` to the job. It runs the words of `command`, without a shell.
-  subroutine tuplelog_spawn(process, name, command, stat)
+  !> That opens `stream_count` streams: 1 by default, and 0 if it never opens.
+  subroutine tuplelog_spawn(process, name, command, stat, stream_count)
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: name, command(:)
     integer, intent(out), optional :: stat
+    integer, intent(in), optional :: stream_count
+    integer(c_int64_t) :: count
     type(c_string), target :: strings(0:size(command))
     type(c_ptr) :: c_name, words(size(command))
     integer :: i
@@ -248,7 +299,9 @@ contains
     do i = 1, size(command)
       words(i) = convert_string(command(i), strings(i))
     end do
-    call report_status(c_spawn(process%handle, c_name, words, size(words, kind=c_size_t)), stat)
+    count = 1
+    if (present(stream_count)) count = stream_count
+    call report_status(c_spawn(process%handle, c_name, words, size(words, kind=c_size_t), count), stat)
   end subroutine
 
   pure type(c_ptr) function get_handle(process)

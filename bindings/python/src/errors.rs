@@ -12,6 +12,7 @@ pub fn convert_error(py: Python<'_>, error: &Error) -> PyErr {
         Error::InvalidArgument(_) => return PyValueError::new_err(error.to_string()),
         Error::Fenced { .. } => "FencedError",
         Error::Divergence { .. } => "DivergenceError",
+        Error::ProgramChanged { .. } => "ProgramChangedError",
         Error::Collective { .. } => "CollectiveError",
         Error::AlreadyFinished { .. } => "AlreadyFinishedError",
         Error::RetentionLimit { .. } => "RetentionLimitError",
@@ -23,7 +24,6 @@ pub fn convert_error(py: Python<'_>, error: &Error) -> PyErr {
         Error::LogTrimmed { .. }
         | Error::Suspended { .. }
         | Error::Refused(_)
-        | Error::ProgramChanged { .. }
         | Error::OutputSync(_)
         | Error::Interrupted
         | Error::InvalidResponse(_) => "Error",

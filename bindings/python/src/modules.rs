@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 
 use crate::finalization::register_finalization_handler;
 
-const MODULE_NAMES: [&str; 10] = [
+const MODULE_NAMES: [&str; 11] = [
     "_signal",
     "logging",
     "sys",
@@ -18,6 +18,7 @@ const MODULE_NAMES: [&str; 10] = [
     "tuplelog._fields",
     "tuplelog._imports",
     "tuplelog._interrupts",
+    "tuplelog._program",
     "tuplelog._self_contained",
     "tuplelog._views",
 ];

@@ -8,7 +8,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use pyo3::exceptions::{PyRuntimeError, PySystemExit, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyString, PyTuple};
-use tuplelog::{Bytes, OpenOptions, Reduction, Template, Tuple, Value};
+use tuplelog::{Bytes, OpenOptions, Reduction, Script, Template, Tuple, Value};
 
 use crate::blocking::{check_interrupt, run_blocking, run_without_gil};
 use crate::call::{ActiveCall, Progress};
@@ -33,17 +33,34 @@ type Tuples<'py> = PyResult<Bound<'py, PyList>>;
 ///
 /// An argument that is None comes from the environment that `tuplelog run` sets up. With a
 /// `deadline` in seconds, an unavailable cluster raises UnavailableError instead of blocking.
+///
+/// A worker that declares several streams opens each by its index `stream`. It opens any other name,
+/// space or cluster only with `external`. With `read_only`, the handle has the durable checkpoint,
+/// makes no calls, and fences and finishes nothing.
 #[pyfunction]
-#[pyo3(signature = (cluster=None, space=None, name=None, *, deadline=None))]
+#[pyo3(signature = (cluster=None, space=None, name=None, *, deadline=None, stream=None, external=false, read_only=false))]
+#[allow(clippy::too_many_arguments, reason = "they are keyword arguments in Python")]
 pub fn open(
     py: Python<'_>,
     cluster: Option<&Object<'_>>,
     space: Option<String>,
     name: Option<String>,
     deadline: Option<f64>,
+    stream: Option<i128>,
+    external: bool,
+    read_only: bool,
 ) -> PyResult<Process> {
     register_finalization_handler();
-    let mut options = OpenOptions::new().interrupt_hook(check_interrupt);
+    let mut options =
+        OpenOptions::new().interrupt_hook(check_interrupt).external(external).read_only(read_only);
+    if options.is_worker_stream() {
+        let files = get_module(py, "tuplelog._program").call_method0("list_loaded_files")?;
+        let (path, modules) = files.extract()?;
+        options = options.script(Script { path, modules });
+    }
+    if let Some(stream) = stream {
+        options = options.stream(convert_rank("stream", stream)?);
+    }
     if let Some(cluster) = cluster {
         options = options.cluster(extract_path(cluster)?);
     }
@@ -56,13 +73,15 @@ pub fn open(
     if let Some(deadline) = deadline {
         options = options.deadline(convert_seconds("deadline", deadline)?);
     }
-    let earlier_interrupt = find_keyboard_interrupt(py)?.unbind();
+    let earlier_interrupt = find_interrupt(py)?.unbind();
     let process = run_blocking(py, || options.open())?;
     Ok(Process {
         space: process.space().to_owned(),
         name: process.name().to_owned(),
         rank: process.rank(),
         size: process.size(),
+        stream_index: process.stream_index(),
+        stream_count: process.stream_count(),
         incarnation: process.incarnation().0,
         checkpoint: process.share_restored_checkpoint(),
         checkpoint_object: OnceLock::new(),
@@ -74,8 +93,8 @@ pub fn open(
     })
 }
 
-fn find_keyboard_interrupt(py: Python<'_>) -> PyResult<Object<'_>> {
-    get_module(py, "tuplelog._interrupts").call_method0("find_keyboard_interrupt")
+fn find_interrupt(py: Python<'_>) -> PyResult<Object<'_>> {
+    get_module(py, "tuplelog._interrupts").call_method0("find_interrupt")
 }
 
 enum Handle {
@@ -102,6 +121,12 @@ pub struct Process {
     /// The number of processes in the group, or None outside a job.
     #[pyo3(get)]
     size: Option<u32>,
+    /// The index of this stream among those of its worker.
+    #[pyo3(get)]
+    stream_index: u32,
+    /// The number of streams of the worker, or 1 for an external process.
+    #[pyo3(get)]
+    stream_count: u32,
     /// Counts the opens of the process, from 1. Calls must not depend on it.
     #[pyo3(get)]
     incarnation: u64,
@@ -109,7 +134,7 @@ pub struct Process {
     /// A copy of `checkpoint`, which a program with variables or a restart file never needs.
     checkpoint_object: OnceLock<Py<PyBytes>>,
     owner_pid: u32,
-    /// The `KeyboardInterrupt` that the program was handling when it opened the process, or `None`.
+    /// The result of `find_interrupt` at the open.
     earlier_interrupt: Py<PyAny>,
     interrupts: InterruptMonitor,
     progress: Progress,
@@ -126,7 +151,7 @@ impl Process {
             }
             let name = &self.name;
             PyRuntimeError::new_err(format!(
-                "process {name:?} is already in a call; open one process per thread"
+                "process {name:?} is already in a call; open one stream per thread"
             ))
         })
     }
@@ -185,16 +210,22 @@ impl Process {
         }
     }
 
+    /// Returns whether a signal handler has interrupted the program since the open, and the program is
+    /// still in that handler or handles its exception.
+    fn is_handling_interrupt(&self, py: Python<'_>) -> PyResult<bool> {
+        let interrupt = find_interrupt(py)?;
+        Ok(!interrupt.is_none() && !interrupt.is(&self.earlier_interrupt))
+    }
+
     /// Refuses a state that an interrupt may have left incomplete, and flushes the output.
     fn prepare_checkpoint(&self, py: Python<'_>, process: &tuplelog::Process) -> PyResult<()> {
-        let interrupt = find_keyboard_interrupt(py)?;
-        let is_handling_interrupt = !interrupt.is_none() && !interrupt.is(&self.earlier_interrupt);
-        if is_handling_interrupt || self.interrupts.has_interrupt() {
+        if self.is_handling_interrupt(py)? || self.interrupts.has_interrupt() {
             // An interrupted call has failed the handle, and every later call returns that error.
             process.check_failure().map_err(|error| convert_error(py, &error))?;
             return Err(PyRuntimeError::new_err(
-                "a KeyboardInterrupt may have left the state without the result of a call, so \
-                 this checkpoint is refused; exit without one, or let a signal handler set a flag",
+                "a signal handler or a KeyboardInterrupt may have left the state without the result \
+                 of a call, so this checkpoint is refused; exit without one, or let the handler \
+                 only set a flag",
             ));
         }
         flush_standard_streams(py)
@@ -490,7 +521,15 @@ impl Process {
     }
 
     /// Add the process `name`, which runs the argument list `command`, to the job of this process.
-    fn spawn(&self, py: Python<'_>, name: &str, command: &Object<'_>) -> PyResult<()> {
+    /// It opens `stream_count` streams; 0 is for a command that never opens.
+    #[pyo3(signature = (name, command, stream_count=1))]
+    fn spawn(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        command: &Object<'_>,
+        stream_count: i128,
+    ) -> PyResult<()> {
         if command.is_instance_of::<PyString>() || command.is_instance_of::<PyBytes>() {
             return Err(PyTypeError::new_err(
                 "command must be a list of arguments, such as [\"echo\", \"hi\"], not one string; \
@@ -501,7 +540,15 @@ impl Process {
         let command: Vec<PathBuf> = command.extract()?;
         let arguments: Option<Vec<_>> = command.iter().map(|argument| argument.to_str()).collect();
         let arguments = arguments.ok_or_else(|| PyValueError::new_err("command is not UTF-8"))?;
-        self.run_call(py, |process| process.spawn(name, arguments))
+        let stream_count = convert_rank("stream_count", stream_count)?;
+        self.run_call(py, |process| process.spawn_with_streams(name, arguments, stream_count))
+    }
+
+    /// Declare that the program has accepted its restored checkpoint, or needs none.
+    ///
+    /// Each of several streams must call it before anything else. With one stream, any call implies it.
+    fn complete_restore(&self, py: Python<'_>) -> PyResult<()> {
+        self.run_call(py, tuplelog::Process::complete_restore)
     }
 
     /// Store `data` as the state after the last call. A replay stores nothing until it ends.
@@ -581,8 +628,10 @@ impl Process {
     }
 
     /// Return whether to call `checkpoint` now. The answer must decide nothing else.
+    ///
+    /// Only stream 0 may ask. After True, every stream saves its part of the checkpoint.
     fn is_checkpoint_due(&self, py: Python<'_>) -> PyResult<bool> {
-        Ok(self.lock_process(py)?.is_checkpoint_due())
+        self.lock_process(py)?.query_checkpoint_due().map_err(|error| convert_error(py, &error))
     }
 
     /// Return whether the job is being suspended. The answer is logged, so calls may depend on it.
@@ -606,14 +655,21 @@ impl Process {
         Err(PySystemExit::new_err(tuplelog::SUSPENDED_EXIT_CODE))
     }
 
-    /// End the logical process, and free its log. Its name cannot be opened again.
+    /// Declare the work of this stream complete. A worker is finished once all its streams are, and
+    /// it exits with 0. It fails in a signal handler, and while the exception of one is handled.
     fn finish(&self, py: Python<'_>) -> PyResult<()> {
         if !matches!(*self.lock_handle(py)?, Handle::Finished) {
             flush_standard_streams(py)?;
+            let is_failing = self.is_handling_interrupt(py)?
+                || get_module(py, "tuplelog._interrupts")
+                    .call_method0("has_program_failed")?
+                    .is_truthy()?;
             let mut process = self.lock_process(py)?;
             let open_process = &mut *process;
             // It has no result to lose, so a pending signal is raised once the handle has changed.
-            run_blocking(py, || open_process.finish())?;
+            run_blocking(py, || {
+                if is_failing { open_process.refuse_finish() } else { open_process.finish() }
+            })?;
             drop(process);
             *self.lock_handle(py)? = Handle::Finished;
         }

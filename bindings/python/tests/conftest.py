@@ -7,6 +7,8 @@ import os
 import subprocess
 import sys
 import tempfile
+import textwrap
+import time
 import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -37,6 +39,28 @@ def run_worker(cluster: Path, space: str, program: str, **environment: str) -> s
         command, env=os.environ | environment, capture_output=True, text=True, check=False
     )
     return result.stdout + result.stderr
+
+
+def write_program(directory: Path, text: str) -> Path:
+    (path := directory / "model.py").write_text(textwrap.dedent(text))
+    return path
+
+
+def run_tuplelog(cluster: Path, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
+    command = ["tuplelog", "--cluster", cluster, *arguments]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def list_tuples(cluster: Path, space: str, *template: object) -> list[tuple[object, ...]]:
+    with tuplelog.open(cluster, space, f"reader-{time.monotonic_ns()}") as process:
+        return sorted(process.read_all(template))
+
+
+def wait_until(is_true: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 60
+    while not is_true():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
 
 
 def find_job(cluster: Path, space: str) -> str:

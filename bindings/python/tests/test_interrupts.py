@@ -16,7 +16,7 @@ from pathlib import Path
 
 import numpy
 import pytest
-from conftest import Opener
+from conftest import Opener, run_worker
 
 import tuplelog
 from tuplelog import Group, Process
@@ -270,26 +270,47 @@ def test_flush_raises_the_exception_of_a_signal_handler_that_replaces_itself(
             process.checkpoint(b"state")
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/bugs/python-discarded-result.md")
-def test_checkpoint_after_a_suppressed_exception_of_a_handler_is_refused(process: Process) -> None:
-    previous_handler = signal.signal(signal.SIGUSR1, raise_timeout)
-    process.put(("task",))
-    with contextlib.suppress(TimeoutError):
+@pytest.mark.parametrize("is_in_handler", [False, True])
+@pytest.mark.parametrize("call", ["checkpoint", "finish"])
+def test_signal_handler_cannot_discard_a_taken_tuple(
+    process: Process, open_process: Opener, is_in_handler: bool, call: str
+) -> None:
+    def save_state() -> None:
+        with pytest.raises((RuntimeError, tuplelog.Error), match="signal handler"):
+            process.checkpoint(b"no task", wait=True) if call == "checkpoint" else process.finish()
+
+    def stop_program(*_: object) -> None:
+        if is_in_handler:
+            save_state()
+        sys.exit()
+
+    open_process("producer").put(("task",))
+    previous_handler = signal.signal(signal.SIGUSR1, stop_program)
+    try:
         process.take(("task",))
         signal.raise_signal(signal.SIGUSR1)
-    signal.signal(signal.SIGUSR1, previous_handler)
-    with pytest.raises(RuntimeError):
-        process.checkpoint(b"no task", wait=True)
+    except SystemExit:
+        if not is_in_handler:
+            save_state()
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    assert open_process("worker").take(("task",)) == ("task",)
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/bugs/python-discarded-result.md")
-def test_checkpoint_after_a_keyboard_interrupt_under_a_restored_handler_is_refused(
-    process: Process, default_sigint_handler: None
+def test_function_that_is_also_a_signal_handler_may_checkpoint(process: Process) -> None:
+    def save_state(*_: object) -> None:
+        process.checkpoint(b"state", wait=True)
+
+    previous_handler = signal.signal(signal.SIGUSR1, save_state)
+    save_state()
+    assert signal.signal(signal.SIGUSR1, previous_handler) is save_state
+
+
+def test_exit_handler_of_a_failed_program_does_not_finish(
+    cluster: Path, space: str, open_process: Opener
 ) -> None:
-    process.put(("task",))
-    with contextlib.suppress(KeyboardInterrupt):
-        process.take(("task",))
-        signal.signal(signal.SIGINT, signal.signal(signal.SIGINT, signal.SIG_IGN))
-        signal.raise_signal(signal.SIGINT)
-    with pytest.raises(RuntimeError):
-        process.checkpoint(b"no task", wait=True)
+    program = (
+        "import atexit; atexit.register(process.finish); process.checkpoint(b'1', True); 1 / 0"
+    )
+    assert "interrupts the program" in run_worker(cluster, space, program)
+    assert open_process("worker").restored_checkpoint == b"1"

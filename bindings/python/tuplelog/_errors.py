@@ -13,6 +13,10 @@ class DivergenceError(Error):
     """The program did not repeat its logged calls. Nothing was changed."""
 
 
+class ProgramChangedError(Error):
+    """A file of the program differs from the one that its job has pinned. Nothing was changed."""
+
+
 class CollectiveError(Error):
     """The members of a group called different collectives, or their values cannot be combined."""
 
@@ -34,7 +38,7 @@ class UnavailableError(Error):
 
 
 class ConfigurationError(Error, ValueError):
-    """The cluster file, the space or the name is missing or invalid."""
+    """The cluster file, the space, the name or the stream is missing or invalid."""
 
 
 class ForkedError(Error):

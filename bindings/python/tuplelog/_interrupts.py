@@ -1,23 +1,35 @@
-"""Recognizes the exceptions that signal handlers raise."""
+"""Recognizes signal handlers, and the exceptions that they raise."""
 
 import _signal  # type: ignore[import-not-found]
 import functools
 import sys
+import threading
 import traceback
 from types import FrameType
 
 _SIGNAL_NUMBERS: set[int] = _signal.valid_signals()
+# Those of earlier checks, because a handler may replace itself.
+_HANDLER_CODES: set[object] = set()
 
 
-def find_keyboard_interrupt() -> KeyboardInterrupt | None:
-    """Return the KeyboardInterrupt that this thread is handling, or that led to its exception."""
+def find_interrupt() -> BaseException | FrameType | None:
+    """Return the running signal handler, or the exception of one that this thread is handling."""
+    _HANDLER_CODES.update(map(_get_code, filter(callable, list_signal_handlers())))
     error, visited_ids = sys.exception(), set()
     while error is not None and id(error) not in visited_ids:
-        if isinstance(error, KeyboardInterrupt):
+        if isinstance(error, KeyboardInterrupt) or is_from_signal_handler(error, []):
             return error
         visited_ids.add(id(error))
         error = error.__context__
-    return None
+    # Reading the variables of every frame would keep their values alive.
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    handler_frames = (frame for frame in frames if frame.f_code in _HANDLER_CODES)
+    return next(filter(_has_interrupted_frame, handler_frames), None)
+
+
+def has_program_failed() -> bool:
+    """Return whether an exception has ended the main thread, so that the interpreter is exiting."""
+    return not threading.main_thread().is_alive() and hasattr(sys, "last_value")
 
 
 def list_signal_handlers() -> list[object]:

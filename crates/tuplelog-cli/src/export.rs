@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tempfile::NamedTempFile;
-use tuplelog::{OpenMode, OpenOptions, Variables};
+use tuplelog::{OpenOptions, Variables};
 use tuplelog_admin::{Admin, DEFAULT_TIMEOUT};
 use tuplelog_protocol::ids::{ShardId, TupleId};
 use tuplelog_protocol::inspect::ProcessSummary;
@@ -94,8 +94,7 @@ pub async fn export_checkpoint(
 ) -> anyhow::Result<u64> {
     let mut output = OutputFile::create(path)?;
     let options = OpenOptions::new().cluster(cluster_path).space(space).name(name).external(true);
-    let process =
-        options.mode(OpenMode::ReadOnlyReplay).deadline(DEFAULT_TIMEOUT).open_async().await?;
+    let process = options.read_only(true).deadline(DEFAULT_TIMEOUT).open_async().await?;
     let data = (process.share_restored_checkpoint())
         .with_context(|| format!("process {name:?} has no durable checkpoint"))?;
     match format {

@@ -10,7 +10,7 @@ use tuplelog_admin::Admin;
 use tuplelog_protocol::call::DeterminantPosition;
 use tuplelog_protocol::ids::{ProcessId, Sequence, ShardId};
 use tuplelog_protocol::inspect::ProcessSummary;
-use tuplelog_protocol::job::environment;
+use tuplelog_protocol::job::{JobState, environment};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::replay_report::ReplayReport;
 use tuplelog_protocol::space::Space;
@@ -27,6 +27,7 @@ pub async fn replay_process(
     process: &ProcessSummary,
     arguments: &[String],
 ) -> anyhow::Result<()> {
+    check_job_stopped(admin, process).await?;
     let result_file = tempfile::NamedTempFile::new()?;
     let mut command = Command::new(&arguments[0]);
     command
@@ -35,6 +36,9 @@ pub async fn replay_process(
         .env(environment::CLUSTER, cluster_path)
         .env(environment::SPACE, &process.space)
         .env(environment::PROCESS, &process.name)
+        .env(environment::WORKER_SPACE, &process.space)
+        .env(environment::WORKER_NAME, &process.name)
+        .env(environment::STREAM_COUNT, process.stream.count.to_string())
         .env(environment::READ_ONLY_REPLAY, "1")
         .env(environment::REPLAY_RESULT_FILE, result_file.path())
         .env_remove(environment::ASSIGNMENT);
@@ -60,6 +64,25 @@ pub async fn replay_process(
         bail!("the replay failed: {failure}");
     }
     ensure!(report.is_complete, "the program ended ({status}) before the end of the log");
+    if let Some(stream_index) = report.find_unverified_stream(process.stream.count) {
+        bail!("the program ended ({status}) before the end of the log of stream {stream_index}");
+    }
+    Ok(())
+}
+
+/// Streams that read their logs at different times would get no common point of a running worker.
+async fn check_job_stopped(admin: &Admin, process: &ProcessSummary) -> anyhow::Result<()> {
+    let Some((job, _)) = process.launch_group.filter(|_| process.stream.count > 1) else {
+        return Ok(());
+    };
+    let jobs = admin.list_jobs().await?;
+    ensure!(
+        !jobs.iter().any(|summary| summary.id == job
+            && matches!(summary.state, JobState::Running | JobState::Suspending)),
+        "process {:?} has {} streams, so its job must be stopped for a replay; run `tuplelog job suspend {job}` first",
+        process.name,
+        process.stream.count
+    );
     Ok(())
 }
 

@@ -1,11 +1,13 @@
 //! What to open, and how.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::program::Program;
 use tuplelog_protocol::space::SpaceSettings;
 
 use crate::agent::PeerCheckpointConfig;
@@ -48,6 +50,8 @@ pub struct SessionOptions {
     /// The assignment of a worker that was started as a standby. In the mode `Recover`, the session then
     /// replays without a fence, and promotes the worker before it changes anything.
     pub standby: Option<AssignmentId>,
+    /// What a worker has loaded. The open is refused if its job has pinned other contents.
+    pub program: Option<Arc<Program>>,
     /// Whether the driver answers [`Event::SyncOutput`](crate::Event::SyncOutput).
     pub syncs_output: bool,
     /// Present if the session writes a branch.
@@ -87,6 +91,7 @@ impl SessionOptions {
             stream_index: 0,
             assignment: None,
             standby: None,
+            program: None,
             syncs_output: false,
             copy_target: None,
             has_agent: false,

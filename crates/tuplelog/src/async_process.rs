@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -45,7 +46,7 @@ pub struct AsyncProcess {
     pub(crate) exchange_start: Option<Sequence>,
     restart_files: ProcessLocal<Mutex<RestartFiles>>,
     pub(crate) staged_files: ProcessLocal<StagedFiles>,
-    is_read_only_replay: bool,
+    is_read_only: bool,
 }
 
 /// What is fixed once the process is open.
@@ -55,6 +56,8 @@ pub(crate) struct Identity {
     pub id: ProcessId,
     pub incarnation: Incarnation,
     pub group_position: Option<GroupPosition>,
+    pub stream_index: u32,
+    pub stream_count: u32,
     pub restored_checkpoint: Option<Bytes>,
 }
 
@@ -68,10 +71,13 @@ impl fmt::Debug for AsyncProcess {
     }
 }
 
+/// Whether this OS process has opened stream 0 of its worker.
+static HAS_OPENED: AtomicBool = AtomicBool::new(false);
+
 impl AsyncProcess {
     pub(crate) async fn open(
         dialer: Dialer,
-        options: SessionOptions,
+        mut options: SessionOptions,
         WorkerEnvironment { group_position, agent_socket, replay_reporter }: WorkerEnvironment,
         has_shared_runtime: bool,
     ) -> Result<Self> {
@@ -81,8 +87,9 @@ impl AsyncProcess {
             .filter(|_| options.mode == OpenMode::Recover)
             .map(|directory| directory.join(SHARED_LIST_DIRECTORY));
         let (space, name) = (options.space.clone(), options.name.clone());
-        let is_read_only_replay = options.mode == OpenMode::ReadOnlyReplay;
-        let is_writable = !is_read_only_replay && options.standby.is_none();
+        let (stream_index, is_stream) = (options.stream_index, options.assignment.is_some());
+        let is_writable = !is_read_only && options.standby.is_none();
+        options.is_reopened = is_stream && stream_index == 0 && HAS_OPENED.load(Ordering::Relaxed);
         let shim = ShimConnection::open(&options)?;
         let session = Session::new(options, Instant::now())?;
         let driver = SessionDriver::start(
@@ -95,13 +102,26 @@ impl AsyncProcess {
         );
         let restored_checkpoint =
             driver.run(|_| Ok(()), |_, progress| progress.opened.take()).await?;
-        let (id, incarnation) = {
+        HAS_OPENED.fetch_or(is_stream && stream_index == 0, Ordering::Relaxed);
+        let (id, incarnation, stream_count) = {
             let state = driver.lock();
-            (state.session().process_id(), state.session().incarnation())
+            (
+                state.session().process_id(),
+                state.session().incarnation(),
+                state.session().stream_count(),
+            )
         };
-        let identity =
-            Identity { space, name, id, incarnation, group_position, restored_checkpoint };
-        let restart_files = match is_writable || is_read_only_replay {
+        let identity = Identity {
+            space,
+            name,
+            id,
+            incarnation,
+            group_position,
+            stream_index,
+            stream_count,
+            restored_checkpoint,
+        };
+        let restart_files = match is_writable || is_read_only {
             true => RestartFiles::new(is_writable.then_some((id, incarnation))),
             false => RestartFiles::for_standby((id, incarnation)),
         };
@@ -114,7 +134,7 @@ impl AsyncProcess {
             driver: ProcessLocal::new(driver),
             identity,
             exchange_start: None,
-            is_read_only_replay,
+            is_read_only,
             staged_files: ProcessLocal::new(StagedFiles::new(
                 &cluster_id,
                 id,
@@ -168,16 +188,37 @@ impl AsyncProcess {
         if std::thread::panicking() {
             return self.refuse_finish();
         }
+        if self.identity.stream_count > 1 && self.is_read_only {
+            return self.finish_replayed_stream().await;
+        }
         self.run_call(Call::Finish, crate::calls::expect_done).await?;
         self.confirm_restores()
+    }
+
+    /// The logged calls of the other streams may depend on what this one does after its `finish`.
+    async fn finish_replayed_stream(&mut self) -> Result<()> {
+        self.check_no_exchange()?;
+        self.skip_aborted_attempts().await?;
+        let start = |session: &mut Session| session.start_call(Instant::now(), Call::Finish);
+        match self.driver.get()?.run_stream(start, |_, progress| progress.output.take()).await {
+            Err(Error::ReplayComplete { .. }) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    pub(crate) async fn run_complete_restore(&mut self) -> Result<()> {
+        self.check_no_exchange()?;
+        let start = |session: &mut Session| session.complete_restore(Instant::now());
+        self.driver.get()?.run(start, |(), _| Some(())).await
     }
 
     /// A program that is unwinding its stack has not completed its work, whatever its destructors call.
     pub(crate) fn refuse_finish(&mut self) -> Result<()> {
         let driver = self.driver.get()?;
         driver.fail_session(Error::Configuration(format!(
-            "`finish` of process {:?} was called while an exception or a panic unwinds the stack; \
-             call it at the end of the work, and only close the handle in a destructor",
+            "`finish` of process {:?} was called while an exception, a panic or a signal handler \
+             interrupts the program; call it only at the end of the work, and otherwise close the \
+             handle",
             self.identity.name
         )));
         driver.lock().session().failure().cloned().map_or(Ok(()), Err)
@@ -268,7 +309,7 @@ impl AsyncProcess {
 
     /// Must follow a `finish` or a `suspend`, which a fenced handle cannot complete.
     pub(crate) fn confirm_restores(&self) -> Result<()> {
-        if !self.is_read_only_replay {
+        if !self.is_read_only {
             self.lock_restart_files()?.confirm_restores();
         }
         Ok(())
@@ -292,7 +333,7 @@ impl AsyncProcess {
         tokio::task::spawn_blocking(read_file).await.expect("reading does not panic")
     }
 
-    pub(crate) fn fail_session(&mut self, error: Error) {
+    pub(crate) fn fail_session(&self, error: Error) {
         if let Ok(driver) = self.driver.get() {
             driver.fail_session(error);
         }
@@ -333,7 +374,10 @@ impl AsyncProcess {
     }
 
     pub(crate) fn check_checkpoint_due(&self) -> Result<bool> {
-        self.driver.get()?.lock().is_checkpoint_due()
+        match self.driver.get() {
+            Ok(driver) if self.exchange_start.is_none() => driver.lock().is_checkpoint_due(),
+            _ => Ok(false),
+        }
     }
 
     /// Restarts the progress timeout, during a wait that is no call of the session.

@@ -10,7 +10,7 @@ use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput, Durability, RecoveryStatistics, Session};
 
 use crate::restart_file::PredecessorWait;
-use crate::{AsyncProcess, CheckpointBuilder, Group, Process, Reduction, Result, Variables};
+use crate::{AsyncProcess, CheckpointBuilder, Error, Group, Process, Reduction, Result, Variables};
 
 /// Defines each call on `AsyncProcess`, where `$this` is the handle and `$body` a future, and a
 /// blocking call of the same name on `Process`.
@@ -131,8 +131,24 @@ define_calls! {
     /// Adds the process `name`, which runs `command` without a shell, to the job of this process.
     /// A replay does not start it again.
     fn spawn(name: &str, command: impl IntoIterator<Item = impl AsRef<str>>) -> () {
+        process.spawn_with_streams(name, command, 1)
+    }
+
+    /// Like [`spawn`](Self::spawn), for a command that opens `stream_count` streams, or with 0 never opens.
+    fn spawn_with_streams(
+        name: &str,
+        command: impl IntoIterator<Item = impl AsRef<str>>,
+        stream_count: u32
+    ) -> () {
         let command = command.into_iter().map(|argument| argument.as_ref().to_owned()).collect();
-        process.run_call(Call::Spawn { name: name.to_owned(), command, stream_count: 1 }, expect_done)
+        process.run_call(Call::Spawn { name: name.to_owned(), command, stream_count }, expect_done)
+    }
+
+    /// Declares that the program has accepted its restored checkpoint, or needs none. Each of several
+    /// streams must call it before anything else, and no stream has an effect until all have. With one
+    /// stream, any call implies it.
+    fn complete_restore() -> () {
+        process.run_complete_restore()
     }
 
     /// Starts to store `data` as the state after the last call, and returns without waiting for the
@@ -331,10 +347,19 @@ macro_rules! define_accessors {
 
             /// Returns whether to call [`checkpoint`](Self::checkpoint) now. The answer is not
             /// logged, so it must decide nothing else.
+            ///
+            /// Only stream 0 may ask, and any other fails its handle. After true, every stream saves
+            /// its part of the checkpoint.
             pub fn is_checkpoint_due(&self) -> bool {
-                let process = self.as_async();
-                process.exchange_start.is_none()
-                    && process.check_checkpoint_due().unwrap_or(false)
+                // A program that went on would never complete a checkpoint.
+                let fail = |error: Error| self.as_async().fail_session(Error::Configuration(error.to_string()));
+                self.query_checkpoint_due().map_err(fail).unwrap_or(false)
+            }
+
+            /// Like `is_checkpoint_due`, for a binding that can report a misuse at once.
+            #[doc(hidden)]
+            pub fn query_checkpoint_due(&self) -> Result<bool> {
+                self.as_async().check_checkpoint_due()
             }
 
             /// Returns whether the handle belongs to a standby, and has yet to be promoted. The
@@ -366,6 +391,16 @@ macro_rules! define_accessors {
             /// The number of processes in the group, if `TUPLELOG_SIZE` gives it.
             pub fn size(&self) -> Option<u32> {
                 self.as_async().identity.group_position.map(|position| position.size)
+            }
+
+            /// The index of this stream among those of its worker.
+            pub fn stream_index(&self) -> u32 {
+                self.as_async().identity.stream_index
+            }
+
+            /// The number of streams of the worker, or 1 for an external process.
+            pub fn stream_count(&self) -> u32 {
+                self.as_async().identity.stream_count
             }
 
             /// The group of a collective that names none: that of the process in its job.

@@ -48,6 +48,7 @@ mod host_program;
 mod options;
 mod output_sync;
 mod process;
+mod program;
 mod publish;
 mod replay_result;
 #[doc(hidden)]
@@ -70,6 +71,8 @@ pub use host_program::{
 };
 pub use options::OpenOptions;
 pub use process::Process;
+#[doc(hidden)]
+pub use program::{Script, get_start_time};
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 pub use tuplelog_protocol::space::{KeyDeclaration, SpaceLimits, SpaceSettings};
 pub use tuplelog_protocol::tuple::{ANY, ArgumentError, Pattern, Template, Tuple};

@@ -13,12 +13,14 @@ use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::job::{AssignmentId, environment};
+use tuplelog_protocol::program::Program;
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_session::{CopyTarget, OpenMode, PeerCheckpointConfig, SessionOptions};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
-use crate::agent_directory::{check_agent_directory, is_promoted};
+use crate::agent_directory::{check_agent_directory, get_agent_directory, is_promoted};
 use crate::fork::ProcessLocal;
+use crate::program::{Script, identify_program};
 use crate::replay_result::ReplayReporter;
 use crate::shim_connection::end_standby;
 use crate::{AsyncProcess, Error, Process, Result};
@@ -63,6 +65,8 @@ pub struct OpenOptions {
     sync_output: Option<bool>,
     mode: OpenMode,
     is_external: bool,
+    stream_index: Option<u32>,
+    script: Option<Script>,
     copy_target: Option<CopyTarget>,
     interrupt_hook: Option<InterruptHook>,
     dialer: Arc<OnceLock<ProcessLocal<Dialer>>>,
@@ -129,6 +133,12 @@ impl OpenOptions {
         Self { sync_output: Some(sync_output), ..self }
     }
 
+    /// Selects one of the streams that the worker has declared. It is required if there are several.
+    #[must_use]
+    pub fn stream(self, stream_index: u32) -> Self {
+        Self { stream_index: Some(stream_index), ..self }
+    }
+
     /// Allows a worker to open a process that is no part of it. Nothing restarts, replays or suspends
     /// that process with the worker, so its calls are an effect outside the log, like a file.
     #[must_use]
@@ -136,17 +146,33 @@ impl OpenOptions {
         Self { is_external, ..self }
     }
 
-    /// Opens the process only to read its checkpoint and to replay its log, which fences and changes
-    /// nothing. A call past the end of the log fails with [`Error::ReplayComplete`].
+    /// Opens the process only to read its durable checkpoint, even while it runs or after its job has
+    /// ended. The handle makes no calls, and fences and finishes nothing.
     #[must_use]
     pub fn read_only(self, is_read_only: bool) -> Self {
-        self.mode(if is_read_only { OpenMode::ReadOnlyReplay } else { OpenMode::Recover })
+        self.mode(if is_read_only { OpenMode::ReadOnly } else { OpenMode::Recover })
     }
 
-    /// Like [`read_only`](Self::read_only). Under `tuplelog process replay` every open is read-only.
+    /// Chooses between becoming the process, a replay of its log, and [`read_only`](Self::read_only).
+    /// Under `tuplelog process replay` no open changes anything.
     #[must_use]
     pub fn mode(self, mode: OpenMode) -> Self {
         Self { mode, ..self }
+    }
+
+    /// Returns whether the open is that of a stream, so that an interpreter must give its [`Self::script`].
+    #[doc(hidden)]
+    pub fn is_worker_stream(&self) -> bool {
+        !self.is_external
+            && self.mode == OpenMode::Recover
+            && env::var_os(environment::ASSIGNMENT).is_some()
+    }
+
+    /// Makes the job pin `script` as the main file, instead of the executable.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn script(self, script: Script) -> Self {
+        Self { script: Some(script), ..self }
     }
 
     /// For `job branch`: writes a copy to the reserved `space`, as part of no worker.
@@ -218,13 +244,12 @@ impl OpenOptions {
     }
 
     /// Refuses what a worker opens beside its own process without [`Self::external`].
-    fn check_own_process(&self, variables: &Variables<'_>) -> Result<()> {
-        let find_other = |name: &Option<String>, variable| {
-            name.clone().filter(|name| Some(name) != variables(variable).as_ref())
-        };
-        let target = if let Some(name) = find_other(&self.name, environment::PROCESS) {
+    fn check_own_process(&self, space: &str, name: &str, variables: &Variables<'_>) -> Result<()> {
+        let own_space = variables(environment::WORKER_SPACE).unwrap_or_else(|| space.into());
+        let own_name = variables(environment::WORKER_NAME).unwrap_or_else(|| name.into());
+        let target = if name != own_name {
             format!("process {name:?}")
-        } else if let Some(space) = find_other(&self.space, environment::SPACE) {
+        } else if space != own_space {
             format!("space {space:?}")
         } else if !self.is_cluster_of_agent(variables) {
             "another cluster".to_owned()
@@ -232,10 +257,9 @@ impl OpenOptions {
             return Ok(());
         };
         Err(Error::Configuration(format!(
-            "the worker of process {:?} cannot open {target}, which its recovery would not cover; \
+            "the worker of process {own_name:?} cannot open {target}, which its recovery would not cover; \
              declare a `stream_count` and open a `stream`, `spawn` another worker, or set \
-             `external` for a process that nothing recovers with this worker",
-            variables(environment::PROCESS).unwrap_or_default()
+             `external` for a process that nothing recovers with this worker"
         )))
     }
 
@@ -254,6 +278,34 @@ impl OpenOptions {
         Ok(())
     }
 
+    /// `count` is that of the worker, or `None` for another process, whose count only the cluster knows.
+    fn resolve_stream(&self, count: Option<u32>) -> Result<StreamPosition> {
+        let (index, count) = match (self.stream_index, count) {
+            (index, None) => return Ok(StreamPosition { index: index.unwrap_or(0), count: 1 }),
+            (None, Some(1)) => (0, 1),
+            (Some(index), Some(count)) if index < count => (index, count),
+            (index, Some(count)) => {
+                let index = index.map_or("not given".into(), |index| index.to_string());
+                return Err(Error::Configuration(format!(
+                    "stream is {index}, but the stream_count is {count} for this worker; pass a `stream` \
+                     below that, or declare another count with --stream-count"
+                )));
+            }
+        };
+        Ok(StreamPosition { index, count })
+    }
+
+    fn identify_program(&self, variables: &Variables<'_>) -> Result<Arc<Program>> {
+        let declared_paths = variables(environment::PROGRAM_FILES).unwrap_or_default();
+        let declared_paths: Vec<_> = declared_paths.lines().map(PathBuf::from).collect();
+        let cache_directory = get_agent_directory().map(|path| path.join(DIGEST_DIRECTORY));
+        let program =
+            identify_program(self.script.as_ref(), &declared_paths, cache_directory.as_deref());
+        program.map(Arc::new).map_err(|cause| {
+            Error::Configuration(format!("cannot identify the files of this program: {cause}"))
+        })
+    }
+
     fn resolve_session(
         &self,
         variables: &Variables<'_>,
@@ -270,7 +322,7 @@ impl OpenOptions {
         let name = self.name.clone().or_else(|| variables(environment::PROCESS));
         let name = name.ok_or_else(|| describe_missing("process name", environment::PROCESS))?;
         match (self.is_external, self.mode) {
-            (false, _) if is_in_worker => self.check_own_process(variables)?,
+            (false, _) if is_in_worker => self.check_own_process(&space, &name, variables)?,
             (true, OpenMode::Recover) => Self::check_external_write(variables)?,
             _ => {}
         }
@@ -282,7 +334,8 @@ impl OpenOptions {
         let worker_variables = |variable: &str| process_variables(variable).filter(|_| is_worker);
         let rank = parse_variable(&process_variables, environment::RANK)?;
         let size = parse_variable(&process_variables, environment::SIZE)?;
-        let stream = StreamPosition { index: 0, count: 1 };
+        let stream =
+            self.resolve_stream(parse_variable(&worker_variables, environment::STREAM_COUNT)?)?;
         // Not from a generator in memory, whose state the children of a fork would share.
         let seed = getrandom::u64().map_err(|cause| Error::Configuration(cause.to_string()))?;
         let is_replay = variables(environment::READ_ONLY_REPLAY).is_some();
@@ -300,8 +353,14 @@ impl OpenOptions {
             location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
             assignment,
+            stream_index: stream.index,
+            program: assignment.map(|_| self.identify_program(variables)).transpose()?,
             standby: assignment.filter(|_| find_standby_file(variables).is_some()),
-            mode: if is_replay { OpenMode::ReadOnlyReplay } else { self.mode },
+            mode: if is_replay && self.mode == OpenMode::Recover {
+                OpenMode::ReadOnlyReplay
+            } else {
+                self.mode
+            },
             has_agent: agent_socket.is_some(),
             peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
             deadline: self.deadline.or(is_replay.then_some(REPLAY_DEADLINE)),
@@ -324,6 +383,9 @@ impl OpenOptions {
 fn find_standby_file(variables: &Variables<'_>) -> Option<PathBuf> {
     variables(environment::STANDBY_FILE).map(PathBuf::from).filter(|path| !is_promoted(path))
 }
+
+/// In the directory of the agent, for the digests of large files.
+const DIGEST_DIRECTORY: &str = "digests";
 
 /// The default deadline under `tuplelog process replay`, for which a user is waiting.
 const REPLAY_DEADLINE: Duration = Duration::from_secs(60);
@@ -368,8 +430,8 @@ mod tests {
 
     fn read_worker_variable(variable: &str) -> Option<String> {
         let value = match variable {
-            environment::SPACE => "ocean",
-            environment::PROCESS => "worker-7",
+            environment::SPACE | environment::WORKER_SPACE => "ocean",
+            environment::PROCESS | environment::WORKER_NAME => "worker-7",
             environment::RANK => "7",
             environment::SIZE => "8",
             environment::ASSIGNMENT => "7:3",
@@ -405,6 +467,16 @@ mod tests {
             let (_, worker) = options.resolve_session(&read_worker_variable).unwrap();
             assert_eq!(worker.group_position, None);
         }
+    }
+
+    #[test]
+    fn worker_cannot_rename_itself_through_its_environment() {
+        let variables = |variable: &str| match variable {
+            environment::PROCESS => Some("other".to_owned()),
+            _ => read_worker_variable(variable),
+        };
+        let error = OpenOptions::new().resolve_session(&variables).unwrap_err();
+        assert!(error.to_string().contains("cannot open process \"other\""), "{error}");
     }
 
     #[test]

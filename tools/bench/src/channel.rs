@@ -67,7 +67,7 @@ impl Channel {
     /// Opens an end in the space that `options` name.
     pub async fn open(options: &OpenOptions) -> Result<Self> {
         let name = format!("channel-{:016x}", fastrand::u64(..));
-        Ok(Self(options.clone().name(name).open_async().await?))
+        Ok(Self(options.clone().name(name).external(true).open_async().await?))
     }
 
     /// Sends `event` to the driver.

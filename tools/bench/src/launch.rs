@@ -95,7 +95,8 @@ fn create_process_group(target: &Target, group: &Group) -> Result<ProcessGroup> 
             ..Launch::default()
         },
         program_files: Vec::new(),
-        stream_count: 1,
+        // The workers of a generator that has several are external processes.
+        stream_count: group.has_process_per_worker().into(),
     })
 }
 

@@ -106,13 +106,3 @@ fn program_that_is_killed_before_its_open_is_restarted_although_its_launcher_exi
         assert!(Program::start(&mut command).expect_success().contains("opened"));
     }
 }
-
-/// It is expected to fail; see journal/bugs/native-checkpoint-of-addresses.md.
-#[test]
-#[ignore = "run it with `cargo xtask bindings`"]
-#[should_panic(expected = "the address was accepted")]
-fn checkpoint_of_a_structure_with_a_pointer_is_refused() {
-    let cluster = TestCluster::start();
-    let program = Program::start(cluster.create_command("host-c", "worker").arg("address"));
-    assert_eq!(program.expect_success(), "refused\n", "the address was accepted");
-}

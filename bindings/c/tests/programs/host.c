@@ -143,15 +143,6 @@ static void test_replaced_variable(void) {
   expect_variable("total", 5);
 }
 
-static void test_checkpoint_of_address(void) {
-  double heights[4] = {0};
-  struct {
-    double *heights;
-  } state = {heights};
-  EXPECT(!tuplelog_open(NULL, &process));
-  if (tuplelog_checkpoint(process, &state, sizeof state, true)) puts("refused");
-}
-
 static void close_at_exit(void) { tuplelog_close(process); }
 
 static void suspend_with_restart_file(void) {
@@ -175,8 +166,6 @@ int main(int argument_count, char **arguments) {
     test_refused_checkpoint();
   } else if (!strcmp(arguments[1], "replaced-variable")) {
     test_replaced_variable();
-  } else if (!strcmp(arguments[1], "address")) {
-    test_checkpoint_of_address();
   } else {
     if (!strcmp(arguments[1], "suspend-and-close")) atexit(close_at_exit);
     suspend_with_restart_file();

@@ -85,6 +85,8 @@ impl Launcher {
             (environment::AGENT_CLUSTER_ID, self.cluster_id.clone()),
             (environment::SPACE, assignment.space.clone()),
             (environment::PROCESS, assignment.name.clone()),
+            (environment::WORKER_SPACE, assignment.space.clone()),
+            (environment::WORKER_NAME, assignment.name.clone()),
             (environment::RANK, assignment.rank.to_string()),
             (environment::SIZE, assignment.size.to_string()),
             (environment::STREAM_COUNT, assignment.stream_count.to_string()),

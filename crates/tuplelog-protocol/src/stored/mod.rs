@@ -18,6 +18,7 @@ pub mod ids;
 pub mod job;
 pub mod key;
 pub mod lineage;
+pub mod program;
 pub mod space;
 pub mod tuple;
 pub mod value;

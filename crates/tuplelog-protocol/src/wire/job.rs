@@ -21,6 +21,10 @@ pub mod environment {
     pub const SPACE: &str = "TUPLELOG_SPACE";
     /// The name of the process.
     pub const PROCESS: &str = "TUPLELOG_PROCESS";
+    /// The space of the worker, even if the program changes [`SPACE`].
+    pub const WORKER_SPACE: &str = "TUPLELOG_WORKER_SPACE";
+    /// The name of the worker, even if the program changes [`PROCESS`].
+    pub const WORKER_NAME: &str = "TUPLELOG_WORKER_NAME";
     /// The index of the process in its group.
     pub const RANK: &str = "TUPLELOG_RANK";
     /// The number of processes in the group.

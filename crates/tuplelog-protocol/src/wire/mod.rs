@@ -15,6 +15,7 @@ pub mod job;
 pub mod join;
 pub mod message;
 pub mod peer;
+pub mod program;
 pub mod recovery_time;
 pub mod replay_report;
 pub mod shim;

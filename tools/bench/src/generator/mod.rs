@@ -73,8 +73,8 @@ fn is_replaced(error: &anyhow::Error) -> bool {
 async fn run_workers(group: Group, rank: u32) -> Result<Summary> {
     let storm_checkpoint = (group.checkpoint_policy == CheckpointPolicy::Storm)
         .then(|| data::generate_bytes(group.seed ^ u64::from(rank), group.checkpoint_bytes).into());
-    let setup =
-        Rc::new(Setup { group, options: OpenOptions::new().sync_output(false), storm_checkpoint });
+    let options = OpenOptions::new().sync_output(false).external(!group.has_process_per_worker());
+    let setup = Rc::new(Setup { group, options, storm_checkpoint });
     let workers = open_workers(&setup, rank).await?;
     let is_restarted = workers.iter().any(OpenWorker::is_restarted);
     let interval = Rc::new(Interval::default());
@@ -84,7 +84,7 @@ async fn run_workers(group: Group, rank: u32) -> Result<Summary> {
         interval.adopt_schedule(&channel.read_schedule().await?);
         anyhow::Ok(channel)
     };
-    // The channel is a new process, so opening it would promote a standby before its replay.
+    // The channel is an external process, which a standby cannot open before its promotion.
     let is_standby = workers.iter().any(OpenWorker::is_standby);
     let channel = if is_standby { None } else { Some(join_run().await?) };
 

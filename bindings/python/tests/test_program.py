@@ -1,0 +1,154 @@
+"""A job runs one version of its program, until it is resumed."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import find_job, list_tuples, run_job, run_tuplelog, write_program
+
+# The first incarnation runs the shell command in its argument, and crashes.
+EDITING_WORKER = """
+    import ctypes, subprocess, sys, physics, tuplelog
+    ctypes.CDLL("./libsolver.so"), ctypes.CDLL("./libplain.so")
+    with tuplelog.open() as process:
+        process.put(("first",))
+        if process.incarnation == 1:
+            subprocess.run(sys.argv[1], shell=True, check=True)
+            sys.exit(1)
+        process.put(("incarnation", process.incarnation))
+"""
+COMPILE = "echo 'int value = {};' | cc -shared -xc - -Wl,--build-id={} -o new.so && mv new.so {}"
+
+
+@pytest.fixture(autouse=True)
+def working_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("physics.py").write_text("GRAVITY = 9.81\n")
+    Path("input.nml").write_bytes(bytes(2 << 20))
+    for build_id, name in [("sha1", "libsolver.so"), ("none", "libplain.so")]:
+        subprocess.run(COMPILE.format(1, build_id, name), shell=True, check=True)
+
+
+def run_program(
+    cluster: Path, space: str, *arguments: str | Path
+) -> subprocess.CompletedProcess[str]:
+    return run_tuplelog(cluster, "run", "--space", space, *arguments)
+
+
+@pytest.mark.parametrize(
+    ("edit", "name"),
+    [
+        ("echo >> model.py", "model.py"),
+        ("echo 'GRAVITY = 9.8' > physics.py", "module physics"),
+        (COMPILE.format(2, "sha1", "libsolver.so"), "library libsolver.so"),
+        (COMPILE.format(2, "none", "libplain.so"), "library libplain.so"),
+        ("echo 1 | dd of=input.nml conv=notrunc", "input.nml"),
+    ],
+)
+def test_changed_file_fails_the_job_before_any_effect_until_it_is_resumed(
+    job_cluster: Path, space: str, tmp_path: Path, edit: str, name: str
+) -> None:
+    command = [sys.executable, write_program(tmp_path, EDITING_WORKER), edit]
+    result = run_program(job_cluster, space, "--program-file=input.nml", "--", *command)
+    assert result.returncode == 1 and name in result.stderr, result.stderr
+    assert list_tuples(job_cluster, space, "incarnation", int) == []
+
+    for action in ("resume", "attach"):
+        assert (
+            run_tuplelog(job_cluster, "job", action, find_job(job_cluster, space)).returncode == 0
+        )
+    assert list_tuples(job_cluster, space, "incarnation", int) == [("incarnation", 2)]
+
+
+def test_program_may_move_and_load_other_modules(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    program = """
+        import ctypes, os, sys, physics, tuplelog
+        ctypes.CDLL(os.path.dirname(__file__) + "/libplain.so")
+        if os.environ["TUPLELOG_RANK"] == "1":
+            import numpy
+        with tuplelog.open() as process:
+            process.barrier()
+            sys.exit(1) if process.incarnation == 1 else None
+    """
+    write_program(tmp_path, program)
+    script = 'd=$(mktemp -d -p .) && cp *.py *.so "$d" && "$0" "$d/model.py"; exit $?'
+    run_job(job_cluster, space, "-n2", "--", "sh", "-c", script, sys.executable)
+
+
+def test_module_that_only_a_later_incarnation_loads_is_pinned_too(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import os, sys, tuplelog
+        if os.path.exists("started"):
+            import physics
+        with tuplelog.open() as process:
+            if process.incarnation < 3:
+                open("started" if process.incarnation == 1 else "physics.py", "w").close()
+                sys.exit(1)
+    """
+    result = run_program(
+        job_cluster, space, "--max-failures=9", "--", sys.executable, "-c", program
+    )
+    assert result.returncode == 1 and "module physics" in result.stderr, result.stderr
+
+
+def test_spawned_worker_cannot_run_an_edited_copy_of_its_parent(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    program = """
+        import sys, physics, tuplelog
+        with tuplelog.open() as process:
+            if process.name == "worker-0":
+                process.spawn("other", [sys.executable, "other.py"])
+                process.take(("other",))
+                open("physics.py", "w").close()
+                process.spawn("copy", [sys.executable, __file__])
+    """
+    Path("other.py").write_text("import tuplelog\nwith tuplelog.open() as p: p.put(('other',))")
+    result = run_program(job_cluster, space, "--", sys.executable, write_program(tmp_path, program))
+    assert result.returncode == 1 and "module physics" in result.stderr, result.stderr
+    assert "copy" in result.stderr
+
+
+def test_second_program_of_a_wrapper_cannot_finish_the_process(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    model = write_program(tmp_path, "import tuplelog; tuplelog.open().checkpoint(b'1', wait=True)")
+    script = '"$0" "$1"; "$0" -c "import tuplelog; tuplelog.open().finish()"'
+    result = run_program(job_cluster, space, "--", "sh", "-c", script, sys.executable, model)
+    assert result.returncode == 1, result.stderr
+
+
+def test_file_that_changes_between_its_load_and_the_open_is_not_pinned(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import time, physics, tuplelog
+        time.sleep(0.1)
+        if physics.GRAVITY == 9.81:
+            open("physics.py", "w").write("GRAVITY = 1.0")
+        with tuplelog.open() as process:
+            process.put(("gravity", physics.GRAVITY))
+    """
+    result = run_program(job_cluster, space, "--", sys.executable, "-c", program)
+    assert result.returncode == 0 and "since this OS process started" in result.stderr
+    assert list_tuples(job_cluster, space, "gravity", float) == [("gravity", 1.0)]
+
+
+def test_module_may_be_generated_in_a_new_temporary_directory(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import pathlib, sys, tempfile, time, tuplelog
+        with tempfile.TemporaryDirectory() as directory:
+            time.sleep(0.1)
+            pathlib.Path(directory, "kernel.py").write_text("VALUE = 1")
+            sys.path.append(directory)
+            import kernel
+            tuplelog.open().finish()
+    """
+    run_job(job_cluster, space, "--max-failures=1", "--", sys.executable, "-c", program)

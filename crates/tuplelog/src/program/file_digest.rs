@@ -1,0 +1,186 @@
+//! Hashes a file of the program, unless it may have changed since it was loaded.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata, TryLockError};
+use std::io::{self, BufRead, BufReader};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::{env, thread};
+
+use rustix::time::{ClockId, clock_gettime};
+use tuplelog_protocol::codec;
+use tuplelog_protocol::ids::{Digest, DigestBuilder};
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+/// A smaller file is hashed in under a millisecond.
+const MIN_CACHED_BYTES: u64 = 1 << 20;
+/// How long a process waits for another that hashes the same file, which may be paused.
+const CACHE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const CACHE_LOCK_INTERVAL: Duration = Duration::from_millis(5);
+/// The index of `starttime` among the fields of `/proc/self/stat` that follow the command name.
+const START_TIME_INDEX: usize = 19;
+/// The start time is rounded up to 10 ms, and the times of files are rounded down to as much.
+const START_TIME_TOLERANCE: Duration = Duration::from_millis(20);
+
+/// What was loaded does not change, so a later open of this OS process has the digests of the first.
+static DIGESTS: Mutex<BTreeMap<PathBuf, Digest>> = Mutex::new(BTreeMap::new());
+static START_TIME: OnceLock<SystemTime> = OnceLock::new();
+
+/// Returns when this OS process started. The child of a later fork gets the same time, as it has the same
+/// files.
+pub fn get_start_time() -> io::Result<SystemTime> {
+    if let Some(&start_time) = START_TIME.get() {
+        return Ok(start_time);
+    }
+    let stat = fs::read("/proc/self/stat")?;
+    let stat = String::from_utf8_lossy(&stat);
+    let tick_count = (stat.rsplit_once(')'))
+        .and_then(|(_, fields)| {
+            fields.split_whitespace().nth(START_TIME_INDEX)?.parse::<u64>().ok()
+        })
+        .ok_or_else(|| io::Error::other("/proc/self/stat has no start time"))?;
+    // The kernel rounds down, and a file that was written just before the start must count as older.
+    let start_uptime =
+        Duration::from_millis((tick_count + 1) * 1000 / rustix::param::clock_ticks_per_second());
+    let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+    Ok(*START_TIME.get_or_init(|| SystemTime::now() - uptime + start_uptime))
+}
+
+pub(super) struct FileHasher<'a> {
+    digests: MutexGuard<'static, BTreeMap<PathBuf, Digest>>,
+    cache_directory: Option<&'a Path>,
+}
+
+impl<'a> FileHasher<'a> {
+    pub fn lock(cache_directory: Option<&'a Path>) -> Self {
+        Self { digests: DIGESTS.lock().unwrap_or_else(PoisonError::into_inner), cache_directory }
+    }
+
+    /// Returns the digest of a file that the program has read at some time since its start.
+    pub fn hash_file(&mut self, path: &Path) -> io::Result<Digest> {
+        self.hash_checked_file(path, |file| check_unchanged(path, &file.metadata()?))
+    }
+
+    /// Returns the digest of a file that cannot have changed since the program loaded it.
+    pub fn hash_immutable_file(&mut self, path: &Path) -> io::Result<Digest> {
+        self.hash_checked_file(path, |_| Ok(()))
+    }
+
+    fn hash_checked_file(
+        &mut self,
+        path: &Path,
+        check_file: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<Digest> {
+        if let Some(&digest) = self.digests.get(path) {
+            return Ok(digest);
+        }
+        let compute_digest = || {
+            let file = File::open(path)?;
+            let metadata = file.metadata()?;
+            let digest = match self.cache_directory.filter(|_| metadata.len() >= MIN_CACHED_BYTES) {
+                Some(directory) => hash_with_cache(&file, &metadata, directory)?,
+                None => hash_contents(&file, &metadata)?,
+            };
+            // It comes last, to cover a change during the read.
+            check_file(&file).map(|()| digest)
+        };
+        let describe =
+            |cause: io::Error| io::Error::new(cause.kind(), format!("{path:?}: {cause}"));
+        let digest = compute_digest().map_err(describe)?;
+        self.digests.insert(path.to_owned(), digest);
+        Ok(digest)
+    }
+}
+
+/// Unlike the modification time, it is set by a rename and by a copy that keeps the times.
+fn get_change_time(metadata: &Metadata) -> SystemTime {
+    UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32)
+}
+
+fn check_unchanged(path: &Path, metadata: &Metadata) -> io::Result<()> {
+    let start_time = get_start_time()?;
+    // Libraries generate modules there, and load them at once.
+    let is_in_new_temporary_directory = || {
+        let temporary_directory = env::temp_dir();
+        let is_new = |directory: &Path| {
+            let birth_time = directory.metadata().and_then(|metadata| metadata.created());
+            birth_time.is_ok_and(|time| time + START_TIME_TOLERANCE > start_time)
+        };
+        (path.ancestors().skip(1))
+            .filter(|directory| directory.starts_with(&temporary_directory))
+            .any(is_new)
+    };
+    if get_change_time(metadata) <= start_time || is_in_new_temporary_directory() {
+        return Ok(());
+    }
+    Err(io::Error::other(
+        "it has changed since this OS process started, so the version that was loaded is unknown; \
+         a program or an `exec` wrapper that writes it at each start must use a new directory in \
+         TMPDIR, or load it after the open",
+    ))
+}
+
+fn hash_contents(file: &File, metadata: &Metadata) -> io::Result<Digest> {
+    let capacity = metadata.len().clamp(1, READ_BUFFER_BYTES as u64) as usize;
+    let (mut reader, mut builder) =
+        (BufReader::with_capacity(capacity, file), DigestBuilder::default());
+    loop {
+        let part = reader.fill_buf()?;
+        if part.is_empty() {
+            return Ok(builder.finish());
+        }
+        builder.update(part);
+        let length = part.len();
+        reader.consume(length);
+    }
+}
+
+/// Of the processes that start together on a machine, one reads the file and the others wait for that.
+fn hash_with_cache(file: &File, metadata: &Metadata, directory: &Path) -> io::Result<Digest> {
+    let identity = (metadata.dev(), metadata.ino(), metadata.len(), get_change_time(metadata));
+    let key = Digest::compute(&codec::encode(&identity));
+    let _ = fs::create_dir(directory);
+    let path = directory.join(format!("{:032x}", u128::from_le_bytes(key.0)));
+    let mut options = File::options();
+    // A container may not see the directory.
+    let Ok(entry) = options.read(true).write(true).create(true).truncate(false).open(path) else {
+        return hash_contents(file, metadata);
+    };
+    let deadline = Instant::now() + CACHE_LOCK_TIMEOUT;
+    while matches!(entry.try_lock(), Err(TryLockError::WouldBlock)) && Instant::now() < deadline {
+        thread::sleep(CACHE_LOCK_INTERVAL);
+    }
+    // The key follows the digest, so that an entry that a power loss has damaged is not used.
+    let mut words = [[0; 16]; 2];
+    let digest = match entry.read_exact_at(words.as_flattened_mut(), 0) {
+        Ok(()) if words[1] == key.0 => Ok(Digest(words[0])),
+        _ => hash_contents(file, metadata)
+            .inspect(|digest| _ = entry.write_all_at([digest.0, key.0].as_flattened(), 0)),
+    };
+    // A child that another thread is spawning has the descriptor too.
+    let _ = entry.unlock();
+    digest
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cache_has_the_digest_of_each_version_of_a_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, cache_directory) =
+            (directory.path().join("file"), directory.path().join("cache"));
+        for contents in [&b"first"[..], b"second"] {
+            fs::write(&path, contents).unwrap();
+            let file = File::open(&path).unwrap();
+            // The second call would find the file at its end, so only the cache gives it the digest.
+            for _ in 0..2 {
+                let digest = hash_with_cache(&file, &file.metadata().unwrap(), &cache_directory);
+                assert_eq!(digest.unwrap(), Digest::compute(contents));
+            }
+        }
+    }
+}
