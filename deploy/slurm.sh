@@ -50,23 +50,15 @@ readonly STOP_TIMEOUT_SECONDS=20
 readonly MAX_RESTART_INTERVAL_SECONDS=120
 # A file operation without which the script cannot continue is retried for at least this long.
 readonly FILE_RETRY_TIMEOUT_SECONDS=60
-# The first interval before an abandoned suspension is requested again. It doubles each time.
-readonly SUSPENSION_RETRY_INTERVAL_SECONDS=10
 
 declare -A rack_by_node gres_by_node exit_count_by_server_and_node agent_pid_by_node
 nodes=() server_nodes=() server_pids=() server_start_times=() restart_intervals=()
-is_removed_by_server=() last_status_time=0 suspension_pid='' is_client_attached=false
+is_removed_by_server=() last_status_time=0 suspension_pid=''
 monitor_pid='' watcher_step_pid='' client_pid='' are_agents_enabled=false next_step_time=0
 end_time='' suspension_seconds=0 next_query_time=0 is_suspension_requested=false
-job_id='' job_state='' process_count=0 finished_count=0 finishing_count=0
-# These two include the child jobs.
-pending_count=0 total_finished_count=0
-slot_wait_start_time=0 slot_wait_finished_count=-1 idle_count=0 is_progress_sampled=false
-suspension_cause='' has_suspension_begun=false is_client_signaled=false next_suspension_time=0
-suspension_retry_interval=$SUSPENSION_RETRY_INTERVAL_SECONDS is_job_finishing=false
-# The implicit jobs that the client has run, and those of them that are in each state now.
-seen_child_ids=() running_child_ids=() suspended_child_ids=() stopped_child_id=''
-is_child_suspension_abandoned=false blocked_job_ids='' earliest_suspension_time=0
+job_id='' job_state='' job_suspended_by='' finished_count=0 pending_count=0
+slot_wait_start_time=0 slot_wait_finished_count=-1 idle_count=0 suspension_cause=''
+slurm_job_id='' restart_count=0
 
 log_message() {
     echo "slurm.sh: $(date +%FT%T) $*" >&2 || true
@@ -91,7 +83,7 @@ sleep_seconds() {
 retry_file_operation() {
     local deadline=$((SECONDS + FILE_RETRY_TIMEOUT_SECONDS))
     until "$@"; do
-        ((SECONDS < deadline || ${SLURM_RESTART_COUNT:-0} > 0)) || return 1
+        ((SECONDS < deadline || restart_count > 0)) || return 1
         sleep_seconds 2
     done
 }
@@ -123,9 +115,15 @@ is_running() {
     kill -0 "$1" 2>/dev/null
 }
 
-# One element of a job array has the SLURM_JOB_ID that also names the whole array.
-get_slurm_job_id() {
-    echo "${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}"
+# Sets `slurm_job_id` and `restart_count`. A job that was submitted by another inherits its
+# SLURM_ARRAY_JOB_ID and SLURM_RESTART_COUNT, so only SLURM_JOB_ID is known to be that of this job. For
+# one element of a job array that also names the whole array, so `slurm_job_id` is ARRAY_INDEX there.
+query_job_identity() {
+    local record
+    record=$(unset "${!SQUEUE_@}" &&
+        squeue --noheader --jobs="$SLURM_JOB_ID" --Format=JobID:32,JobArrayID:64,RestartCnt:16 |
+        awk -v id="$SLURM_JOB_ID" '$1 == id { print $2, $3 }') && [[ $record ]] || return
+    slurm_job_id=${record% *} restart_count=${record#* }
 }
 
 # Updates `end_time` and `nodes`, from which Slurm removes failed nodes. A failure changes neither.
@@ -133,7 +131,7 @@ query_allocation() {
     local record host_names
     # The variables would filter the output of `squeue`.
     record=$(unset "${!SQUEUE_@}" &&
-        SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$(get_slurm_job_id)" --format='%e %N') &&
+        SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$slurm_job_id" --format='%e %N') &&
         [[ $record =~ ^([[:alnum:]]+)\ (.+)$ ]] &&
         host_names=$(scontrol show hostnames "${BASH_REMATCH[2]}") || return
     end_time=${BASH_REMATCH[1]}
@@ -165,7 +163,7 @@ query_node_resources() {
     local record host_list gres node
     [[ ${SLURM_GPUS:-}${SLURM_NTASKS_PER_GPU:-}${SLURM_GPUS_PER_TASK:-}${SLURM_GPUS_PER_SOCKET:-} ]] ||
         return 0
-    record=$(scontrol --details show job "$(get_slurm_job_id)") || return
+    record=$(scontrol --details show job "$slurm_job_id") || return
     while read -r host_list gres; do
         for node in $(scontrol show hostnames "$host_list"); do
             gres_by_node[$node]=${gres:-none}
@@ -225,12 +223,12 @@ choose_server_node() {
 
 # Starts a step in the background, with one task and all the CPUs on each of $1 nodes, whatever
 # `sbatch` was given. Each of these variables would limit the step to the CPUs or GPUs of one task,
-# or request the GPUs of all nodes.
+# or request the GPUs of all nodes, or the memory of a job that has submitted this one.
 # The tasks are no MPI ranks, so their workers must not inherit a connection to the step's PMI server.
 start_step() {
     exec_with_saved_environment env --unset={SLURM,SRUN}_CPUS_PER_TASK --unset=SLURM_TRES_PER_TASK \
         --unset=SLURM_GPUS{,_PER_NODE,_PER_SOCKET,_PER_TASK} --unset=SLURM_NTASKS_PER_{GPU,TRES} \
-        --unset=SLURM_CPUS_PER_GPU --unset=SLURM_{GPU,TRES}_BIND \
+        --unset=SLURM_CPUS_PER_GPU --unset=SLURM_{GPU,TRES}_BIND --unset=SLURM_MEM_PER_{CPU,GPU,NODE} \
         srun --overlap --cpu-bind=none --export=ALL --mpi=none \
         --nodes="$1" --ntasks="$1" --ntasks-per-node=1 "${@:2}" &
 }
@@ -278,8 +276,8 @@ print_node_script() {
     declare -f save_environment
     echo save_environment
     declare -p REQUEUE_MARGIN_SECONDS HEARTBEAT_INTERVAL_SECONDS SHORT_HEARTBEAT_TIMEOUT_SECONDS \
-        PING_SECONDS STOP_TIMEOUT_SECONDS
-    declare -f log_message exit_with_usage_error get_slurm_job_id query_allocation run_in_network \
+        PING_SECONDS STOP_TIMEOUT_SECONDS slurm_job_id restart_count
+    declare -f log_message exit_with_usage_error query_allocation run_in_network \
         is_running read_record is_record_superseded run_until_superseded is_controller_reachable \
         read_heartbeat requeue_allocation watch_batch_host supervise_agent exec_with_saved_environment
     echo "$1 \"\$@\""
@@ -367,11 +365,11 @@ update_removed_servers() {
 requeue_allocation() {
     local record
     while true; do
-        if record=$(scontrol show job "$(get_slurm_job_id)"); then
+        if record=$(scontrol show job "$slurm_job_id"); then
             # A requeued job keeps its id. A node that was cut off must not requeue a later allocation.
-            [[ $record == *JobState=RUNNING*" Restarts=${SLURM_RESTART_COUNT:-0} "* ]] || return 0
+            [[ $record == *JobState=RUNNING*" Restarts=$restart_count "* ]] || return 0
             [[ $record != *" Requeue=0 Restarts="* ]] || return 1
-            scontrol requeue "$(get_slurm_job_id)" && return
+            scontrol requeue "$slurm_job_id" && return
         fi
         sleep 5
     done
@@ -555,9 +553,6 @@ write_lock_heartbeats() {
 
 # Stops the agents that earlier allocations have left. Sets `owner_record`.
 record_ownership() {
-    # Another submission has run since, and may have suspended the job itself.
-    [[ $(read_record "$owner_file") == "$(get_slurm_job_id) "* ]] ||
-        retry_file_operation forget_running_job
     write_record "$owner_file" "$allocation_id" || true
     owner_record=$(read_record "$owner_file")
 }
@@ -600,86 +595,27 @@ query_cluster_status() {
 }
 
 # Converts the JSON of jobs on standard input to one line for each, with the fields of `read_job`.
-# The last field is "implicit" for the job that a `spawn` in another space creates.
 parse_jobs() {
     awk -F '[":, ]+' '{ field[$2] = $3 } /^ *}/ {
-        print field["id"], field["state"], field["process_count"], field["finished_count"],
-            field["finishing_count"], field["pending_count"], field["has_blocked_open"],
-            field["output_directory"] == "null" ? "implicit" : "submitted" }'
+        print field["id"], field["state"], field["suspended_by"], field["finished_count"],
+            field["pending_count"] }'
 }
 
 list_jobs() {
     timeout 5 "${client[@]}" job list --json 2>/dev/null | parse_jobs
 }
 
-# Prints the state of job $2 among the lines $1 of `parse_jobs`.
-get_job_state() {
-    echo "$1" | awk -v id="$2" '$1 == id { print $2 }'
-}
-
 # Updates `job_id`, `job_state` and the counts from line $1 of `parse_jobs`, unless that is empty.
 read_job() {
     [[ ! $1 ]] ||
-        read -r job_id job_state process_count finished_count finishing_count _ < <(echo "$1")
+        read -r job_id job_state job_suspended_by finished_count pending_count < <(echo "$1")
 }
 
-# Updates the ids of the child jobs from the lines $1 of `parse_jobs`.
-read_child_jobs() {
-    local id state unfinished_count
-    running_child_ids=() suspended_child_ids=() stopped_child_id=''
-    while read -r id state unfinished_count; do
-        if [[ $state == running ]]; then
-            seen_child_ids[id]=$id running_child_ids+=("$id")
-        elif [[ ${seen_child_ids[id]:-} ]]; then
-            # `run` continues beside a stopped child whose processes have all finished.
-            ((unfinished_count == 0)) || stopped_child_id=$id
-            [[ $state != suspended ]] || suspended_child_ids+=("$id")
-        fi
-    done < <(echo "$1" | awk '$NF == "implicit" && $2 !~ /^(finished|cancelled)$/ { print $1, $2, $3 - $4 }')
-}
-
-# The job of `run` is the first submitted one to be active, because all jobs were suspended before it
-# started. If only an implicit one runs, that is a child of the job, which has already finished.
+# The job of `run` is the first one to be active, because all jobs were suspended before it started.
 query_job() {
     local jobs
     jobs=$(list_jobs) || return 0
-    read_job "$(echo "$jobs" |
-        awk -v id="$job_id" '(id ? $1 == id : $2 ~ /^(running|suspending)$/ && $NF == "submitted") && !n++')"
-    [[ $job_id || $jobs != *" running "* ]] || job_state=finished
-    read_child_jobs "$jobs"
-    read -r pending_count total_finished_count < <(echo "$jobs" | awk -v id="$job_id" '
-        $1 == id || $NF == "implicit" { pending += ($2 == "running") * $6; finished += $4 }
-        END { print pending + 0, finished + 0 }') || true
-}
-
-# Tells the next allocation that an operator or a failure has stopped the job. Its state alone does
-# not tell: `run` also suspends the job when a preemption sends it SIGTERM.
-record_foreign_stop() {
-    if [[ $job_state == suspend* || $job_state == failed ]]; then
-        echo "$job_id" >"$stopped_job_file" || true
-    elif [[ $job_state == finished && $stopped_child_id ]]; then
-        echo "$stopped_child_id" >"$stopped_job_file" || true
-    else
-        rm -f "$stopped_job_file" || true
-    fi
-}
-
-# A lost batch host records no stop. So this file exists while neither the script nor a signal has
-# told `run` to suspend the job: if the next allocation finds it, any stop was foreign. Once the job
-# has finished, each child job has such a file too.
-record_running_job() {
-    local id
-    for id in "${running_child_ids[@]}"; do
-        [[ $job_state != finished || -e $running_job_prefix$id ]] || touch "$running_job_prefix$id" || break
-    done
-    [[ $job_id ]] || return 0
-    [[ $(read_record "$last_job_file") == "$job_id" ]] || write_record "$last_job_file" "$job_id" || true
-    [[ -e $running_job_prefix$job_id ]] || touch "$running_job_prefix$job_id" || true
-}
-
-# Without the mount of the directory, `rm -f` alone would succeed.
-forget_running_job() {
-    [[ -d $state_directory ]] && rm -f "$running_job_prefix"*
+    read_job "$(echo "$jobs" | awk -v id="$job_id" '(id ? $1 == id : $2 ~ /^(running|suspending)$/) && !n++')"
 }
 
 # One pass of supervision. Sets `remaining_seconds`.
@@ -708,8 +644,8 @@ is_time_limit_near() {
 # whose processes finish frees slots itself.
 needs_lost_nodes() {
     if ((${#nodes[@]} >= SLURM_JOB_NUM_NODES || pending_count == 0 ||
-        total_finished_count != slot_wait_finished_count)); then
-        slot_wait_start_time=$SECONDS slot_wait_finished_count=$total_finished_count
+        finished_count != slot_wait_finished_count)); then
+        slot_wait_start_time=$SECONDS slot_wait_finished_count=$finished_count
     fi
     ((SECONDS - slot_wait_start_time >= heartbeat_timeout_seconds))
 }
@@ -723,11 +659,9 @@ kill_client() {
     done
 }
 
-# The signal that ends the script may also have made `run` suspend the job.
 handle_exit() {
     trap '' TERM
     kill_client
-    if [[ $job_id || ${seen_child_ids[*]} ]] && has_lock; then forget_running_job || true; fi
 }
 
 # Succeeds if the SIGTERM of this script also reaches its children within 5 s, as in a shutdown.
@@ -765,62 +699,16 @@ run_before_job() {
     wait "$client_pid" || exit
 }
 
-# Exits if the job stopped, but not by this script, and Slurm requeued before the script could exit.
-check_last_allocation() {
-    local jobs state ids path
-    until jobs=$(list_jobs); do sleep 1; done
-    ids=$(read_record "$stopped_job_file")
-    for path in "$running_job_prefix"*; do
-        [[ ! -e $path ]] || ids+=" ${path##*-}"
-    done
-    [[ $ids ]] || return 0
-    state=$(echo "$jobs" |
-        awk -v ids=" $ids " 'index(ids, " " $1 " ") && $2 ~ /^(suspend|failed)/ && !n++ { print $2 }')
-    retry_file_operation rm -f "$stopped_job_file"
-    retry_file_operation forget_running_job
-    [[ $state ]] || return 0
-    log_message "the job was $state when the last allocation ended; submit the script again to resume it"
-    [[ $state == failed ]] && exit 1 || exit "$SUSPENDED_STATUS"
-}
-
-# Records the running implicit jobs among the lines $1 of `parse_jobs` as children of the job that the
-# last allocation ran. If that ended before it knew the id, the preceding submitted job is the parent.
-record_child_jobs() {
-    local suffix
-    for suffix in $(echo "$1" | awk -v parent="$(read_record "$last_job_file")" '
-        $NF == "submitted" { previous = $1 }
-        $NF == "implicit" && $2 == "running" { print (parent ? parent : previous) "-" $1 }'); do
-        touch "$child_job_prefix$suffix" || return
-    done
-}
-
-# Resumes the children of the running job that `suspend_active_jobs` has suspended. The next pass
-# continues after an error, or after 5 s. `run` itself resumes only those from release 0.4.0 on.
-resume_child_jobs() {
-    local deadline=$((SECONDS + 5)) jobs='' path id
-    for path in "$child_job_prefix$job_id"-*; do
-        [[ -e $path ]] && ((SECONDS < deadline)) || return 0
-        [[ $jobs ]] || jobs=$(list_jobs) || return 0
-        id=${path##*-}
-        if [[ $(get_job_state "$jobs" "$id") == suspended ]]; then
-            log_message "resuming job $id, a child of job $job_id"
-            timeout 5 "${client[@]}" job resume --by id "$id" >/dev/null || continue
-        fi
-        rm -f "$path" || true
-    done
-}
-
 # An allocation that was cancelled or preempted leaves its job active, and agents would start its
 # workers: also those of a job that was not submitted again, and without the checks of a resume.
 suspend_active_jobs() {
     local jobs id
-    check_last_allocation
     while true; do
-        if jobs=$(list_jobs) && record_child_jobs "$jobs"; then
+        if jobs=$(list_jobs); then
             id=$(echo "$jobs" | awk '$2 ~ /^(running|suspending)$/ && !n++ { print $1 }')
             [[ $id ]] || return 0
             log_message "suspending job $id, which an earlier allocation left active"
-            "${client[@]}" job suspend --by id "$id" --timeout 0 >/dev/null && continue
+            "${client[@]}" job suspend --for-requeue --by id "$id" --timeout 0 >/dev/null && continue
         fi
         sleep 1
     done
@@ -854,30 +742,22 @@ start_agents() {
     done
 }
 
-# Prints the options of `env` that remove Slurm's variables, except those that the
-# run options $@ name. `run --env '*'` would store them in the job, where the values of this node
-# and allocation would override those of every agent.
-list_unset_options() {
-    local name
-    for name in "${!SLURM_@}" "${!SLURMD_@}" {CUDA,ROCR}_VISIBLE_DEVICES GPU_DEVICE_ORDINAL \
-        ZE_AFFINITY_MASK; do
-        [[ " $* " == *" --env"[\ =]"$name "* ]] || echo "--unset=$name"
-    done
-}
-
-# Submits or resumes the job in the background. Sets `client_pid`.
+# Submits or resumes the job in the background. Sets `client_pid`. Only the first client of a
+# submission continues a job that has failed, or that an operator has suspended.
 start_client() {
-    local unset_options
-    mapfile -t unset_options < <(list_unset_options "$@")
+    local options=(--json --resume --for-requeue --suspend-timeout "$suspend_timeout_seconds")
+    if [[ -e $first_start_file ]]; then
+        retry_file_operation rm "$first_start_file"
+    else
+        options+=(--requeued)
+    fi
     # shellcheck disable=SC2069 # With --json, the output of the workers is on standard error.
-    exec_with_saved_environment env "${unset_options[@]}" \
-        "${client[@]}" run --json --resume --suspend-timeout "$suspend_timeout_seconds" "$@" \
-        2>&1 >"$outcome_file" &
-    client_pid=$! is_client_attached=false
+    exec_with_saved_environment "${client[@]}" run "${options[@]}" "$@" 2>&1 >"$outcome_file" &
+    client_pid=$!
 }
 
 # Succeeds while the client runs, and replaces one that a signal has killed, as the OOM killer does.
-# Otherwise sets `client_status`. Unlike `run --resume`, `job attach` cannot undo a suspension.
+# Otherwise sets `client_status`.
 supervise_client() {
     is_running "$client_pid" && return
     client_status=0
@@ -885,69 +765,15 @@ supervise_client() {
     # The client itself exits with 130 and 143, after SIGINT and SIGTERM.
     ((client_status > 128 && client_status != 130 && client_status != 143)) || return 1
     log_message "the client ended with status $client_status; restarting it"
-    query_job
-    if [[ $job_id ]]; then
-        # shellcheck disable=SC2069
-        "${client[@]}" job attach --json --by id "$job_id" 2>&1 >"$outcome_file" &
-        client_pid=$! is_client_attached=true
-    else
-        start_client "$@"
-    fi
+    start_client "$@"
 }
 
-# SIGTERM makes `run` suspend its job, but not `job attach`. A second one can end `run`.
+# A request may fail, or precede the resume by a restarted client, so each pass repeats it.
 request_suspension() {
-    next_suspension_time=$((SECONDS + suspension_retry_interval))
-    if ! $is_client_attached && ! $is_client_signaled; then
-        kill -TERM "$client_pid" || true
-        is_client_signaled=true
-    elif ! is_running "$suspension_pid"; then
-        "${client[@]}" job suspend --by id "$job_id" --timeout "$suspend_timeout_seconds" >/dev/null &
-        suspension_pid=$!
-    fi
-}
-
-# Suspends the running implicit jobs, so that none of their processes finishes just before the end of
-# the allocation. Updates `finishing_count`, to which it adds theirs, `active_child_ids` and `blocked_job_ids`.
-stop_child_jobs() {
-    local jobs
-    jobs=$(list_jobs) || return
-    finishing_count=$(echo "$jobs" |
-        awk -v id="$job_id" '$1 == id || $NF == "implicit" { n += $5 } END { print n + 0 }')
-    blocked_job_ids=$(echo "$jobs" |
-        awk -v id="$job_id" '($1 == id || $NF == "implicit") && $7 == "true" { print $1 }')
-    active_child_ids=$(echo "$jobs" | awk '$NF == "implicit" && $2 ~ /^(running|suspending)$/ { print $1 }')
-    # Without its record, a suspended child may never be resumed. The next allocation records a running one.
-    if ! record_child_jobs "$jobs"; then
-        active_child_ids=''
-        return 1
-    fi
-    echo "$active_child_ids" |
-        timeout 5 xargs -r -n 1 -P 8 "${client[@]}" job suspend --timeout 0 --by id >/dev/null || true
-}
-
-# The worker of a finished process may be writing its results, and is never started again. Waits for
-# all such workers of the job and its children, or until $1 seconds before the time limit. After three
-# failed queries it relies on the last counts. It fails as soon as the optional command $2 succeeds.
-wait_for_finishing_workers() {
-    local active_child_ids='' failure_count=0 logged_count=0
-    [[ $job_id ]] || return 0
-    while ((remaining_seconds > $1)); do
-        if stop_child_jobs || ((++failure_count >= 3)); then
-            ((finishing_count > 0)) || [[ $active_child_ids ]] || return 0
-            if [[ ! $active_child_ids ]] && "${2:-false}"; then return 1; fi
-        fi
-        if ((finishing_count > logged_count)); then
-            log_message "waiting for $finishing_count finished workers to exit"
-            logged_count=$finishing_count
-        fi
-        supervise_cluster
-    done
-}
-
-# Succeeds if the `open` of a finished worker waits for a resume, and the time suffices for another suspension.
-needs_resume() {
-    [[ $blocked_job_ids ]] && ((remaining_seconds > 3 * REQUEUE_MARGIN_SECONDS))
+    is_running "$suspension_pid" && return
+    "${client[@]}" job suspend --for-requeue --by id "$job_id" --timeout "$suspend_timeout_seconds" \
+        >/dev/null &
+    suspension_pid=$!
 }
 
 # Prints a text that changes with each call, finish or checkpoint of another state.
@@ -961,8 +787,6 @@ describe_progress() {
 # One whose progress is unknown does not count.
 count_idle_allocations() {
     local progress file=$state_directory/progress
-    if $is_progress_sampled; then return; fi
-    is_progress_sampled=true
     progress=$(describe_progress 2>/dev/null) || return 0
     if [[ -s $file && $(tail -n +2 "$file") == "$progress" ]]; then
         idle_count=$(($(head -n 1 "$file") + 1))
@@ -972,121 +796,41 @@ count_idle_allocations() {
 
 # Requests a suspension of the running job if one is due, and then sets `suspension_cause`.
 start_due_suspension() {
-    ((SECONDS >= earliest_suspension_time)) || return 0
-    # Only the child jobs are left to suspend, once the last worker of the job has exited.
-    if $is_job_finishing && [[ $job_state == running ]] && ((finished_count == process_count)); then return; fi
     if needs_lost_nodes; then
         suspension_cause="$pending_count processes have no slot after the loss of nodes"
     fi
     if $is_suspension_requested; then suspension_cause=SIGUSR1; fi
-    ((SECONDS >= next_suspension_time)) || suspension_cause=''
     if is_time_limit_near; then suspension_cause="time limit"; fi
     [[ $suspension_cause ]] || return 0
     exit_if_superseded
     log_message "suspending with $remaining_seconds s left ($suspension_cause);" \
         "suspension_seconds is $suspension_seconds"
-    forget_running_job || true
     request_suspension
     [[ $suspension_cause != "time limit" ]] || count_idle_allocations
 }
 
-schedule_suspension_retry() {
-    log_message "the suspension was abandoned; retrying within $suspension_retry_interval s"
-    next_suspension_time=$((SECONDS + suspension_retry_interval))
-    suspension_retry_interval=$((2 * suspension_retry_interval))
-}
-
-# `run` requests the suspension of each child of a finished job once, so this repeats an abandoned one.
-# The other children run until then, because the further handle may wait for them.
-supervise_child_suspensions() {
-    ((${#running_child_ids[@]} > 0)) || return 0
-    ((SECONDS >= next_suspension_time)) || is_time_limit_near || return 0
-    if $is_child_suspension_abandoned || is_time_limit_near; then
-        # Each command waits for its suspension, which continues without it.
-        echo "${running_child_ids[@]}" | timeout 5 xargs -n 1 -P 0 \
-            "${client[@]}" job suspend --timeout "$suspend_timeout_seconds" --by id >/dev/null || true
-        is_child_suspension_abandoned=false
-        next_suspension_time=$((SECONDS + suspend_timeout_seconds))
-    else
-        echo "${suspended_child_ids[@]}" |
-            timeout 5 xargs -r -n 1 -P 8 "${client[@]}" job resume --by id >/dev/null || true
-        is_child_suspension_abandoned=true
-        schedule_suspension_retry
-    fi
-}
-
-# The cluster abandons a suspension while the worker of a finished process uses a further handle.
-# This then clears `suspension_cause`. A job that was not seen suspending may not have received the
-# request yet, so the cause stays, and the request is repeated.
-supervise_suspension() {
-    forget_running_job || true
-    job_state=''
-    query_job
-    if [[ $job_state == finished ]]; then
-        if $is_client_attached; then stop_child_jobs || true; else supervise_child_suspensions; fi
-    fi
-    [[ $job_state != suspending ]] || has_suspension_begun=true
-    if [[ $job_state != running ]] || is_running "$suspension_pid"; then return; fi
-    if $has_suspension_begun; then
-        suspension_cause='' has_suspension_begun=false
-        schedule_suspension_retry
-    elif ((SECONDS >= next_suspension_time)); then
-        request_suspension
-    fi
-}
-
 # Runs the job, and supervises the cluster. Returns only if the job needs another allocation.
 run_job() {
-    suspension_cause='' has_suspension_begun=false is_client_signaled=false
-    seen_child_ids=() is_child_suspension_abandoned=false blocked_job_ids=''
-    write_record "$last_job_file" '' || true
     start_client "$@"
     supervise_cluster
     while supervise_client "$@"; do
         if [[ ! $suspension_cause ]]; then
             query_job
-            exit_if_superseded
-            record_running_job
-            record_foreign_stop
-            # A job that an operator suspends stays suspended, and one that fails is not resumed.
-            # The client of a finished job waits for its child jobs.
-            if [[ $job_state == running || ($job_state == finished && ! $stopped_child_id) ]]; then
-                start_due_suspension
-                [[ $suspension_cause ]] || resume_child_jobs
-            fi
+            [[ $job_state != running ]] || start_due_suspension
         elif ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); then
             log_message "the suspension is incomplete; processes will replay from their checkpoints"
             return
-        # A query that times out must not delay the requeue beyond the time limit.
-        elif ((remaining_seconds > 2 * REQUEUE_MARGIN_SECONDS)); then
-            supervise_suspension
+        else
+            request_suspension
         fi
         supervise_cluster
     done
     read_job "$(parse_jobs <"$outcome_file")"
-    if [[ $suspension_cause ]] && ((client_status == 1)) && [[ ! -s $outcome_file ]]; then
-        log_message "the suspension request failed; processes will replay from their checkpoints"
-    elif [[ ! $suspension_cause ]] || ((client_status != SUSPENDED_STATUS)); then
-        record_foreign_stop
-        wait_for_finishing_workers 0
-        rm -f "$stopped_job_file" || true
-        exit "$client_status"
-    elif [[ $job_state != finished ]] && ((finished_count == process_count)); then
-        log_message "every process has finished; waiting for the workers to exit"
-        kill_client
-        is_job_finishing=true
-        run_job "$@"
-        return
+    if ((client_status == SUSPENDED_STATUS)); then
+        if [[ $suspension_cause && $job_suspended_by == allocation ]]; then return; fi
+        log_message "the job was suspended; submit the script again to resume it"
     fi
-    if ! wait_for_finishing_workers "$REQUEUE_MARGIN_SECONDS" needs_resume; then
-        log_message "resuming the job, so that a finished worker can open a further handle"
-        kill_client
-        earliest_suspension_time=$((SECONDS + SUSPENSION_RETRY_INTERVAL_SECONDS))
-        run_job "$@"
-        return
-    fi
-    # The last workers of the child jobs may have exited meanwhile.
-    if [[ $job_state == finished ]] && timeout 5 "${client[@]}" job attach --by id "$job_id"; then exit 0; fi
+    exit "$client_status"
 }
 
 if (($# < 2)) || [[ ! ${SLURM_JOB_ID:-} ]]; then
@@ -1096,17 +840,16 @@ for name in TUPLELOG_{SERVER,SLOT,MAX_IDLE_ALLOCATION}_COUNT TUPLELOG_{SUSPEND,H
     [[ ${!name:-1} =~ ^[1-9][0-9]*$ ]] ||
         exit_with_usage_error "$name is '${!name}'; expected a positive integer"
 done
+trap 'is_suspension_requested=true' USR1
+retry_command query_job_identity
 directory=$(retry_file_operation realpath "$1")
 # What the allocations of one submission share.
-state_directory=$directory/slurm/job-$(get_slurm_job_id)
-allocation_id="$(get_slurm_job_id) ${SLURM_RESTART_COUNT:-0} $(date +%s)"
+state_directory=$directory/slurm/job-$slurm_job_id
+allocation_id="$slurm_job_id $restart_count $(date +%s)"
 owner_file=$directory/slurm/owner
-last_job_file=$directory/slurm/last-job
-child_job_prefix=$directory/slurm/child-of-
 # The batch host of an earlier allocation may still write its own.
-heartbeat_file=$state_directory/heartbeat-${SLURM_RESTART_COUNT:-0}
-running_job_prefix=$state_directory/running-job-
-stopped_job_file=$state_directory/stopped-job
+heartbeat_file=$state_directory/heartbeat-$restart_count
+first_start_file=$state_directory/first-start
 client=(tuplelog --cluster "$directory/client.toml")
 slot_count=${TUPLELOG_SLOT_COUNT:-$SLURM_CPUS_ON_NODE}
 suspend_timeout_seconds=${TUPLELOG_SUSPEND_TIMEOUT_SECONDS:-120}
@@ -1123,13 +866,13 @@ fi
 # A wrong TUPLELOG_NETWORK would otherwise restart the servers until the time limit.
 (run_in_network --listen true)
 
-trap 'is_suspension_requested=true' USR1
 trap handle_exit EXIT
 trap handle_sigterm TERM
 
 # Slurm uses job ids again.
-((${SLURM_RESTART_COUNT:-0} > 0)) || retry_file_operation rm -rf "$state_directory"
+((restart_count > 0)) || retry_file_operation rm -rf "$state_directory"
 (umask 077 && retry_file_operation mkdir -p "$directory/slurm" "$state_directory")
+((restart_count > 0)) || retry_file_operation touch "$first_start_file"
 outcome_file='' watcher_list_file='' connection_file=''
 for name in outcome_file watcher_list_file connection_file; do create_memory_file "$name"; done
 rm -f "$state_directory"/heartbeat-* || true
@@ -1175,8 +918,6 @@ if ((idle_count >= max_idle_count)); then
         "(TUPLELOG_MAX_IDLE_ALLOCATION_COUNT); see its output, and \`tuplelog job events $job_id\`"
     exit 1
 fi
-# The next allocation would take the suspension for that of an operator.
-until forget_running_job || ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); do supervise_cluster; done
-log_message "requeueing Slurm job $(get_slurm_job_id)"
+log_message "requeueing Slurm job $slurm_job_id"
 requeue_allocation || log_message "the Slurm job has --no-requeue; submit the script again"
 exit "$SUSPENDED_STATUS"

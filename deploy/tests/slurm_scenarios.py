@@ -33,8 +33,6 @@ SCENARIOS: dict[str, Callable[[], None]] = {}
 # The scenarios of open bugs, which exit with KNOWN_BUG_STATUS while the bug shows.
 KNOWN_BUGS = (
     "batch_host_loss_before_first_step_requeues",
-    "late_operator_suspension_is_kept",
-    "shutdown_keeps_recent_operator_suspension",
     "polling_job_is_not_requeued_forever",
 )
 KNOWN_BUG_STATUS = 10
@@ -67,20 +65,6 @@ Path("cooperative").touch()
 wait_for_file("stop")
 process.suspend(b"state")
 """
-# The worker waits for the result of a child in the space "side".
-SPAWNING_PROGRAM = """
-import os, sys, time, tuplelog
-with tuplelog.open() as process:
-    if sys.argv[1:] == ["child"]:
-        open("started", "w").close()
-        while not os.path.exists("stop"):
-            time.sleep(0.2)
-        process.put(("result", 1))
-    else:
-        with tuplelog.open(space="side", name="parent") as handle:
-            handle.spawn("child", [sys.executable, os.path.abspath(__file__), "child"])
-            handle.take(("result", int))
-"""
 # Rank 0 finishes at once, and writes its result when the file "write" exists.
 WRITING_PROGRAM = f"""{PROLOGUE}
 if rank == 0:
@@ -91,68 +75,6 @@ if rank == 0:
 else:
     wait_for_file("stop")
     process.finish()
-"""
-# A child in the space "side" finishes, and writes its result when the file "write" exists.
-WRITING_CHILD_PROGRAM = f"""{PROLOGUE}
-import sys
-if sys.argv[1:] == ["child"]:
-    process.finish()
-    Path("finished").touch()
-    wait_for_file("write")
-    Path("result").touch()
-else:
-    with tuplelog.open(space="side", name="parent") as handle:
-        handle.spawn("child", [sys.executable, os.path.abspath(__file__), "child"])
-        wait_for_file("stop")
-    process.finish()
-"""
-# The worker does not await its child in the space "side", which ends when the file "stop" exists.
-UNAWAITED_CHILD_PROGRAM = f"""{PROLOGUE}
-import sys
-if sys.argv[1:] == ["child"]:
-    wait_for_file("stop")
-    Path("result").touch()
-else:
-    with tuplelog.open(space="side", name="parent") as handle:
-        handle.spawn("child", [sys.executable, os.path.abspath(__file__), "child"])
-process.finish()
-"""
-# Rank 0 prevents a suspension until the file "write" exists.
-FURTHER_HANDLE_PROGRAM = f"""{PROLOGUE}
-if rank == 0:
-    with tuplelog.open(name="writer") as handle:
-        process.finish()
-        Path("finished").touch()
-        wait_for_file("write")
-    Path("result").touch()
-else:
-    wait_for_file("stop")
-    process.finish()
-"""
-# Rank 0 opens a further handle after its `finish`, when the file "write" exists.
-LATE_HANDLE_PROGRAM = WRITING_PROGRAM.replace(
-    'Path("result")', 'tuplelog.open(name="writer").finish(); Path("result")'
-)
-# One child prevents its suspension until its sibling has started with the file "write".
-SIBLING_PROGRAM = f"""{PROLOGUE}
-import sys
-if sys.argv[1:] == ["writer"]:
-    with tuplelog.open(name="output") as handle:
-        process.finish()
-        Path("finished").touch()
-        wait_for_file("input")
-    sys.exit()
-if sys.argv[1:]:
-    if sys.argv[1] == "producer" and Path("write").exists():
-        Path("input").touch()
-    Path(sys.argv[1]).touch()
-    wait_for_file("stop")
-else:
-    for space, names in ("first", ["writer", "consumer"]), ("second", ["producer"]):
-        with tuplelog.open(space=space, name="parent") as handle:
-            for name in names:
-                handle.spawn(name, [sys.executable, os.path.abspath(__file__), name])
-process.finish()
 """
 ENVIRONMENT_PROGRAM = f"""{PROLOGUE}
 import json
@@ -200,11 +122,6 @@ def start_job(program: str, process_count: int, *options: str, **variables: str)
     return job_id
 
 
-def wait_for_running_job_record(job_id: str) -> Path:
-    (record,) = wait_until(lambda: list(Path(f"cluster/slurm/job-{job_id}").glob("running-job-*")))
-    return record
-
-
 def complete_job(job_id: str) -> dict[str, str]:
     Path("stop").touch()
     job = wait_for_end(job_id)
@@ -235,18 +152,6 @@ def wrap_command(name: str, script: str) -> None:
     wrapper.write_text(f'#!/bin/bash\nreal={shutil.which(name)}\n{script}\nexec "$real" "$@"\n')
     wrapper.chmod(0o755)
     os.environ["PATH"] = f"{wrapper.parent.absolute()}:{os.environ['PATH']}"
-
-
-def write_result_after_suspension(job_id: str) -> None:
-    """Let WRITING_PROGRAM write only once the script has had to decide whether to wait."""
-    wait_until(
-        lambda: (
-            "finished workers to exit" in read_output() or get_job(job_id)["JobState"] != "RUNNING"
-        )
-    )
-    assert get_job(job_id)["JobState"] == "RUNNING"
-    Path("write").touch()
-    wait_until(Path("result").exists)
 
 
 @register_scenario
@@ -283,7 +188,6 @@ def variables_of_script_do_not_replace_exported_ones() -> None:
     expected = {name: f"two lines\nof {name}" for name in names}
     write_job(ENVIRONMENT_PROGRAM, 1)
     os.environ.update(expected)
-    # The value of `directory` comes through `run`, and all others through the agent.
     command = 'echo -n "$end_time" >prepared'
     complete_job(submit_job(run_options="--env directory", TUPLELOG_PREPARE_COMMAND=command))
     actual = read_environment("node1")
@@ -294,16 +198,15 @@ def variables_of_script_do_not_replace_exported_ones() -> None:
 
 @register_scenario
 def env_pattern_copies_no_slurm_variable_of_batch_host() -> None:
-    SlurmCluster(2, gpu_counts=(1, 1))
+    SlurmCluster(2, gpu_counts=(1, 2))
     write_job(ENVIRONMENT_PROGRAM, 2)
     run_shell("echo '# Workers read $SLURMD_NODENAME.' >>job.toml")
-    wrap_command("tuplelog", '[[ $3 != run ]] || echo -n "$CUDA_VISIBLE_DEVICES" >devices')
     options = "--env * --env SLURM_JOB_ID"
-    complete_job(submit_job("--nodes=2", "--gpus=2", run_options=options, TUPLELOG_SLOT_COUNT="1"))
-    assert Path("devices").read_text() == ""
+    complete_job(submit_job("--nodes=2", "--gpus=3", run_options=options, TUPLELOG_SLOT_COUNT="1"))
     environment = read_environment("node2")
     assert "SLURM_JOBID" not in environment
     assert environment["SLURMD_NODENAME"] == "node2"
+    assert environment["CUDA_VISIBLE_DEVICES"] == "0,1"
 
 
 @register_scenario
@@ -332,35 +235,58 @@ def check_gpu_requests(gpu_counts: tuple[int, ...], requests: list[str]) -> None
 
 
 @register_scenario
-def requeue_waits_for_finished_worker() -> None:
+def worker_that_is_stopped_after_its_finish_writes_its_result_after_requeue() -> None:
     SlurmCluster(1)
     job_id = start_job(WRITING_PROGRAM, 2)
     wait_until(Path("finished").exists)
     request_requeue(job_id)
-    write_result_after_suspension(job_id)
+    wait_for_requeue(job_id)
+    wait_for_output("resumed job")
+    Path("write").touch()
+    complete_job(job_id)
+    assert Path("result").exists()
+
+
+@register_scenario
+def worker_that_leaves_its_loop_on_preemption_is_continued() -> None:
+    SlurmCluster(1)
+    program = f"""{PROLOGUE}
+import signal, sys
+def finish_early(*_):
+    process.finish()
+    sys.exit(0)
+signal.signal(signal.SIGTERM, finish_early)
+Path("handler").touch()
+wait_for_file("stop")
+Path("result").touch()
+process.finish()
+"""
+    job_id = start_job(program, 1)
+    wait_until(Path("handler").exists)
+    run_command("scontrol", "requeue", job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+    assert Path("result").exists()
+
+
+@register_scenario
+def job_that_a_requeued_array_element_submits_runs_and_requeues() -> None:
+    SlurmCluster(1)
+    inherited = {"SLURM_ARRAY_JOB_ID": "900", "SLURM_ARRAY_TASK_ID": "7"}
+    inherited |= {"SLURM_RESTART_COUNT": "3", "SLURM_MEM_PER_CPU": "10", "SLURM_MEM_PER_NODE": "10"}
+    job_id = start_job(PROGRAM, 1, **inherited)
+    request_requeue(job_id)
     wait_for_requeue(job_id)
     complete_job(job_id)
 
 
 @register_scenario
-def requeue_waits_for_finished_child_in_another_space() -> None:
+def array_element_runs_and_requeues() -> None:
     SlurmCluster(1)
-    job_id = start_job(WRITING_CHILD_PROGRAM, 1)
-    wait_until(Path("finished").exists)
+    job_id = start_job(PROGRAM, 1, "--array=7") + "_7"
     request_requeue(job_id)
-    write_result_after_suspension(job_id)
     wait_for_requeue(job_id)
     complete_job(job_id)
-
-
-@register_scenario
-def exit_waits_for_finished_worker() -> None:
-    SlurmCluster(1)
-    job_id = start_job(WRITING_PROGRAM, 2)
-    wait_until(Path("finished").exists)
-    query_cluster("job", "suspend", "ocean", "--timeout", "0")
-    write_result_after_suspension(job_id)
-    assert wait_for_end(job_id)["ExitCode"] == "75:0"
 
 
 @register_scenario
@@ -402,27 +328,15 @@ def spare_slots_take_all_processes_of_lost_node() -> None:
 
 @register_scenario
 def node_loss_without_free_slot_requeues() -> None:
-    check_node_loss_requeues(PROGRAM, 4, start_count=4)
-
-
-@register_scenario
-def node_loss_without_free_slot_for_child_requeues() -> None:
-    loop = 'for index in range(4): handle.spawn(f"child-{index}"'
-    program = UNAWAITED_CHILD_PROGRAM.replace('handle.spawn("child"', loop)
-    check_node_loss_requeues(program, 1, start_count=5)
-
-
-def check_node_loss_requeues(program: str, process_count: int, start_count: int) -> None:
     cluster = SlurmCluster(3)
     job_id = start_job(
-        program,
-        process_count,
+        PROGRAM,
+        4,
         "--nodes=2",
         TUPLELOG_INIT_OPTIONS=SHARD_OPTIONS,
         TUPLELOG_AGENT_OPTIONS="--spare-slots 0",
         TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS="20",
     )
-    wait_for_starts(start_count)
     cluster.lose_node("node2")
     wait_for_requeue(job_id)
     assert complete_job(job_id)["NodeList"] == "node[1,3]"
@@ -565,8 +479,6 @@ def operator_suspension_is_not_resumed_after_preemption() -> None:
     SlurmCluster(1)
     job_id = start_job(COOPERATIVE_PROGRAM, 1)
     start_operator_suspension().kill()
-    record = Path(f"cluster/slurm/job-{job_id}/stopped-job")
-    wait_until(lambda: record.exists() and record.read_text())
     run_command("scontrol", "requeue", job_id)
     wait_for_requeue(job_id)
     assert wait_for_end(job_id)["ExitCode"] == "75:0"
@@ -724,7 +636,6 @@ def operator_suspension_after_batch_host_loss_is_kept() -> None:
     # The watchers wait, so that the suspension precedes the requeue.
     variables = THREE_SERVER_VARIABLES | {"TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS": "3600"}
     job_id = start_job(PROGRAM, 3, "--nodes=3", **variables)
-    wait_for_running_job_record(job_id)
     cluster.lose_node("node1")
     assert query_cluster("job", "suspend", "ocean", "--timeout", "0")["state"] == "suspended"
     run_command("scontrol", "requeue", job_id)
@@ -735,21 +646,11 @@ def operator_suspension_after_batch_host_loss_is_kept() -> None:
 
 
 @register_scenario
-def repeated_sigterm_does_not_interrupt_exit_handler() -> None:
-    SlurmCluster(1)
-    wrap_command("rm", "[[ $* != *running-job-[0-9]* ]] || kill -TERM $PPID $$")
-    job_id = start_job(PROGRAM, 1)
-    record = wait_for_running_job_record(job_id)
-    cancel_job(job_id)
-    assert not record.exists()
-
-
-@register_scenario
 def killed_client_is_replaced() -> None:
     SlurmCluster(1)
     job_id = start_job(PROGRAM, 1)
     for restart_count in (1, 2):
-        clients = wait_until(lambda: list_commands("tuplelog --cluster .* (run|job attach) "))
+        clients = wait_until(lambda: list_commands("tuplelog --cluster .* run "))
         run_shell(f"kill -KILL {clients[0].split()[0]}")
         while read_output().count("the client ended") < restart_count:
             assert get_job(job_id)["JobState"] == "RUNNING"
@@ -820,55 +721,20 @@ def late_operator_suspension_is_kept() -> None:
     Path("stop").touch()
     assert query_cluster("job", "suspend", "ocean")["state"] == "suspended"
     run_shell(f"kill -CONT {pids} || true")
-    wait_until(lambda: "resumed job" in read_output() or get_job(job_id)["JobState"] == "FAILED")
-    if "resumed job" in read_output():
-        sys.exit(KNOWN_BUG_STATUS)
-
-
-@register_scenario
-def child_in_another_space_is_resumed() -> None:
-    SlurmCluster(1)
-    write_job(SPAWNING_PROGRAM, 1)
-    job_id = submit_job()
-    wait_until(Path("started").exists)
-    Path("started").unlink()
-    request_requeue(job_id)
-    wait_until(Path("started").exists)
-    complete_job(job_id)
-
-
-@register_scenario
-def child_in_another_space_is_resumed_only_with_its_parent() -> None:
-    SlurmCluster(1)
-    write_job(SPAWNING_PROGRAM, 1)
-    job_id = submit_job()
-    wait_until(Path("started").exists)
-    cancel_job(job_id)
-    write_job(PROGRAM, 1, space="other")
-    job_id = submit_job()
-    wait_for_running_job_record(job_id)
-    complete_job(job_id)
-    assert "resuming job" not in read_output()
-    write_job(SPAWNING_PROGRAM, 1)
-    complete_job(submit_job())
+    assert not is_job_resumed_before_end(job_id)
+    assert wait_for_end(job_id)["ExitCode"] == "75:0"
 
 
 @register_scenario
 def file_system_error_on_batch_host_does_not_end_chain() -> None:
     cluster = SlurmCluster(1)
-    # `rm -f` ignores only the errors that mean that the file does not exist.
-    wrap_command("rm", "[[ ! -e outage ]] || { echo >>errors; exit 1; }")
     job_id = start_job(PROGRAM, 1)
-    wait_for_running_job_record(job_id)
-    run_shell("touch errors outage")
     cluster.run_in_namespaces("node1", "mount -t tmpfs -o ro tmpfs cluster/slurm")
-    wait_until(Path("errors").read_text)
     request_requeue(job_id)
     while "job 1 suspended" not in read_output():
         assert get_job(job_id)["JobState"] == "RUNNING"
         time.sleep(0.5)
     cluster.run_in_namespaces("node1", "umount --lazy cluster/slurm")
-    Path("outage").unlink()
     wait_for_requeue(job_id)
     complete_job(job_id)
 
@@ -877,7 +743,6 @@ def file_system_error_on_batch_host_does_not_end_chain() -> None:
 def shutdown_of_batch_host_requeues() -> None:
     cluster = SlurmCluster(1)
     job_id = start_job(PROGRAM, 1)
-    wait_for_running_job_record(job_id)
     shut_down_batch_host(cluster)
     wait_for_requeue(job_id)
     complete_job(job_id)
@@ -892,24 +757,6 @@ def sigterm_to_script_alone_does_not_requeue() -> None:
         assert job.get("Restarts", "0") == "0", job
         time.sleep(0.5)
     assert job["Restarts"] == "0", job
-
-
-@register_scenario
-def missing_mount_during_suspension_does_not_end_chain() -> None:
-    cluster = SlurmCluster(1)
-    wrap_command("sleep", "[[ $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] || echo >>passes")
-    job_id = start_job(PROGRAM, 1)
-    wait_for_running_job_record(job_id)
-    cluster.run_in_namespaces("node1", "mount -t tmpfs -o ro tmpfs cluster/slurm")
-    request_requeue(job_id)
-    wait_for_output("job 1 suspended")
-    pass_count = len(Path("passes").read_text())
-    while len(Path("passes").read_text()) < pass_count + 3:
-        assert get_job(job_id)["Restarts"] == "0"
-        time.sleep(0.5)
-    cluster.run_in_namespaces("node1", "umount --lazy cluster/slurm")
-    wait_for_requeue(job_id)
-    complete_job(job_id)
 
 
 @register_scenario
@@ -948,236 +795,6 @@ def server_leaves_broken_node_for_node_of_another_server() -> None:
     complete_job(job_id)
 
 
-def abandon_suspension_of_script() -> str:
-    """Start FURTHER_HANDLE_PROGRAM, and end its suspension once the script has seen it."""
-    wrap_command(
-        "tuplelog", '[[ $4 != list ]] || { set -o pipefail; "$real" "$@" | tee -a lists; exit; }'
-    )
-    job_id = start_job(FURTHER_HANDLE_PROGRAM, 2, TUPLELOG_SUSPEND_TIMEOUT_SECONDS="3600")
-    wait_until(Path("finished").exists)
-    request_requeue(job_id)
-    # A later query shows that the script has handled the first.
-    wait_until(lambda: Path("lists").read_text().count("suspending") >= 2)
-    # This ends the timeout of the suspension, and fails because the job continues.
-    run_shell("! tuplelog --cluster cluster/client.toml job suspend ocean --timeout 0")
-    return job_id
-
-
-@register_scenario
-def abandoned_suspension_is_retried() -> None:
-    SlurmCluster(1)
-    job_id = abandon_suspension_of_script()
-    Path("write").touch()
-    wait_for_requeue(job_id)
-    assert Path("result").exists()
-    complete_job(job_id)
-
-
-@register_scenario
-def operator_suspension_after_abandoned_one_is_kept() -> None:
-    SlurmCluster(1)
-    # The script does not retry before the file "suspended" exists.
-    wrap_command(
-        "sleep",
-        """[[ $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] || ! grep -q abandoned slurm.out ||
-            until [[ -e suspended ]]; do "$real" 0.2; done""",
-    )
-    job_id = abandon_suspension_of_script()
-    wait_for_output("the suspension was abandoned")
-    Path("write").touch()
-    wait_until(Path("result").exists)
-    query_cluster("job", "suspend", "ocean", "--timeout", "0")
-    Path("suspended").touch()
-    job = wait_for_end(job_id)
-    assert (job["ExitCode"], job["Restarts"]) == ("75:0", "0"), job
-
-
-@register_scenario
-def abandoned_suspension_of_child_is_retried() -> None:
-    SlurmCluster(1)
-    job_id = start_job(SIBLING_PROGRAM, 1, TUPLELOG_SLOT_COUNT="4")
-    wait_until(lambda: Path("finished").exists() and Path("producer").exists())
-    wait_for_output("waiting for child job", 2)
-    Path("write").touch()
-    request_requeue(job_id)
-    wait_for_requeue(job_id)
-    complete_job(job_id)
-
-
-@register_scenario
-def finished_worker_opens_handle_after_suspension() -> None:
-    SlurmCluster(1)
-    job_id = start_job(LATE_HANDLE_PROGRAM, 2)
-    wait_until(Path("finished").exists)
-    request_requeue(job_id)
-    write_result_after_suspension(job_id)
-    wait_for_requeue(job_id)
-    complete_job(job_id)
-
-
-@register_scenario
-def finished_child_opens_handle_after_suspension() -> None:
-    SlurmCluster(1)
-    late_open = 'tuplelog.open(name="writer").finish(); Path("result")'
-    job_id = start_job(WRITING_CHILD_PROGRAM.replace('Path("result")', late_open), 1)
-    wait_until(Path("finished").exists)
-    request_requeue(job_id)
-    wait_until(lambda: query_cluster("job", "list")[1]["state"] == "suspended")
-    write_result_after_suspension(job_id)
-    wait_for_requeue(job_id)
-    complete_job(job_id)
-
-
-def wait_for_job_queries() -> None:
-    """Wait until the script of `start_cooperative_child` has handled the current job states."""
-    query_count = len(Path("queries").read_text())
-    wait_until(lambda: len(Path("queries").read_text()) >= query_count + 2)
-
-
-def start_cooperative_child() -> str:
-    """Return once the script follows only a child job, whose suspension awaits "stop"."""
-    wrap_command("tuplelog", "[[ $4 != list || ! $SLURM_JOB_ID ]] || echo >>queries")
-    request = 'process.is_suspend_requested(); Path("cooperative").touch(); wait_for_file("stop")'
-    job_id = start_job(UNAWAITED_CHILD_PROGRAM.replace('wait_for_file("stop")', request), 1)
-    wait_for_output("waiting for child job")
-    wait_until(Path("cooperative").exists)
-    wait_for_job_queries()
-    return job_id
-
-
-def check_suspension_of_child_is_kept(end_allocation: Callable[[str], object]) -> None:
-    job_id = start_cooperative_child()
-    start_operator_suspension("side").kill()
-    wait_for_job_queries()
-    end_allocation(job_id)
-    wait_until(lambda: "left active" in read_output() or "the job was suspend" in read_output())
-    assert "left active" not in read_output()
-    assert wait_for_end(job_id)["ExitCode"] == "75:0"
-
-
-@register_scenario
-def operator_suspension_of_child_is_kept_after_batch_host_loss() -> None:
-    cluster = SlurmCluster(2)
-    check_suspension_of_child_is_kept(lambda _: cluster.lose_node("node1"))
-
-
-@register_scenario
-def operator_suspension_of_child_is_kept_after_preemption() -> None:
-    SlurmCluster(1)
-    check_suspension_of_child_is_kept(lambda job_id: run_command("scontrol", "requeue", job_id))
-
-
-@register_scenario
-def child_of_finished_job_continues_after_preemption() -> None:
-    SlurmCluster(1)
-    job_id = start_cooperative_child()
-    # The second allocation never learns the id of the parent.
-    for count in (1, 2):
-        run_command("scontrol", "requeue", job_id)
-        wait_for_output("resumed child job", count)
-        wait_for_job_queries()
-    complete_job(job_id)
-
-
-def start_job_that_ends_before_its_child() -> str:
-    """Return once the script waits only for the finished child of WRITING_CHILD_PROGRAM."""
-    job_id = start_job(WRITING_CHILD_PROGRAM, 1)
-    wait_until(Path("finished").exists)
-    Path("stop").touch()
-    wait_until(lambda: query_cluster("job", "list")[0]["state"] == "finished")
-    return job_id
-
-
-def check_killed_child_is_reported(job_id: str) -> None:
-    job = wait_for_end(job_id)
-    assert (job["ExitCode"], job["Restarts"]) == ("1:0", "1"), job
-    assert re.search("tuplelog: child .* after it had called finish", read_output())
-
-
-@register_scenario
-def time_limit_that_kills_finished_child_is_reported() -> None:
-    SlurmCluster(1)
-    job_id = start_job_that_ends_before_its_child()
-    run_command("scontrol", "update", f"JobId={job_id}", "EndTime=now+70seconds")
-    wait_for_requeue(job_id)
-    run_command("scontrol", "update", f"JobId={job_id}", "TimeLimit=UNLIMITED")
-    check_killed_child_is_reported(job_id)
-
-
-@register_scenario
-def shutdown_that_kills_finished_child_is_reported() -> None:
-    cluster = SlurmCluster(1)
-    job_id = start_job_that_ends_before_its_child()
-    shut_down_batch_host(cluster)
-    wait_for_requeue(job_id)
-    check_killed_child_is_reported(job_id)
-
-
-@register_scenario
-def job_whose_last_child_exits_before_requeue_completes() -> None:
-    SlurmCluster(1)
-    job_id = start_job_that_ends_before_its_child()
-    request_requeue(job_id)
-    write_result_after_suspension(job_id)
-    assert complete_job(job_id)["Restarts"] == "0"
-
-
-@register_scenario
-def unawaited_child_in_another_space_runs_to_its_end() -> None:
-    SlurmCluster(1)
-    job_id = start_job(UNAWAITED_CHILD_PROGRAM, 1)
-    # The second allocation never sees the submitted job running.
-    for count in (1, 2):
-        while read_output().count("waiting for child job") < 2 * count - 1:
-            assert get_job(job_id).get("JobState") != "COMPLETED"
-            time.sleep(0.5)
-        request_requeue(job_id)
-        wait_for_output("requeueing Slurm job", count)
-    complete_job(job_id)
-    assert Path("result").exists()
-
-
-@register_scenario
-def child_of_parent_that_exits_after_suspension_is_requeued() -> None:
-    SlurmCluster(1)
-    program = UNAWAITED_CHILD_PROGRAM + "Path('finished').touch(); wait_for_file('write')"
-    job_id = start_job(program, 1)
-    wait_until(Path("finished").exists)
-    request_requeue(job_id)
-    wait_for_output("every process has finished")
-    Path("write").touch()
-    wait_for_requeue(job_id)
-    complete_job(job_id)
-    assert Path("result").exists()
-
-
-@register_scenario
-def exit_does_not_wait_for_child_that_cannot_be_recorded() -> None:
-    cluster = SlurmCluster(1)
-    write_job(SPAWNING_PROGRAM, 1)
-    job_id = submit_job()
-    wait_until(Path("started").exists)
-    cluster.run_in_namespaces("node1", "mount -t tmpfs -o ro tmpfs cluster/slurm")
-    # The script may end the server before the command has its reply.
-    run_shell("timeout 120 tuplelog --cluster cluster/client.toml job suspend ocean --timeout 0 &")
-    while (job := get_job(job_id)).get("JobState") not in END_STATES:
-        # Each pass logs one error of `touch`.
-        assert read_output().count("child-of-") < 10
-        time.sleep(0.5)
-    assert job["ExitCode"] == "75:0", job
-
-
-@register_scenario
-def preemption_that_kills_finished_child_is_reported() -> None:
-    SlurmCluster(1)
-    job_id = start_job(WRITING_CHILD_PROGRAM, 1)
-    wait_until(Path("finished").exists)
-    run_command("scontrol", "requeue", job_id)
-    wait_for_output("resumed job")
-    run_shell("touch write stop")
-    check_killed_child_is_reported(job_id)
-
-
 def is_job_resumed_before_end(job_id: str) -> bool:
     """Wait until `run` resumes the job, or Slurm job `job_id` ends."""
     wait_until(
@@ -1196,20 +813,18 @@ def shutdown_keeps_recent_operator_suspension() -> None:
         " { mv block blocked; set -- infinity; }",
     )
     job_id = start_job(PROGRAM, 1)
-    wait_for_running_job_record(job_id)
     Path("block").touch()
     wait_until(Path("blocked").exists)
     query_cluster("job", "suspend", "ocean", "--timeout", "0")
     shut_down_batch_host(cluster)
-    if is_job_resumed_before_end(job_id):
-        sys.exit(KNOWN_BUG_STATUS)
+    assert not is_job_resumed_before_end(job_id)
+    assert len(list_starts()) == 1
 
 
 @register_scenario
 def long_file_system_outage_does_not_end_chain() -> None:
     cluster = SlurmCluster(1)
     job_id = start_job(PROGRAM, 1)
-    wait_for_running_job_record(job_id)
     cluster.run_in_namespaces("node1", "mount -t tmpfs -o ro tmpfs cluster/slurm")
     request_requeue(job_id)
     wait_for_output("job 1 suspended")
