@@ -182,9 +182,6 @@ impl Admin {
             name: format!("branch-{token:016x}"),
             expected_incarnation: Incarnation(0),
             token,
-            assignment: None,
-            worker: None,
-            worker_epoch: None,
             stream_index: 0,
         };
         let mut version = SpaceTableVersion::default();
@@ -321,9 +318,7 @@ impl Admin {
                         || current.suspension_requester != Some(SuspensionRequester::Allocation);
                     current.state != JobState::Running && is_recorded
                 }
-                JobChange::Resume | JobChange::UnverifiedResume => {
-                    current.state == JobState::Running
-                }
+                JobChange::Resume => current.state == JobState::Running,
                 JobChange::ResumeAcceptingDivergence => current.revision == revision + 1,
                 JobChange::Cancel => current.state == JobState::Cancelled,
             };

@@ -45,5 +45,3 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The most bytes of a request of a client or an agent that are not payloads, strings or keys. The
 /// largest call has about a quarter of this.
 pub const MAX_STRUCTURE_BYTES: usize = 1 << 20;
-/// The most takes without a match that the `finish` of a further handle stores.
-pub const MAX_MISSED_POLL_COUNT: usize = 16;

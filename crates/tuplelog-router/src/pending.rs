@@ -126,7 +126,7 @@ impl PendingRequest {
                     && matches!(
                         **request,
                         ControlRequest::AdmitFlush(_)
-                            | ControlRequest::AwaitVerification(..)
+                            | ControlRequest::AwaitReplayBarrier(..)
                             | ControlRequest::JoinGroup(_)
                             | ControlRequest::PollAssignments { .. }
                     ) =>

@@ -237,10 +237,7 @@ impl Context {
 
     pub fn send_describe(&mut self, purpose: Purpose) {
         let (process, space, name) = (self.process, self.space, self.get_name());
-        self.send_control(
-            ControlRequest::DescribeById { process, space, name, last_open: None },
-            purpose,
-        );
+        self.send_control(ControlRequest::DescribeById { process, space, name }, purpose);
     }
 
     /// Sends a request that the receiving server forwards to the control shard.

@@ -629,7 +629,6 @@ impl Process {
             replay_bytes: log.measure_match_bytes(),
             restore_point: log.restore_point.sequence,
             restored: self.restored,
-            trailing_miss_count: 0,
         };
         report_progress(context, progress, Purpose::FrontierReport);
     }

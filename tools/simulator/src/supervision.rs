@@ -369,8 +369,7 @@ impl SupervisionHistory {
         // A worker that has started at the replay barrier has done nothing that it could lose.
         let state = &self.control_state;
         let lacks_slot = state.get_process(assignment.process).is_some_and(|row| {
-            row.agent().is_none()
-                && row.job().is_some_and(|job| state.get_held_revision(job).is_none())
+            row.agent().is_none() && row.job().is_some_and(|job| !state.is_job_barrier_closed(job))
         });
         ensure!(
             is_borrower || !(lacks_slot && has_assignment_ended(state, assignment)),
@@ -382,14 +381,13 @@ impl SupervisionHistory {
 
 fn has_closed_barrier(state: &ControlState, process: ProcessId) -> bool {
     let job = state.get_process(process).and_then(|row| row.job());
-    job.is_some_and(|job| state.get_held_revision(job).is_some())
+    job.is_some_and(|job| state.is_job_barrier_closed(job))
 }
 
 /// A `state` that is older than `assignment` has not ended it, and neither has a `finish`.
 fn has_assignment_ended(state: &ControlState, assignment: AssignmentId) -> bool {
     state.get_process(assignment.process).is_some_and(|row| {
-        row.epoch() > assignment.epoch
-            || row.epoch() == assignment.epoch && row.agent().is_none() && !row.is_finished()
+        row.epoch() > assignment.epoch || row.epoch() == assignment.epoch && row.agent().is_none()
     })
 }
 

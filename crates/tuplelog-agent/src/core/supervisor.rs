@@ -173,7 +173,6 @@ impl Supervisor {
                 if send_at.take_if(|time| *time <= now).is_some() {
                     let history = WorkerHistory {
                         placement_token: self.placement_token,
-                        last_open: None,
                         agent_epoch: context.epoch,
                     };
                     let request = ControlRequest::ReportExit(report.clone(), history);

@@ -140,10 +140,7 @@ fn list_of_restored_servers_kills_the_workers_even_if_its_version_has_caught_up(
         let mut agent = create_agent([]);
         let mut deliver_list = |version, assignment| {
             let assignments = vec![assignment];
-            apply_list(
-                &mut agent,
-                AssignmentList { version, assignments, finishing_workers: vec![] },
-            )
+            apply_list(&mut agent, AssignmentList { version, assignments })
         };
         assert_eq!(deliver_list(5, build_assignment(2)), [Action::Spawn(build_assignment(2))]);
         assert_eq!(deliver_list(5, build_assignment(2)), []);
@@ -164,7 +161,7 @@ fn exit_in_a_record_of_another_history_is_not_reported() {
         let mut agent = create_agent([(worker, 7)]);
         agent.handle_worker_exit(agent.context.now, worker, ExitCause::Code(0).into());
 
-        let list = AssignmentList { version: 1, assignments, finishing_workers: vec![] };
+        let list = AssignmentList { version: 1, assignments };
 
         assert_eq!(apply_list(&mut agent, list), [expected]);
     }
@@ -174,7 +171,7 @@ fn exit_in_a_record_of_another_history_is_not_reported() {
 fn adopted_worker_is_kept_only_if_a_list_has_its_placement_token() {
     let worker = build_assignment(1).get_id();
     let assignments = vec![build_assignment(1)];
-    let list = AssignmentList { version: 1, assignments, finishing_workers: vec![] };
+    let list = AssignmentList { version: 1, assignments };
     let kill = Action::Signal(worker, StopSignal::Kill);
     assert_eq!(apply_list(&mut create_agent([(worker, 1)]), list.clone()), []);
     assert_eq!(apply_list(&mut create_agent([(worker, 7)]), list), [kill]);

@@ -48,9 +48,8 @@ fn job_outlasts_the_absence_of_its_program_and_of_its_working_directory() {
         let arguments = get_worker_arguments();
         fs::create_dir(get_path("experiment")).unwrap();
         symlink(&arguments[1], get_path("experiment/model")).unwrap();
-        let mut command = cluster.build_command(
-            "run --space test --max-failures 1 --output-dir logs -- ./model",
-        );
+        let mut command =
+            cluster.build_command("run --space test --max-failures 1 --output-dir logs -- ./model");
         let job =
             Background::spawn(command.args(&arguments[2..]).current_dir(get_path("experiment")));
         assert_eq!(cluster.add_term(0, -5), -5);

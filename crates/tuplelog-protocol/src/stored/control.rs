@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::AddedIn;
 use crate::ids::{
-    AssignmentEpoch, CheckpointId, Digest, FeedVersion, Incarnation, JobId, ProcessId, Sequence,
-    SpaceId,
+    CheckpointId, Digest, FeedVersion, Incarnation, JobId, ProcessId, Sequence, SpaceId,
 };
 use crate::space::SpaceSettings;
 use crate::stored::call::CheckpointMark;
@@ -27,8 +25,6 @@ pub struct SpaceTableVersion {
 /// Keeps an [`Open`] that outlives its space from acting on the same names again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OpenGuard {
-    /// The names must still denote this process, which an assignment gave.
-    Process(ProcessId),
     /// No space of that name may have been deleted since this version.
     Spaces(SpaceTableVersion),
     /// Like `Spaces`, but the open must create its space, which is then reserved for a [`Branch`].
@@ -37,7 +33,7 @@ pub enum OpenGuard {
     ReservedSpace(SpaceId),
 }
 
-/// A compare-and-swap of the incarnation of a process. It creates the space and the process if
+/// A compare-and-swap of the incarnation of an external process. It creates the space and the process if
 /// needed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Open {
@@ -53,30 +49,13 @@ pub struct Open {
     pub expected_incarnation: Incarnation,
     /// Random. If it opened the current incarnation, the request is a retry.
     pub token: u64,
-    /// The assignment of a worker that an agent started.
-    pub assignment: Option<AssignmentEpoch>,
-    /// The assigned process of the worker that opens this one, under whatever name.
-    #[serde(with = "AddedIn::<3>")]
-    pub worker: Option<ProcessId>,
-    /// The epoch of that assignment. The open is refused once the assignment has ended.
-    #[serde(with = "AddedIn::<4>")]
-    pub worker_epoch: Option<AssignmentEpoch>,
 }
 
 /// Makes a standby the assignment of its process, unless the standby has ended (R22).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promotion {
-    /// The standby. Another handle of its worker may have promoted it already.
+    /// The standby.
     pub standby: AssignmentId,
-    /// The incarnation to start in the same commit. If that is refused, so is the promotion.
-    pub takeover: Option<Takeover>,
-}
-
-/// Starts the next incarnation of a process that a standby has replayed without a fence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Takeover {
-    /// The process of the standby, or another one that its worker has opened.
-    pub process: ProcessId,
     /// The new incarnation, which must follow the current one.
     pub incarnation: Incarnation,
     /// Random. If it opened the current incarnation, the request is a retry.
@@ -112,20 +91,12 @@ pub enum RecoveryProgress {
         /// The bytes of the tuples that the determinants name.
         replay_bytes: u64,
         /// The last call that the restored checkpoint includes.
-        #[serde(with = "AddedIn::<3>")]
         restore_point: Sequence,
         /// The id and the digest of that checkpoint.
-        #[serde(with = "AddedIn::<3>")]
         restored: Option<(CheckpointId, Digest)>,
-        /// The number of calls at the end of the log that have looked for a tuple and found none.
-        #[serde(with = "AddedIn::<5>")]
-        trailing_miss_count: u64,
     },
     /// The replay has reached the frontier call.
     Live,
-    /// The program has a call or a checkpoint that waits for the hold of its job (R26). In control
-    /// format 3, it has accepted its checkpoint and its log.
-    Waiting,
     /// The program has asked `is_suspend_requested`, so a suspension waits for its `suspend`.
     Cooperative,
     /// The stream has compared its frontier call or, with an empty log, completed its restore. The replay
@@ -152,8 +123,6 @@ pub enum JobChange {
         /// An operator replaces an allocation as the requester, even if the job is already suspended.
         requester: SuspensionRequester,
     },
-    /// A `Resume` without R26, as formats 1 and 2 logged it.
-    UnverifiedResume,
     /// Stops and finishes the processes.
     Cancel,
     /// Starts the unfinished processes of a suspended or failed job.

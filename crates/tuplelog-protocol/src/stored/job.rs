@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::AddedIn;
 use crate::ids::{AgentId, AssignmentEpoch, ProcessId};
 use crate::space::SpaceSettings;
 
@@ -50,11 +49,9 @@ pub struct JobSpec {
     /// its job fails. A kill from outside counts as one fiftieth of a failure. At least 1.
     pub max_failure_count: u32,
     /// A worker that is outside of any call for this long has failed.
-    #[serde(with = "AddedIn::<2>")]
     pub progress_timeout: Option<Duration>,
     /// Whether the processes of a silent machine get standbys. The effects of the workers outside the
     /// space must then be atomic and idempotent.
-    #[serde(with = "AddedIn::<2>")]
     pub uses_standbys: bool,
 }
 
@@ -114,7 +111,7 @@ pub struct AssignmentId {
 /// How a worker ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExitCause {
-    /// It exited. Code 0 is a failure if the process was ever opened and has not called `finish`.
+    /// It exited. Code 0 is a failure unless every declared stream has called `finish`.
     Code(i32),
     /// A signal killed it.
     Signal(i32),
@@ -126,15 +123,6 @@ pub enum ExitCause {
     MachineFault(String),
     /// It made no call within this `progress_timeout`, so the control leader ended its assignment.
     ProgressTimeout(Duration),
-    /// Its further handle of this name waited for the hold of its job, ahead of its replay (R26).
-    BlockedReplay(String),
-    /// It exited with 0 after its `finish`, and left its further handle of this name unfinished.
-    UnfinishedHandle(String),
-    /// It has a new command, and waited for the hold before its further handle of this name had replayed (R26).
-    UnverifiedHandle(String),
-    /// It exited with 0 without opening its process, and a descendant, which may be its program, was killed or
-    /// has failed.
-    KilledDescendants,
     /// One of its several streams closed, died, had a fatal error or was opened twice before its `finish`.
     StreamFailed {
         /// The index of that stream.
@@ -159,9 +147,7 @@ impl ExitCause {
             Self::Signal(signal) => EXTERNAL_SIGNALS.contains(&signal),
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
-            Self::KilledDescendants => false,
             Self::StreamFailed { .. } | Self::NeverOpened => false,
-            Self::BlockedReplay(_) | Self::UnfinishedHandle(_) | Self::UnverifiedHandle(_) => false,
             Self::Unknown | Self::Stopped => true,
         }
     }
@@ -174,28 +160,9 @@ impl fmt::Display for ExitCause {
             Self::Code(code) => write!(formatter, "exit code {code}"),
             Self::Signal(signal) => write!(formatter, "killed by signal {signal}"),
             Self::LaunchFailed(reason) | Self::MachineFault(reason) => formatter.write_str(reason),
-            Self::KilledDescendants => formatter.write_str(
-                "exit code 0 without an open of its process, with descendants that failed or had to \
-                 be killed; run the program in the foreground",
-            ),
             Self::ProgressTimeout(timeout) => {
                 write!(formatter, "no call within the progress_timeout of {timeout:?}")
             }
-            Self::BlockedReplay(name) => write!(
-                formatter,
-                "Divergence: its handle {name:?} has a new call before the worker has repeated its \
-                 logs; resume the old program, or allow that call with --accept-divergence"
-            ),
-            Self::UnverifiedHandle(name) => write!(
-                formatter,
-                "Divergence: the new command has a new call, and has not repeated the log of its \
-                 handle {name:?}; open that handle earlier, resume the old program, or allow that \
-                 call with --accept-divergence"
-            ),
-            Self::UnfinishedHandle(name) => write!(
-                formatter,
-                "its handle {name:?} is unfinished, so work may be missing; call `finish` on every handle"
-            ),
             Self::StreamFailed { stream_index, reason } => {
                 write!(formatter, "stream {stream_index} failed: {reason}")
             }

@@ -16,8 +16,8 @@ use crate::ids::{
 };
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{
-    AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec, OpenRecord,
-    StreamPosition, WorkerHistory,
+    AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec, StreamPosition,
+    WorkerHistory,
 };
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
@@ -32,7 +32,7 @@ pub use crate::stored::control::*;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum ControlRequest {
-    /// Starts a new incarnation. The response is `Opened`, `IncarnationChanged` or `SpacesChanged`.
+    /// Starts a new incarnation of an external process. The response is `Opened`, `IncarnationChanged` or `SpacesChanged`.
     Open(Open, OpenGuard),
     /// Opens a stream of a worker. The response is `Opened` or `IncarnationChanged`.
     OpenStream(OpenStream),
@@ -40,10 +40,7 @@ pub enum ControlRequest {
     Describe { space: String, name: String, stream_index: u32 },
     /// Like `Describe`, for the process of a standby. The response is `Opened` or `Promoted`.
     DescribeStandby(AssignmentId),
-    /// Like `Describe`, and records that the worker of `standby` uses the process. `token` identifies a retry.
-    /// The response is `Opened`, `Promoted`, or `IncarnationChanged(0)` if no process has that name.
-    DescribeForStandby { standby: AssignmentId, space: String, name: String, token: u64 },
-    /// The response is `Opened` for a takeover, and otherwise `Promoted`.
+    /// The response is `Opened`.
     Promote(Promotion),
     /// Reports the progress of a recovery, for status and for counting repeated failures.
     ReportRecovery { process: ProcessId, incarnation: Incarnation, progress: RecoveryProgress },
@@ -60,8 +57,6 @@ pub enum ControlRequest {
     CommitDeferredCheckpoint { process: ProcessId, manifest: CheckpointManifest },
     /// Commits the checkpoint of `suspend`. The exit of the worker is then no failure.
     CommitFinalCheckpoint { process: ProcessId, manifest: CheckpointManifest },
-    /// Waits until the processes of a held job have checked their logs (R26). It is not logged.
-    AwaitVerification(ProcessId, Incarnation),
     /// Waits until the replay barrier is open for this incarnation (R26). It is not logged.
     AwaitReplayBarrier(ProcessId, Incarnation),
     /// Makes the replay barrier stop waiting for the streams of the worker `process`, unless that has
@@ -92,8 +87,6 @@ pub enum ControlRequest {
     ReportCopies(CopyReport),
     /// Agents only. The response is `Holders`: those that may have a peer checkpoint of `process`.
     LocateCopies { process: ProcessId },
-    /// The response is `Done` if this incarnation has finished its process, and otherwise `NotFound`.
-    ConfirmFinish { process: ProcessId, incarnation: Incarnation },
 
     /// Submits a job once per `token`. The response is `Job`.
     SubmitJob { token: u64, spec: JobSpec },
@@ -103,6 +96,8 @@ pub enum ControlRequest {
     /// Replaces the launches and the supervision settings of a stopped job by those of `spec`, if its
     /// revision is still `revision`. The response is `JobSpec`, changed or not.
     UpdateJob { job: JobId, revision: u64, spec: JobSpec },
+    /// Forgets a job that has ended, and frees the last checkpoints of its workers.
+    DeleteJob { job: JobId },
     /// The response is `Job`, with the new job.
     BranchJob(Branch),
     /// The response is `Jobs`: the next page by id after this one. See `LIST_PAGE_BYTES`.
@@ -135,24 +130,8 @@ pub enum ControlRequest {
     /// The response is `Status`.
     GetStatus,
     /// Like `Describe`, for a session that is open. It gets `Finished` if `space` is deleted, and
-    /// `NotFound` if a restore has given its ids to another process or to none, or has lost `last_open`.
-    DescribeById { process: ProcessId, space: SpaceId, name: String, last_open: Option<OpenRecord> },
-    /// Like `Open`, for a worker that has opened a process before. It gets `NotFound` if a restore has lost
-    /// that record.
-    OpenAfter(OpenRecord, Open, OpenGuard),
-    /// Reserves disk space for the last checkpoint of a further handle, which outlasts its `finish` (R31), if
-    /// even `spare_bytes` more would cause no pressure. The response is `FlushRoom`. It is not logged.
-    ReserveFlushRoom { process: ProcessId, length: u64, spare_bytes: u64 },
-    /// Closes the name of a retained handle to the worker of `standby`, without promoting that (R31).
-    RepeatFinish { standby: AssignmentId, process: ProcessId },
-    /// Like `Finish`, for a further handle that has [`Opened::missed_polls`].
-    FinishAfterPolls { process: ProcessId, incarnation: Incarnation, missed_polls: Vec<u64> },
-    /// Like `Finish`, for a worker that has closed further handles. Each unfinished one refuses one worker.
-    FinishAfterCloses {
-        process: ProcessId,
-        incarnation: Incarnation,
-        closed_handles: Vec<ProcessId>,
-    },
+    /// `NotFound` if a restore has given its ids to another process or to none.
+    DescribeById { process: ProcessId, space: SpaceId, name: String },
 }
 
 /// A response of the control shard. Requests whose description names none get `Response::Done`.
@@ -160,7 +139,7 @@ pub enum ControlRequest {
 pub enum ControlResponse {
     /// The process is open.
     Opened(Opened),
-    /// The standby has become the assignment, so its worker opens processes as any other does.
+    /// The standby has become the assignment, so it opens its stream as any other worker does.
     Promoted,
     /// `Open::expected_incarnation` was wrong; this is the current one.
     IncarnationChanged(Incarnation),
@@ -199,8 +178,6 @@ pub enum ControlResponse {
     HolderPlan(HolderPlan),
     /// Agents that may have a peer checkpoint.
     Holders(Vec<CopyLocation>),
-    /// Whether `ReserveFlushRoom` has reserved the space.
-    FlushRoom(bool),
 }
 
 /// The open of one stream by the worker of an assignment. The first one starts an incarnation of all
@@ -229,7 +206,7 @@ pub struct Opened {
     pub stream: StreamPosition,
     /// The new incarnation.
     pub incarnation: Incarnation,
-    /// The job of the worker that has opened the process as a further handle, or else its own.
+    /// The job of the process.
     pub job: Option<JobId>,
     /// The revision of that job, or 0. A suspension with a lower revision has ended.
     pub job_revision: u64,
@@ -239,27 +216,19 @@ pub struct Opened {
     pub lease: Duration,
     /// The last committed checkpoint.
     pub checkpoint: Option<CheckpointManifest>,
+    /// The newest checkpoint of a worker with several streams of which holders have had every part.
+    pub complete_checkpoint: Option<CheckpointId>,
     /// A peer checkpoint with a lower id is older than `checkpoint` or than the last stop of the
     /// job, and must not be restored (R19).
     pub min_peer_checkpoint: CheckpointId,
     /// The incarnations whose peer checkpoints belong to the log, this one included (R19).
     pub lineage: Lineage,
-    /// The checkpoints that a replay has saved are void up to this incarnation, because a worker has
-    /// failed in a hold (R26).
-    pub void_replay_incarnation: Incarnation,
     /// The last `spawn` of the process (R15).
     pub last_call: LastCall,
-    /// How often the job of the process, or else of the worker that has opened it, has been resumed.
+    /// How often that job has been resumed.
     pub resume_count: Option<u64>,
-    /// Whether the incarnation must wait for the verification of that job (R26).
-    pub is_held: bool,
     /// Whether the stream must report `Verified`, and change nothing until `AwaitReplayBarrier` returns (R26).
     pub is_barrier_closed: bool,
-    /// Whether an earlier incarnation has called `finish`.
-    pub finish_state: FinishState,
-    /// The hashes of the takes with a timeout whose last outcome before the first `finish` was "no match".
-    /// `None` if there was no `finish`, or if it is older than control format 6.
-    pub missed_polls: Option<Vec<u64>>,
     /// The groups of the process. `None` if it is older than control format 4, or was opened or spawned
     /// by such a process. Its collectives then have version 1 or 2, which form no groups.
     pub memberships: Option<Memberships>,
@@ -270,25 +239,15 @@ pub struct Opened {
     /// The calls up to this one have the single hash chain of control format 2. `None` stands for the
     /// frontier, until an incarnation has reported that.
     pub last_format_2_call: Option<Sequence>,
+    /// The same for the calls that were made before control format 8.
+    pub last_format_7_call: Option<Sequence>,
 }
 
 impl Opened {
     /// Returns whether the peer checkpoint of `label` can belong to the history in the log (R19).
     pub fn is_in_history(&self, label: &CheckpointLabel) -> bool {
         self.lineage.contains(label.open_token, label.last_call.sequence)
-            && !(label.is_unchecked && label.id.incarnation <= self.void_replay_incarnation)
     }
-}
-
-/// Whether a process with a log has called `finish`. Only a further handle keeps its log after that (R31).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FinishState {
-    /// It has not.
-    Unfinished,
-    /// It has, and no worker has opened it since.
-    Retained,
-    /// It has, and a later worker has yet to repeat that `finish`.
-    Reopened,
 }
 
 /// Where the group names of a process without [`Opened::memberships`] are unique.

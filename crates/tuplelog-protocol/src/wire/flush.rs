@@ -16,15 +16,6 @@ pub const MIN_FLUSH_CHARGE_BYTES: u64 = 256 << 10;
 /// How often an admitted flush repeats its [`FlushRequest`].
 pub const FLUSH_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// With this extension, [`LAST_OPEN_FILE`](crate::job::environment::LAST_OPEN_FILE) names the file in which the
-/// OS processes of a worker count its finished handles. Those make flushes due.
-pub const FINISHED_HANDLES_EXTENSION: &str = "handles";
-/// With this extension, it names the directory in which they record their crashed handles.
-pub const CRASHED_HANDLES_EXTENSION: &str = "crashes";
-/// With this extension, it names the directory that has a file for each OS process that has loaded the C
-/// library, and has not called `exit`.
-pub const PROGRAM_MARKERS_EXTENSION: &str = "programs";
-
 /// Asks to start a flush, or renews the admission of one that has started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlushRequest {

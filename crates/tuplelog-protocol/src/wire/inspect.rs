@@ -119,10 +119,6 @@ pub struct JobSummary {
     pub process_count: u64,
     /// The number of those that have finished.
     pub finished_count: u64,
-    /// The number of finished processes whose worker still runs, and may be writing its results.
-    pub finishing_count: u64,
-    /// Whether one of those workers waits in an open for the resume. Only `ListJobs` sets it.
-    pub has_blocked_open: bool,
     /// The number of processes that wait for a free slot.
     pub pending_count: u64,
     /// The number of incarnations after the first, over all its processes.
@@ -133,11 +129,6 @@ pub struct JobSummary {
     pub unverified_count: u64,
     /// The names of the first few of those.
     pub unverified_names: Vec<String>,
-    /// The other jobs whose workers have spawned processes in it, directly or through further jobs. `None` for a
-    /// submitted job, and for one from before control format 5.
-    pub ancestor_jobs: Option<Vec<JobId>>,
-    /// The id and the space of its first direct or indirect child job that was deleted without having succeeded.
-    pub deleted_child: Option<(JobId, String)>,
 }
 
 /// Selects processes.
@@ -151,8 +142,6 @@ pub enum ProcessFilter {
     Job(JobId),
     /// The streams of this worker.
     Streams(ProcessId),
-    /// The further handles that the next worker of this process is expected to open again, finished or not.
-    FurtherHandles(ProcessId),
 }
 
 /// One logical process.
@@ -170,11 +159,6 @@ pub struct ProcessSummary {
     pub is_unverified: bool,
     /// Its job.
     pub job: Option<JobId>,
-    /// The submitted job that created it or its original, itself or through a worker. `None` once it
-    /// is retired.
-    pub origin_job: Option<JobId>,
-    /// Present for an unfinished process that the worker of another one has opened.
-    pub owner: Option<OwnerSummary>,
     /// The rank and the size that agents give it, until it has finished.
     pub group_position: Option<(u32, u32)>,
     /// The job and the index of the group whose variables agents give its worker, until it is retired.
@@ -195,26 +179,10 @@ pub struct ProcessSummary {
     pub held_checkpoint: Option<CopyHeader>,
     /// The last `Replaying` report of its current incarnation.
     pub replay: Option<RecoveryProgress>,
-    /// How its last failed worker ended, and the end of its output. For a finished process, only a
-    /// failure after `finish` is kept.
+    /// How its last failed worker ended, and the end of its output.
     pub last_failure: Option<(ExitCause, String)>,
     /// What its worker last reported, plus the time since. Only the workers of jobs report.
     pub activity: Option<WorkerActivity>,
-}
-
-/// The process whose worker has opened a further handle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OwnerSummary {
-    /// The process.
-    pub process: ProcessId,
-    /// Its job.
-    pub job: JobId,
-    /// Whether the worker that has opened the current incarnation has been replaced or stopped.
-    pub is_replaced: bool,
-    /// Whether it has finished and has no worker, so that none will open the handle again.
-    pub has_ended: bool,
-    /// Whether it has finished while its worker goes on, so that the job cannot be suspended.
-    pub prevents_suspension: bool,
 }
 
 /// A question to the leader of a tuple or chunk shard. A quorum confirms the answer.

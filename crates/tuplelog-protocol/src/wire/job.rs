@@ -4,9 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId, SpaceId};
+use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 pub use crate::stored::job::*;
 
 /// The names of the environment variables that an agent gives to a worker.
@@ -52,9 +51,6 @@ pub mod environment {
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
     /// A file that a worker creates to tell its agent that it reaches no server.
     pub const ISOLATION_FILE: &str = "TUPLELOG_ISOLATION_FILE";
-    /// A file that each `open` and `finish` of the worker overwrites with its [`OpenRecord`](super::OpenRecord).
-    /// One more byte follows that once the worker has opened its own process.
-    pub const LAST_OPEN_FILE: &str = "TUPLELOG_LAST_OPEN_FILE";
     /// If set, `open` replays the recorded log without fencing the process or changing anything.
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
     /// A file to which each stream appends its progress in a replay; see [`crate::replay_report`].
@@ -66,7 +62,7 @@ pub fn format_shell_process_name(token: u64) -> String {
     format!("shell-{token:016x}")
 }
 
-/// Returns whether `name` is a result of [`format_shell_process_name`]. Nothing reopens such a process.
+/// Returns whether `name` is a result of [`format_shell_process_name`].
 pub fn is_shell_process_name(name: &str) -> bool {
     let token = name.rsplit_once('-').and_then(|(_, token)| u64::from_str_radix(token, 16).ok());
     token.is_some_and(|token| format_shell_process_name(token) == name)
@@ -158,83 +154,20 @@ impl FromStr for AssignmentId {
     }
 }
 
-/// A committed `open` or `finish` of a worker, of its own process or of a further handle. Servers that lack
-/// it were restored from a backup.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpenRecord {
-    /// The process.
-    pub process: ProcessId,
-    /// The incarnation that it started.
-    pub incarnation: Incarnation,
-    /// The space of the process.
-    pub space: SpaceId,
-    /// The result of [`Self::hash_name`]. A restored cluster gives the same id to another process.
-    pub name_hash: u64,
-    /// Whether that incarnation has finished the process.
-    pub is_finished: bool,
-    /// Whether the worker has ever opened its own process. It is no part of [`Self::to_bytes`], but any byte
-    /// after those.
-    pub has_opened_own_process: bool,
-}
-
-impl OpenRecord {
-    /// The length of [`Self::to_bytes`]. It is fixed, so that one write replaces a record.
-    pub const ENCODED_LENGTH: usize = 48;
-
-    /// Returns the `name_hash` of the process `name` in `space`.
-    pub fn hash_name(space: &str, name: &str) -> u64 {
-        xxh3_64_with_seed(name.as_bytes(), xxh3_64(space.as_bytes()))
-    }
-
-    /// Returns the start of [`environment::LAST_OPEN_FILE`]. It has a checksum, because a concurrent read
-    /// can see a part of a write.
-    pub fn to_bytes(self) -> [u8; Self::ENCODED_LENGTH] {
-        let mut words = [
-            self.process.0,
-            self.incarnation.0,
-            self.space.0,
-            self.name_hash,
-            self.is_finished.into(),
-            0,
-        ];
-        words[5] = xxh3_64(bytemuck::bytes_of(&words));
-        bytemuck::bytes_of(&words).try_into().expect("the length is that of six words")
-    }
-
-    /// Returns the record at the start of `bytes`, unless that is incomplete or has a wrong checksum.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let has_opened_own_process = bytes.len() > Self::ENCODED_LENGTH;
-        let bytes = bytes.get(..Self::ENCODED_LENGTH)?;
-        let [process, incarnation, space, name_hash, is_finished, _]: [u64; 6] =
-            bytemuck::pod_read_unaligned(bytes);
-        let (process, incarnation) = (ProcessId(process), Incarnation(incarnation));
-        let (space, is_finished) = (SpaceId(space), is_finished != 0);
-        let record =
-            Self { process, incarnation, space, name_hash, is_finished, has_opened_own_process };
-        (record.to_bytes() == bytes).then_some(record)
-    }
-}
-
-/// What the worker of an [`ExitReport`] has seen of the cluster. Restored servers may lack it.
+/// Shows that an [`ExitReport`] is from the current agent of the current assignment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerHistory {
     /// See [`Assignment::placement_token`].
     pub placement_token: u64,
     /// See [`AgentDescriptor::epoch`].
     pub agent_epoch: AgentEpoch,
-    /// `None` if it has opened nothing, or could not write its [`environment::LAST_OPEN_FILE`].
-    pub last_open: Option<OpenRecord>,
 }
 
-/// Everything that is assigned to one agent. A process stays assigned after `finish` until its exit
-/// is reported. The agent kills any worker that is in neither list.
+/// Everything that is assigned to one agent. The agent kills any other worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignmentList {
     /// Increases when an assignment begins or ends. The agent ignores an older list.
     pub version: u64,
     /// The assignments.
     pub assignments: Vec<Assignment>,
-    /// The workers of finished processes that were taken from this agent while it was lost, each with its
-    /// `placement_token`. They may be writing their results, so it only reports their exits.
-    pub finishing_workers: Vec<(AssignmentId, u64)>,
 }

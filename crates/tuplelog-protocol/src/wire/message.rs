@@ -301,7 +301,6 @@ impl ControlRequest {
             Self::PollAssignments { .. }
             | Self::ReportExit(..)
             | Self::ReportCopies(_)
-            | Self::ConfirmFinish { .. }
             | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)
             | Self::OpenStream(_)
@@ -309,28 +308,22 @@ impl ControlRequest {
             | Self::AwaitReplayBarrier(..)
             | Self::SkipVerification { .. }
             | Self::DeleteIdleSpace { .. }
-            | Self::OpenAfter(..)
             | Self::Describe { .. }
             | Self::DescribeById { .. }
-            | Self::DescribeForStandby { .. }
             | Self::Promote(_)
             | Self::ReportRecovery { .. }
             | Self::AdmitFlush(_)
-            | Self::ReserveFlushRoom { .. }
             | Self::CommitDeferredCheckpoint { .. }
             | Self::CommitCheckpoint { .. }
             | Self::CommitFinalCheckpoint { .. }
-            | Self::AwaitVerification(..)
             | Self::JoinGroup(_)
             | Self::Spawn { .. }
             | Self::Finish { .. }
-            | Self::FinishAfterPolls { .. }
-            | Self::FinishAfterCloses { .. }
-            | Self::RepeatFinish { .. }
             | Self::ForceFinish { .. }
             | Self::SubmitJob { .. }
             | Self::ChangeJob { .. }
             | Self::BranchJob(_)
+            | Self::DeleteJob { .. }
             | Self::UpdateJob { .. }
             | Self::ListJobs(_)
             | Self::ListJobEvents { .. }
@@ -488,8 +481,6 @@ pub enum BusyCause {
          tuples, put smaller batches, raise --disk-quota, or add servers"
     )]
     NoPutRoom { length: u64, room_bytes: u64 },
-    #[error("the job of this worker is suspended; resume it")]
-    JobSuspended,
     #[error("the replay barrier waits for other streams")]
     ReplayBarrier,
     #[error("the standby of this worker is about to replace it")]

@@ -194,15 +194,6 @@ fn answer_unless_candidate(
     join: &Join,
 ) -> Option<GroupScope> {
     let result = match leader.state().find_group(join.process, join.incarnation, &join.group.name) {
-        Ok(GroupLookup::Candidate(_))
-            if join.group.size > 1
-                && leader.state().has_missed_group(join.process, &join.group.name) =>
-        {
-            build_response(JoinResult::Conflict(format!(
-                "this process gives rank {}, but other processes have formed the group",
-                join.group.rank
-            )))
-        }
         Ok(GroupLookup::Candidate(scope)) => return Some(scope),
         Ok(GroupLookup::Member(membership)) => build_response(JoinResult::Joined(membership)),
         Err(refusal) => Err(refusal),

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId, StoreId};
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
 use tuplelog_protocol::inspect::{JobSummary, ProcessState, ProcessSummary};
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_state::control::{ControlCommand, ControlState, LeaseExpiry};
 
 use super::ControlService;
 use super::clock::Uptime;
-use super::health::{HealthTable, Machine};
+use super::health::HealthTable;
 use super::lease_usage::{LeaseUsage, add_silence, get_min_silence, get_remaining_lease};
 use crate::Leader;
 
@@ -91,9 +92,11 @@ impl ControlService {
         let leases = Leases { state, health: &self.health, usage: &self.lease_usage, lease, now };
         let mut commands = leases.list_registrations();
         let mut expiry = leases.find_expired();
-        let waiting = expiry.lost_assignments.extract_if(.., |(id, _)| needs_successor(state, *id));
-        self.expired_processes.assignments = waiting.collect();
-        leases.retire_finished_processes(leader.store_id(), &mut expiry);
+        let waiting = expiry
+            .lost_assignments
+            .extract_if(.., |(lost, _)| needs_successor(state, lost.process));
+        self.expired_processes.assignments =
+            waiting.map(|(lost, _)| (lost.process, lost.epoch)).collect();
         self.lease_usage.current = leases.measure_usage();
         let lost_agents = state.agents().iter().filter(|(_, agent)| agent.is_lost);
         self.expired_processes.lost_at.extend(lost_agents.map(|(id, _)| (*id, now)));
@@ -109,6 +112,13 @@ impl ControlService {
         commands.into_iter().for_each(|command| leader.propose(command, None));
     }
 
+    /// Returns for how long the agent of the worker `id` has been silent.
+    pub(super) fn measure_agent_silence(&self, state: &ControlState, id: ProcessId) -> Duration {
+        let agent = state.get_process(id).and_then(|process| process.agent());
+        let agents = &self.health.evidence.agents;
+        agent.map_or(Duration::ZERO, |agent| agents.measure_silence(agent, self.clock.now()))
+    }
+
     /// Returns whether `agent` can take an expired process. One that is silent would start no successor.
     /// One that has just returned from an outage must not take the processes of those that follow it.
     pub(super) fn can_run_successor(&self, state: &ControlState, agent: AgentId) -> bool {
@@ -119,13 +129,11 @@ impl ControlService {
 }
 
 /// Returns whether the worker of `id` may have work that the end of its assignment would roll back.
-/// One that has started in a hold has done nothing new, and the hold must know that it lacks a slot (R26).
+/// One behind the replay barrier of its job has done nothing new, and needs a loan if no slot is free (R26).
 fn needs_successor(state: &ControlState, id: ProcessId) -> bool {
     state.get_process(id).is_some_and(|process| {
-        (process.is_open() || process.is_starting())
-            && process.job().is_some_and(|job| {
-                state.get_held_revision(job).is_none() || state.has_worker_from_before_hold(id)
-            })
+        !process.has_suspended()
+            && process.job().is_some_and(|job| !state.is_job_barrier_closed(job))
     })
 }
 
@@ -162,14 +170,13 @@ impl Leases<'_> {
             if !agent.is_lost {
                 expiry.lost_agents.push(id);
             } else if silence >= LOST_AGENT_RETENTION
-                && agent.processes().len() == 0
+                && agent.count_processes() == 0
                 && !agent.is_draining
             {
                 expiry.forgotten_agents.push(id);
             }
-            expiry
-                .lost_assignments
-                .extend(agent.processes().filter_map(|id| self.check_process(id)));
+            let expired = agent.processes().filter_map(|id| self.check_process(id));
+            expiry.lost_assignments.extend(expired.map(|assignment| (assignment, silence)));
         }
         expiry
     }
@@ -195,7 +202,7 @@ impl Leases<'_> {
             if usage < min_usage {
                 continue;
             }
-            let is_awaited = !agent.is_lost || agent.processes().len() > 0;
+            let is_awaited = !agent.is_lost || agent.count_processes() > 0;
             rows.extend(is_awaited.then_some((LeaseHolder::Agent(id), usage)));
             let measure_process = |id| {
                 let holder = LeaseHolder::Process(id, self.state.get_process(id)?.incarnation());
@@ -223,32 +230,12 @@ impl Leases<'_> {
     }
 
     /// Returns the assignment of a process of a lost agent, if its lease has expired.
-    fn check_process(&self, id: ProcessId) -> Option<(ProcessId, AssignmentEpoch)> {
+    fn check_process(&self, id: ProcessId) -> Option<AssignmentId> {
         let process = self.state.get_process(id)?;
         let inherited = self.usage.get_inherited(LeaseHolder::Process(id, process.incarnation()));
         let is_expired =
             self.measure_process_silence(id) >= get_remaining_lease(self.lease, inherited);
-        let has_ended = process.is_finished() && !self.state.has_unstoppable_handle(id);
-        (is_expired && process.get_standby().is_none() || has_ended)
-            .then_some((id, process.epoch()))
-    }
-
-    /// A blamed agent that reaches other servers than the leader keeps its lease, but cannot report
-    /// the exits of its finished processes, so their job would never end.
-    fn retire_finished_processes(&self, leader_store: StoreId, expiry: &mut LeaseExpiry) {
-        let is_cut_off = |&(agent, blamed_at): &(AgentId, Uptime)| {
-            self.now - blamed_at >= MAX_LEASE_COUNT * self.lease
-                && !self.health.can_reach_server(Machine::Agent(agent), leader_store)
-        };
-        for (agent, _) in self.health.iter_blamed_agents().filter(is_cut_off) {
-            let processes =
-                self.state.agents().get(&agent).into_iter().flat_map(|row| row.processes());
-            let get_assignment = |id| {
-                Some((id, self.state.get_process(id).filter(|row| row.is_finished())?.epoch()))
-            };
-            let assignments = Vec::from_iter(processes.filter_map(get_assignment));
-            expiry.lost_agents.extend((!assignments.is_empty()).then_some(agent));
-            expiry.lost_assignments.extend(assignments);
-        }
+        (is_expired && process.get_standby().is_none())
+            .then_some(AssignmentId { process: id, epoch: process.epoch() })
     }
 }

@@ -4,7 +4,7 @@
 //! silent, and so which replicas and processes must move. None of that knowledge is logged. A new
 //! leader starts without it, and learns from the servers which leases were running out.
 
-mod blocked_opens;
+mod barriers;
 mod clock;
 mod flush;
 mod formations;
@@ -20,23 +20,22 @@ mod polls;
 mod progress;
 mod proposals;
 mod replacements;
+mod requests;
 mod scheduler;
 mod servers;
-mod standby_handles;
 mod standbys;
 mod suspensions;
 #[cfg(test)]
 mod tests;
 mod validation;
-mod verifications;
 
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerHeartbeat};
-use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::health::REPORT_INTERVAL;
-use tuplelog_protocol::ids::{LogIndex, MapVersion, ProcessId};
+use tuplelog_protocol::ids::{LogIndex, ProcessId};
 use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::job::AgentDescriptor;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
@@ -44,7 +43,7 @@ use tuplelog_state::control::{
     ClusterCommand, ControlCommand, ControlEvent, ControlOutput, ControlState,
 };
 
-use self::blocked_opens::BlockedOpens;
+use self::barriers::BarrierWaiters;
 use self::clock::{Clock, Uptime};
 use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
 use self::formations::Formations;
@@ -62,7 +61,6 @@ use self::scheduler::Scheduler;
 use self::servers::ServerMonitor;
 use self::standbys::Standbys;
 use self::suspensions::Suspensions;
-use self::verifications::Verifications;
 use crate::{ConnectionId, Leader, Origin};
 
 /// How often leases and timeouts are checked.
@@ -97,8 +95,7 @@ struct ControlService {
     flushes: FlushAdmission,
     flush_monitor: FlushMonitor,
     suspensions: Suspensions,
-    blocked_opens: BlockedOpens,
-    verifications: Verifications,
+    barrier_waiters: BarrierWaiters,
     formations: Formations,
     /// Planning waits for these, so that it never works from an outdated placement.
     unapplied_cluster_command_count: usize,
@@ -126,8 +123,7 @@ impl ControlService {
             flushes: FlushAdmission::default(),
             flush_monitor: FlushMonitor::default(),
             suspensions: Suspensions::default(),
-            blocked_opens: BlockedOpens::default(),
-            verifications: Verifications::default(),
+            barrier_waiters: BarrierWaiters::default(),
             formations: Formations::default(),
             unapplied_cluster_command_count: 0,
             is_expiry_unapplied: false,
@@ -168,7 +164,6 @@ impl ControlService {
         let now = self.clock.advance_to(leader.now());
         if let Ok(Response::Control(response)) = &output.result
             && let ControlResponse::Opened(opened) = &**response
-            && output.event != Some(ControlEvent::StandbyOpened)
         {
             self.record_request(leader.state(), opened.process);
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
@@ -181,6 +176,11 @@ impl ControlService {
                 self.flushes.handle_commit(process, now);
                 self.flush_monitor.record_commit(process, now);
                 self.admit_flushes(leader);
+            }
+            Some(ControlEvent::StreamOpened(assignment, stream_index))
+                if matches!(output.result, Err(Refusal::Fenced { .. })) =>
+            {
+                self.fail_reopened_stream(leader, assignment, stream_index);
             }
             Some(ControlEvent::StandbysChanged) => self.standbys.is_change_unapplied = false,
             Some(ControlEvent::FormationApplied) => self.formations.handle_applied(leader),
@@ -195,7 +195,7 @@ impl ControlService {
         if let Some(origin) = origin {
             leader.reply(origin, output.result);
         }
-        self.verifications.answer_ended(leader);
+        self.barrier_waiters.answer_released(leader);
         for agent in output.changed_agents {
             self.polls.answer_agent(leader, agent);
         }
@@ -209,63 +209,13 @@ impl ControlService {
     ) {
         self.clock.advance_to(leader.now());
         let Request::Control(request) = request else { return };
-        let state = leader.state();
-        let response = match *request {
-            ControlRequest::PollAssignments { agent, .. } => {
-                return self.polls.handle_poll(leader, origin, agent.id, None, self.clock.now());
-            }
-            ControlRequest::ServerHeartbeat(heartbeat) => {
-                return self.handle_heartbeat(leader, origin, heartbeat);
-            }
-            ControlRequest::DescribeForStandby { standby, space, name, token } => {
-                let records = &mut self.standbys.records;
-                return records.handle_open(leader, origin, standby, (space, name), token);
-            }
-            ControlRequest::Describe { space, name, .. } => {
-                state.describe_process(&space, &name).map(ControlResponse::Opened)
-            }
-            ControlRequest::DescribeById { process, space, name, last_open } => {
-                validation::check_last_open(state, last_open)
-                    .and_then(|()| state.describe_opened_process(process, space, &name))
-                    .map(ControlResponse::Opened)
-            }
-            request @ ControlRequest::OpenAfter(last_open, ..) => {
-                return match validation::check_last_open(state, Some(last_open)) {
-                    Ok(()) => self.dispatch_request(leader, origin, request),
-                    Err(refusal) => leader.reply(origin, Err(refusal)),
-                };
-            }
-            ControlRequest::ListProcesses { filter, after } => state
-                .list_processes(&filter, after)
-                .map(|page| self.progress.add_activities(page, self.clock.now()))
-                .map(|mut processes| {
-                    self.holders.add_held_checkpoints(&mut processes);
-                    self.expired_processes.mark_as_pending(state, &mut processes);
-                    ControlResponse::Processes(processes)
-                }),
-            ControlRequest::ListJobs(after) => {
-                Ok(ControlResponse::Jobs(self.blocked_opens.add_to_jobs(
-                    self.expired_processes.add_to_jobs(state, state.list_job_page(after)),
-                )))
-            }
-            ControlRequest::GetJobSpec { job } => {
-                state.get_job_spec(job).map(ControlResponse::JobSpec)
-            }
-            ControlRequest::ListJobEvents { job, start } => {
-                state.list_job_events(job, start).map(ControlResponse::Events)
-            }
-            ControlRequest::ListSpaces(after) => {
-                Ok(ControlResponse::Spaces(state.list_space_page(after)))
-            }
-            ControlRequest::GetStatus => self.build_status(state).map(ControlResponse::Status),
-            request => unreachable!("{request:?} is never passed to `confirm`"),
-        };
-        leader.reply(origin, response.map(Response::from));
+        self.answer_confirmed_request(leader, origin, *request);
     }
 
     fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.flushes.handle_disconnect(connection);
         self.formations.handle_disconnect(connection);
+        self.barrier_waiters.handle_disconnect(connection);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
@@ -282,7 +232,7 @@ impl ControlService {
         self.check_standbys(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
-        self.verifications.handle_tick(leader, &self.progress, now);
+        self.barrier_waiters.answer_fenced(leader);
         self.formations.handle_tick(leader, now);
         for report in self.progress.find_hung_workers(leader.state(), &self.health, now) {
             leader.propose(self.classify_exit(leader.state(), report), None);
@@ -300,230 +250,6 @@ impl ControlService {
 }
 
 impl ControlService {
-    fn dispatch_request(
-        &mut self,
-        leader: &mut impl Leader<Self>,
-        origin: Origin,
-        request: ControlRequest,
-    ) {
-        use {ControlCommand as Command, ControlRequest as Request};
-        if let Request::CommitCheckpoint { process, manifest }
-        | Request::CommitDeferredCheckpoint { process, manifest }
-        | Request::CommitFinalCheckpoint { process, manifest } = &request
-        {
-            self.record_checkpoint_commit(leader.state(), *process, manifest.mark.id);
-        }
-        let command = match request {
-            Request::Open(..) | Request::SubmitJob { .. } | Request::CreateSpace { .. }
-                if !leader.state().cluster().is_initialized() =>
-            {
-                return leader.reply(origin, Err(Refusal::Busy(BusyCause::Initializing)));
-            }
-            Request::OpenAfter(last_open, ..) if !leader.state().has_applied_open(last_open) => {
-                // A deposed leader may lack it too.
-                return leader.confirm(origin, request.into());
-            }
-            Request::OpenAfter(last_open, open, guard) => {
-                if last_open.has_opened_own_process {
-                    self.verifications.record_later_open(leader.state(), &open, self.clock.now());
-                }
-                return self.dispatch_request(leader, origin, Request::Open(open, guard));
-            }
-            Request::Open(open, guard) => {
-                if let Some(member) = open.worker {
-                    self.verifications.handle_open(
-                        leader,
-                        &self.health,
-                        member,
-                        open.worker_epoch,
-                        self.clock.now(),
-                    );
-                }
-                self.blocked_opens.record_open(leader.state(), &open);
-                Command::Open(open, guard)
-            }
-            Request::Promote(promotion) if !self.may_promote(leader.state(), promotion.standby) => {
-                return leader.reply(origin, Err(Refusal::Busy(BusyCause::OriginalAlive)));
-            }
-            Request::Promote(promotion) => {
-                if let Err(refusal) =
-                    self.standbys.records.propose_record(leader, promotion.standby)
-                {
-                    return leader.reply(origin, Err(refusal));
-                }
-                let (member, now) = (promotion.standby.process, self.clock.now());
-                let epoch = Some(promotion.standby.epoch);
-                self.verifications.handle_open(leader, &self.health, member, epoch, now);
-                Command::Promote(promotion)
-            }
-            Request::ReportRecovery { process, incarnation, progress } => {
-                Command::ReportRecovery { process, incarnation, progress }
-            }
-            Request::CommitCheckpoint { process, manifest } => {
-                Command::CommitCheckpoint { process, manifest }
-            }
-            Request::CommitDeferredCheckpoint { process, manifest } => {
-                Command::CommitDeferredCheckpoint { process, manifest }
-            }
-            Request::CommitFinalCheckpoint { process, manifest } => {
-                Command::CommitFinalCheckpoint { process, manifest }
-            }
-            Request::OpenStream(_)
-            | Request::DescribeStandby(_)
-            | Request::SkipVerification { .. }
-            | Request::DeleteIdleSpace { .. } => {
-                return leader.reply(origin, Err(Refusal::Invalid("not implemented".into())));
-            }
-            Request::AwaitVerification(process, incarnation)
-            | Request::AwaitReplayBarrier(process, incarnation) => {
-                return self.verifications.handle_request(leader, origin, process, incarnation);
-            }
-            Request::JoinGroup(join) => {
-                return self.formations.handle_request(leader, origin, join, self.clock.now());
-            }
-            Request::Spawn { header, name, command, .. } => {
-                Command::Spawn { header, name, command }
-            }
-            Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
-            Request::FinishAfterCloses { process, incarnation, closed_handles } => {
-                Command::FinishAfterCloses { process, incarnation, closed_handles }
-            }
-            Request::FinishAfterPolls { process, incarnation, missed_polls } => {
-                Command::FinishAfterPolls { process, incarnation, missed_polls }
-            }
-            Request::RepeatFinish { standby, process } => {
-                return self.standbys.records.handle_finish(leader, origin, standby, process);
-            }
-            Request::ForceFinish { process, incarnation } => {
-                Command::UnguardedFinish { process, incarnation }
-            }
-            Request::ReportExit(report, history) => {
-                let Some(report) = validation::check_history(leader.state(), report, history)
-                else {
-                    return leader.reply(origin, Ok(ControlResponse::Restart(None).into()));
-                };
-                if self.standbys.defer_exit(leader.state(), &report) {
-                    return leader.reply(origin, Err(Refusal::Busy(BusyCause::StandbyReplaying)));
-                }
-                self.classify_exit(leader.state(), validation::truncate_report(report))
-            }
-            Request::ChangeAgent { agent, change } => {
-                if change == AgentChange::Activate {
-                    self.health.forget_agent(agent);
-                }
-                Command::ChangeAgent { agent, change }
-            }
-            Request::RestartProcess { process, epoch } => {
-                Command::RestartProcess { process, epoch }
-            }
-            Request::SubmitJob { token, spec } => Command::SubmitJob { token, spec },
-            Request::ChangeJob { job, revision, change } => {
-                self.health.lift_penalties_of_failed_jobs(leader.state());
-                Command::ChangeJob { job, revision, change }
-            }
-            Request::BranchJob(branch) => Command::BranchJob(branch),
-            Request::UpdateJob { job, revision, spec } => {
-                Command::UpdateJob { job, revision, spec }
-            }
-            Request::CreateSpace { name, settings, version } => {
-                Command::CreateSpace { name, settings, version }
-            }
-            Request::SetSpaceLimits { space, limits } => Command::SetSpaceLimits { space, limits },
-            Request::DeleteSpace { space } => Command::DeleteSpace { space },
-            // Without the settings, nothing shows how many servers a drain must leave.
-            Request::ChangeServer { .. } if leader.state().cluster().settings().is_none() => {
-                return leader.reply(origin, Err(Refusal::Busy(BusyCause::Initializing)));
-            }
-            Request::ChangeServer { store, change } => {
-                let command = ClusterCommand::ChangeServer(store, change);
-                return self.propose_cluster_command(leader, command, Some(origin));
-            }
-            // A server takes its first map to name every replica that its disk may have lost, and has
-            // no version by which to recognize the map of a deposed leader.
-            Request::ServerHeartbeat(ServerHeartbeat { map_version: MapVersion(0), .. }) => {
-                return leader.confirm(origin, request.into());
-            }
-            // A deposed leader may lack the registration, placements and history of a current server.
-            Request::ServerHeartbeat(ref heartbeat)
-                if servers::find_refusal(leader.state().cluster(), heartbeat).is_some() =>
-            {
-                return leader.confirm(origin, request.into());
-            }
-            Request::ServerHeartbeat(heartbeat) => {
-                return self.handle_heartbeat(leader, origin, heartbeat);
-            }
-            Request::PollAssignments { agent, known_version } => {
-                return self.handle_poll(leader, origin, agent, known_version);
-            }
-            Request::AdmitFlush(request) => {
-                return self.handle_flush_request(leader, origin, request);
-            }
-            Request::ReserveFlushRoom { process, length, spare_bytes } => {
-                let result =
-                    self.flushes.reserve_room(process, length, spare_bytes, self.clock.now());
-                return leader
-                    .reply(origin, result.map(|it| ControlResponse::FlushRoom(it).into()));
-            }
-            Request::ReportLiveness(report) => {
-                self.health.evidence.record_liveness(leader.state(), &report, self.clock.now());
-                return leader.reply(origin, Ok(Response::Done));
-            }
-            Request::ReportSlowRecovery(report) => {
-                self.flush_monitor.handle_report(report, self.clock.now());
-                return leader.reply(origin, Ok(Response::Done));
-            }
-            Request::ReportStrings(strings) => {
-                self.long_strings.insert_strings(strings);
-                return leader.reply(origin, Ok(Response::Done));
-            }
-            Request::ResolveDigests(digests) => {
-                let strings = self.long_strings.resolve_digests(&digests);
-                return leader.reply(origin, Ok(ControlResponse::Strings(strings).into()));
-            }
-            Request::ReportCopies(report) => {
-                self.health.evidence.holders.record_message(
-                    report.sender.agent,
-                    Duration::ZERO,
-                    self.clock.now(),
-                );
-                let plan = self.holders.handle_report(leader.state(), report, self.clock.now());
-                return leader
-                    .reply(origin, plan.map(|plan| ControlResponse::HolderPlan(plan).into()));
-            }
-            Request::LocateCopies { process } => {
-                let is_suspected = |agent| self.standbys.is_suspected(agent);
-                let holders = self.holders.locate_copies(
-                    leader.state(),
-                    process,
-                    is_suspected,
-                    self.clock.now(),
-                );
-                return leader
-                    .reply(origin, holders.map(|list| ControlResponse::Holders(list).into()));
-            }
-            // A process that has finished stays so, and a deposed leader may therefore answer.
-            Request::ConfirmFinish { process, incarnation } => {
-                let result = leader.state().confirm_finish(process, incarnation);
-                return leader.reply(origin, result.map(|()| Response::Done));
-            }
-            // The feed only ever grows, so a page from a deposed leader is old but never wrong.
-            Request::GetFeed { after } => {
-                let update = leader.state().read_feed(after);
-                return leader.reply(origin, Ok(ControlResponse::Feed(update).into()));
-            }
-            Request::Describe { .. }
-            | Request::DescribeById { .. }
-            | Request::DescribeForStandby { .. }
-            | Request::ListJobs(_)
-            | Request::ListJobEvents { .. }
-            | Request::GetJobSpec { .. }
-            | Request::ListProcesses { .. }
-            | Request::ListSpaces(_)
-            | Request::GetStatus => return leader.confirm(origin, request.into()),
-        };
-        leader.propose(command, Some(origin));
-    }
-
     /// Only the first map needs a confirmation: a later one has a higher version, and routes are hints.
     fn handle_heartbeat(
         &mut self,
@@ -538,12 +264,6 @@ impl ControlService {
         for &(holder, ref activity) in &heartbeat.renewals {
             if let Some(activity) = activity {
                 self.progress.record_activity(leader.state(), holder, activity, now);
-            }
-            if let LeaseHolder::Process(process, incarnation) = holder {
-                self.verifications.record_renewal(leader.state(), process, incarnation, now);
-                if let Some(activity) = activity {
-                    self.verifications.record_activity(leader.state(), process, activity, now);
-                }
             }
             self.health.evidence.record_renewal(leader.state(), holder, now);
         }
@@ -596,6 +316,10 @@ impl ControlService {
         agent: AgentDescriptor,
         known_version: Option<u64>,
     ) {
+        // Epochs only rise, so a deposed leader may say this too.
+        if leader.state().is_agent_fenced(agent.id, agent.epoch) {
+            return leader.reply(origin, Ok(ControlResponse::AgentFenced.into()));
+        }
         let now = self.clock.now();
         self.health.evidence.record_renewal(leader.state(), LeaseHolder::Agent(agent.id), now);
         let record = leader.state().agents().get(&agent.id);
@@ -604,10 +328,9 @@ impl ControlService {
             leader.propose(ControlCommand::RegisterAgent(agent.clone()), None);
         }
         if known_version.is_some() {
-            self.polls.handle_poll(leader, origin, agent.id, known_version, now);
+            self.polls.handle_poll(leader, origin, &agent, known_version, now);
         } else {
             self.health.evidence.record_request(agent.id, now);
-            self.verifications.record_agent_start(now);
             // The agent has no version by which to recognize the list of a deposed leader, and it
             // would kill the workers that such a list lacks.
             leader.confirm(origin, ControlRequest::PollAssignments { agent, known_version }.into());

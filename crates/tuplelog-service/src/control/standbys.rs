@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{AgentId, CheckpointId, ProcessId};
+use tuplelog_protocol::ids::{AgentId, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, ExitReport};
-use tuplelog_state::control::{ControlCommand, ControlState, ProcessPlacement};
+use tuplelog_state::control::{ControlCommand, ControlState};
 
 use super::ControlService;
 use super::clock::Uptime;
 use super::health::HealthTable;
 use super::leases::get_lease;
 use super::penalty::{Penalty, PenaltyConfig};
-use super::standby_handles::StandbyRecords;
 use crate::Leader;
 
 /// The further silence that a machine is allowed after a false suspicion.
@@ -38,10 +37,6 @@ pub(super) struct Standbys {
     heard_since: BTreeMap<AssignmentId, Uptime>,
     /// The standbys whose original has been killed, by the report of its agent.
     without_original: BTreeSet<AssignmentId>,
-    pub records: StandbyRecords,
-    /// The workers whose standby has lost its record in a leader change. They wait for the lease, because further
-    /// changes could end every standby.
-    without_record: BTreeSet<AssignmentId>,
     pub is_change_unapplied: bool,
 }
 
@@ -74,10 +69,6 @@ impl Standbys {
 
     fn update_originals(&mut self, state: &ControlState, health: &HealthTable, now: Uptime) {
         self.without_original.retain(|standby| state.get_standby_agent(*standby).is_some());
-        self.without_record.retain(|worker| {
-            state.get_process(worker.process).is_some_and(|row| row.epoch() == worker.epoch)
-                && !health.evidence.is_worker_heard(&health.config, worker.process, now)
-        });
         let get_heard_time = |id| {
             let process = state.get_process(id)?;
             let standby = AssignmentId { process: id, epoch: process.get_standby()?.1 };
@@ -107,9 +98,9 @@ impl Standbys {
         }
     }
 
-    /// Lists the standbys whose original has been heard, whose own machine has failed, or whose record is lost.
+    /// Lists the standbys whose original has been heard, or whose own machine has failed.
     fn list_obsolete_standbys(
-        &mut self,
+        &self,
         state: &ControlState,
         health: &HealthTable,
         now: Uptime,
@@ -126,11 +117,7 @@ impl Standbys {
             let has_host_failed = self.is_suspected(host)
                 || health.is_agent_cut_off(host)
                 || state.agents()[&host].is_lost;
-            let is_record_lost = self.records.get_record(state, standby).is_err();
-            if is_record_lost {
-                self.without_record.insert(AssignmentId { process: id, epoch: process.epoch() });
-            }
-            (is_original_alive || has_host_failed || is_record_lost).then_some(standby)
+            (is_original_alive || has_host_failed).then_some(standby)
         };
         let standbys = state.agents().values().flat_map(|agent| agent.standbys());
         standbys.filter_map(check_standby).collect()
@@ -142,33 +129,12 @@ impl Standbys {
             state.agents()[agent].processes().filter(|id| !failed_processes.contains(id))
         });
         let has_standby = |id| state.get_process(id).and_then(|row| row.get_standby()).is_some();
-        let needs_standby = |&id: &ProcessId| {
-            state.is_eligible_for_standby(id)
-                && !has_standby(id)
-                && !self.without_record.iter().any(|worker| worker.process == id)
-        };
+        let needs_standby = |&id: &ProcessId| state.is_eligible_for_standby(id) && !has_standby(id);
         processes.filter(needs_standby).collect()
     }
 }
 
 impl ControlService {
-    /// Ends the standby of a worker with several handles that commits `checkpoint`. That may trim the log
-    /// that one handle of the standby replays, while another handle could still promote it (R22).
-    pub(super) fn record_checkpoint_commit(
-        &mut self,
-        state: &ControlState,
-        id: ProcessId,
-        checkpoint: CheckpointId,
-    ) {
-        if let Some(owner) = state.get_lease_owner(id, checkpoint.incarnation)
-            && state.get_process(owner).is_some_and(|row| row.get_standby().is_some())
-            && state.unfinished_processes().any(|(id, _)| state.get_owner(id) == Some(owner))
-        {
-            self.record_request(state, owner);
-            self.health.evidence.workers.record_message(owner, Duration::ZERO, self.clock.now());
-        }
-    }
-
     /// Returns `false` unless the original of `standby` is known to be dead, or its machine to be silent. A new
     /// leader does not know that yet. A standby that has ended or been promoted gets its answer from the log.
     pub(super) fn may_promote(&self, state: &ControlState, standby: AssignmentId) -> bool {
@@ -200,7 +166,6 @@ impl ControlService {
         if standbys.is_change_unapplied {
             return;
         }
-        standbys.records.remove_ended(state);
         let ended = standbys.list_obsolete_standbys(state, &self.health, now);
         let processes = standbys.list_unprotected_processes(state);
         let started = self.create_planner(state).place_standbys(processes);
@@ -210,9 +175,6 @@ impl ControlService {
                 started_count = started.len(),
                 "standbys change"
             );
-            for &ProcessPlacement { process, epoch, .. } in &started {
-                self.standbys.records.record_start(AssignmentId { process, epoch });
-            }
             self.standbys.is_change_unapplied = true;
             leader.propose(ControlCommand::ChangeStandbys { ended, started }, None);
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ProcessId};
+use tuplelog_protocol::ids::{CheckpointId, JobId, ProcessId};
 use tuplelog_state::control::{ControlState, Process};
 
 use super::clock::Uptime;
@@ -23,11 +23,8 @@ struct Progress {
     /// When this leader first saw the suspension.
     started_at: Uptime,
     last_progress_at: Uptime,
-    /// The awaited processes whose checkpoints count as progress. None is added after the timeout,
-    /// because workers may open new ones without end.
+    /// The awaited processes at the last tick. A decrease is progress.
     tracked: BTreeSet<ProcessId>,
-    /// The awaited processes at `started_at`.
-    initially_awaited: BTreeSet<ProcessId>,
     /// After the timeout: the last checkpoint of each tracked process, and how many more of its flushes
     /// count as progress.
     remaining_flushes: BTreeMap<ProcessId, (Option<CheckpointId>, u8)>,
@@ -88,8 +85,7 @@ impl Suspensions {
             let mut progress = known.remove(&(job, revision)).unwrap_or_else(|| Progress {
                 started_at: now,
                 last_progress_at: now,
-                tracked: awaited.clone(),
-                initially_awaited: awaited.clone(),
+                tracked: awaited.iter().copied().collect(),
                 remaining_flushes: BTreeMap::new(),
                 timeout,
                 timeout_at,
@@ -104,7 +100,7 @@ impl Suspensions {
                     // An expired process stays on its lost agent until another has a slot.
                     Some(agent) => {
                         state.agents()[&agent].is_lost
-                            && workers.is_silent_after(*id, Uptime::ZERO, lease, now)
+                            && workers.is_silent_for(state, *id, lease, now)
                     }
                     None => !process.is_open(),
                 })
@@ -113,30 +109,8 @@ impl Suspensions {
             if std::mem::replace(&mut progress.pending_count, pending_count) != pending_count {
                 progress.pending_changed_at = now;
             }
-            // The state of the worker is in another handle, and this one would never save any. A handle
-            // that was created since the start, and has yet to report, has little to replay.
-            let is_auxiliary = |id: &ProcessId| {
-                let is_new = || {
-                    !progress.initially_awaited.contains(id)
-                        && state
-                            .get_process(*id)
-                            .is_some_and(|it| it.incarnation() == Incarnation(1))
-                };
-                (state.get_owner(*id).and_then(|owner| state.get_process(owner)))
-                    .is_some_and(Process::has_checkpoint)
-                    && !flushes.is_flushing(*id)
-                    && workers
-                        .get_checkpoint_usage(state, *id)
-                        .map_or_else(is_new, |is_used| !is_used)
-            };
-            let (auxiliary, stateful): (BTreeSet<_>, _) =
-                awaited.iter().copied().partition(is_auxiliary);
             let previous_count = progress.tracked.len();
-            if now >= progress.timeout_at {
-                progress.tracked.retain(|id| stateful.contains(id));
-            } else {
-                progress.tracked = stateful;
-            }
+            progress.tracked.retain(|id| awaited.contains(id));
             if progress.tracked.len() < previous_count {
                 progress.last_progress_at = now;
             } else if progress.check_flushes(state, flushes, now) {
@@ -147,23 +121,15 @@ impl Suspensions {
                 && now - progress.last_progress_at >= timeout.min(PROGRESS_TIMEOUT);
             let is_idle = |&id: &ProcessId| {
                 let Some(process) = state.get_process(id) else { return true };
-                // A program may drop a further handle without finishing it.
-                let is_dropped = process.job() != Some(job)
-                    && workers.is_silent_after(id, progress.started_at, lease, now);
                 // The scheduler would have used a free slot by now.
                 let lacks_slot = is_pending(&id) && now - progress.pending_changed_at >= IDLE_TIME;
-                let is_auxiliary =
-                    now - progress.last_progress_at >= IDLE_TIME && auxiliary.contains(&id);
-                is_dropped
-                    || is_auxiliary
-                    || lacks_slot
+                lacks_slot
                     || (!process.is_cooperative()
                         && workers.is_idle_after(state, id, progress.last_progress_at, IDLE_TIME))
             };
             let is_stoppable = awaited.iter().all(is_idle)
                 || holders.has_flushed_survivors(state, job, progress.started_at, now);
-            // With such a handle, the end of the suspension is its failure.
-            if has_timed_out || is_stoppable && state.list_unstoppable_handles(job).is_empty() {
+            if has_timed_out || is_stoppable {
                 ended.push((job, revision));
             } else {
                 self.0.insert((job, revision), progress);

@@ -5,22 +5,19 @@ use std::time::Duration;
 
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::codec;
-use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::control::{ControlRequest, OpenGuard};
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::inspect::ProcessFilter;
-use tuplelog_protocol::job::{
-    AssignmentId, ExitCause, ExitReport, JobSpec, Launch, OpenRecord, ProcessGroup, WorkerHistory,
-};
+use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGroup};
 use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
 use tuplelog_protocol::limits::{
-    MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_MISSED_POLL_COUNT,
-    MAX_PAGE_LENGTH, MAX_SHARD_COUNT,
+    MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
+    MAX_SHARD_COUNT, MAX_STREAM_COUNT,
 };
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 use tuplelog_protocol::tuple;
-use tuplelog_state::control::ControlState;
 
 use crate::validation::{require, require_range};
 
@@ -35,19 +32,20 @@ const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> {
     match request {
-        ControlRequest::Open(open, _) | ControlRequest::OpenAfter(_, open, _) => {
+        ControlRequest::Open(open, guard) => {
+            let is_copy = matches!(guard, OpenGuard::ReservedSpace(_));
+            let max_index = if is_copy { MAX_STREAM_COUNT - 1 } else { 0 };
+            require_range("the stream index", open.stream_index, 0..=max_index)?;
             validate_name("process", &open.name)?;
             validate_space(&open.space, &open.space_settings)
         }
-        ControlRequest::Describe { space, name, .. }
-        | ControlRequest::DescribeForStandby { space, name, .. } => {
+        ControlRequest::Describe { space, name, .. } => {
             validate_name("space", space)?;
             validate_name("process", name)
         }
         ControlRequest::ListProcesses { filter: ProcessFilter::Space(space), .. } => {
             validate_name("space", space)
         }
-        &ControlRequest::ReserveFlushRoom { length, .. } => validate_checkpoint_length(length),
         &ControlRequest::AdmitFlush(FlushRequest { length, stored_bytes, .. }) => {
             validate_checkpoint_length(length)?;
             let stored_bytes = stored_bytes.unwrap_or(0);
@@ -60,20 +58,13 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         | ControlRequest::CommitDeferredCheckpoint { manifest, .. } => {
             validate_checkpoint_length(manifest.length)
         }
-        ControlRequest::FinishAfterCloses { closed_handles, .. } => {
-            require_range("the length of closed_handles", closed_handles.len(), 1..=MAX_PAGE_LENGTH)
-        }
-        ControlRequest::FinishAfterPolls { missed_polls, .. } => require_range(
-            "the length of missed_polls",
-            missed_polls.len(),
-            1..=MAX_MISSED_POLL_COUNT,
-        ),
         ControlRequest::JoinGroup(Join { group, .. }) => {
             validate_name("group", &group.name)?;
             require_range("the size of the group", group.size, 1..=MAX_GROUP_SIZE)?;
             require_range("the rank", group.rank, 0..=group.size - 1)
         }
-        ControlRequest::Spawn { name, command, .. } => {
+        ControlRequest::Spawn { name, command, stream_count, .. } => {
+            validate_stream_count(*stream_count)?;
             validate_name("process", name)?;
             validate_launch(&Launch { command: command.clone(), ..Launch::default() })
         }
@@ -117,40 +108,8 @@ pub(super) fn truncate_report(mut report: ExitReport) -> ExitReport {
     report
 }
 
-/// Returns what `report` means for servers that may have been restored from a backup while its agent
-/// ran on, or `None` if its assignment now names another worker.
-///
-/// Code 0 finishes a process that was never opened, so it must not apply without the opens of the worker.
-/// A backup that has the last of them either has each `finish`, or shows an unfinished process.
-pub(super) fn check_history(
-    state: &ControlState,
-    mut report: ExitReport,
-    history: WorkerHistory,
-) -> Option<ExitReport> {
-    let worker = AssignmentId { process: report.process, epoch: report.epoch };
-    if state.is_assignment_reused(worker, history.placement_token) {
-        return None;
-    }
-    if report.cause == ExitCause::Code(0)
-        && history.last_open.is_some_and(|open| !state.has_applied_open(open))
-    {
-        report.cause = ExitCause::Unknown;
-        report.output_tail += "\ntuplelog: the servers were restored from a backup that lacks the work of this worker\n";
-    }
-    Some(report)
-}
-
-/// Refuses a request of a worker whose `last_open` a restore has lost. `state` must be current.
-pub(super) fn check_last_open(
-    state: &ControlState,
-    last_open: Option<OpenRecord>,
-) -> Result<(), Refusal> {
-    let Some(open) = last_open.filter(|&open| !state.has_applied_open(open)) else { return Ok(()) };
-    Err(Refusal::NotFound(format!(
-        "the servers were restored from a backup that lacks the work of this worker in process {}; \
-         exit, and the next worker continues from the backup",
-        open.process
-    )))
+fn validate_stream_count(stream_count: u32) -> Result<(), Refusal> {
+    require_range("stream_count", stream_count, 0..=MAX_STREAM_COUNT)
 }
 
 fn validate_name(kind: &str, name: &str) -> Result<(), Refusal> {
@@ -214,15 +173,29 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
     }
     let process_count = spec.groups.iter().map(|group| u64::from(group.count)).sum();
     require_range("the number of processes", process_count, 1..=MAX_JOB_PROCESS_COUNT)?;
+    let count_streams =
+        |group: &ProcessGroup| u64::from(group.count) * u64::from(group.stream_count);
+    let stream_count = spec.groups.iter().map(count_streams).fold(0, u64::saturating_add);
+    require_range("the number of streams in the job", stream_count, 0..=MAX_JOB_PROCESS_COUNT)?;
     validate_output_directory(spec.output_directory.as_ref())?;
     let mut names = BTreeSet::new();
-    for ProcessGroup { name, count, launch, .. } in &spec.groups {
+    for ProcessGroup { name, count, launch, stream_count, program_files } in &spec.groups {
+        validate_stream_count(*stream_count)?;
+        program_files.iter().try_for_each(|path| validate_program_file(path))?;
         validate_name("group", name)?;
         validate_name("process", &format!("{name}-{}", count.saturating_sub(1)))?;
         require(names.insert(name), || format!("two groups are named {name:?}; rename one"))?;
         validate_launch(launch)?;
     }
     Ok(())
+}
+
+/// The agent passes these in one variable, with newlines between them.
+fn validate_program_file(path: &str) -> Result<(), Refusal> {
+    require_range("the length of a program file in bytes", path.len(), 1..=MAX_PATH_BYTES)?;
+    require(!path.contains(['\0', '\n']), || {
+        format!("program file {path:?} must not contain a NUL character or a newline")
+    })
 }
 
 fn validate_output_directory(path: Option<&String>) -> Result<(), Refusal> {

@@ -77,9 +77,6 @@ impl Opening {
                     stream_index,
                     expected_incarnation,
                     token,
-                    assignment: None,
-                    worker: None,
-                    worker_epoch: None,
                 };
                 let guard = match options.copy_target {
                     Some(target) => OpenGuard::ReservedSpace(target.space),

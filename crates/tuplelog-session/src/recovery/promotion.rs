@@ -4,7 +4,7 @@
 //! fences. So the log is gathered again, and nothing is sent before that has completed (R23).
 
 use tuplelog_protocol::call::LastCall;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, Promotion, Takeover};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, Promotion};
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::message::Response;
 
@@ -31,11 +31,11 @@ pub(crate) struct PendingPromotion {
 impl PendingPromotion {
     /// A refusal is fatal, so a standby never tries again with a newer incarnation (R22).
     pub fn start(context: &mut Context, last_call: LastCall) -> Self {
-        let Context { process, incarnation, standby, .. } = *context;
+        let Context { incarnation, standby, .. } = *context;
         let standby = standby.expect("only a standby is promoted");
         let token = context.random.u64(..);
-        let takeover = Some(Takeover { process, incarnation, token, position: last_call.sequence });
-        let request = ControlRequest::Promote(Promotion { standby, takeover });
+        let position = last_call.sequence;
+        let request = ControlRequest::Promote(Promotion { standby, incarnation, token, position });
         context.send_control(request, Purpose::Promote);
         Self { last_call, gather: None }
     }

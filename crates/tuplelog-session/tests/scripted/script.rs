@@ -87,14 +87,10 @@ pub fn create_opened(incarnation: u64) -> Opened {
         job: None,
         job_revision: 0,
         resume_count: None,
-        is_held: false,
-        finish_state: tuplelog_protocol::control::FinishState::Unfinished,
-        missed_polls: None,
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
         memberships: None,
         group_origin: Default::default(),
-        void_replay_incarnation: Incarnation(0),
         min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },
         uses_standbys: false,
         lease: Duration::from_secs(10),
@@ -105,6 +101,8 @@ pub fn create_opened(incarnation: u64) -> Opened {
         stream: tuplelog_protocol::job::StreamPosition::single(tuplelog_protocol::ids::ProcessId(
             1,
         )),
+        complete_checkpoint: None,
+        last_format_7_call: Some(tuplelog_protocol::ids::Sequence(0)),
     }
 }
 

@@ -1,18 +1,18 @@
 //! Agents, their free slots, and the processes that wait for one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::AgentChange;
-use tuplelog_protocol::format::{AddedIn, RemovedIn};
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
-use tuplelog_protocol::job::{AgentDescriptor, AssignmentId};
+use tuplelog_protocol::job::{AgentDescriptor, AgentEpoch};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
+use super::table::{Diff, Set, Table};
 
 /// A registered agent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Diff)]
 pub struct Agent {
     /// Its identity and capacity.
     pub descriptor: AgentDescriptor,
@@ -21,20 +21,14 @@ pub struct Agent {
     /// The version of its assignment list.
     pub list_version: u64,
     /// The assigned processes, each with the encoded size of its assignment.
-    pub(super) processes: BTreeMap<ProcessId, usize>,
+    pub(super) processes: Table<ProcessId, usize>,
     /// The same for the processes whose standby it runs.
-    #[serde(with = "AddedIn::<2>")]
-    pub(super) standbys: BTreeMap<ProcessId, usize>,
+    pub(super) standbys: Table<ProcessId, usize>,
     pub(super) list_bytes: usize,
     /// The number of agents that its rack had before it.
     pub(super) index_in_rack: u64,
     /// Whether an operator has drained it.
-    #[serde(with = "AddedIn::<2>")]
     pub is_draining: bool,
-    #[serde(with = "AddedIn::<2>")]
-    _quarantine_reasons: RemovedIn<3, BTreeMap<Option<JobId>, String>>,
-    #[serde(with = "AddedIn::<2>")]
-    _quarantine_count: RemovedIn<3, u32>,
 }
 
 /// A kind of slot. An agent fills its ordinary slots first.
@@ -48,8 +42,13 @@ pub enum SlotKind {
 
 impl Agent {
     /// Iterates over the assigned processes.
-    pub fn processes(&self) -> impl ExactSizeIterator<Item = ProcessId> {
+    pub fn processes(&self) -> impl Iterator<Item = ProcessId> {
         self.processes.keys().copied()
+    }
+
+    /// Returns the number of assigned processes.
+    pub fn count_processes(&self) -> usize {
+        self.processes.len()
     }
 
     /// Iterates over the processes whose standby it runs.
@@ -92,19 +91,14 @@ impl Agent {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Diff)]
 pub(super) struct Agents {
-    pub records: BTreeMap<AgentId, Agent>,
-    pub(super) rack_sizes: BTreeMap<String, u64>,
+    pub records: Table<AgentId, Agent>,
+    pub(super) rack_sizes: Table<String, u64>,
     /// Shared by all agents, so that a forgotten agent that returns never sees a lower version.
     pub(super) last_list_version: u64,
-    _free_slots: RemovedIn<2, BTreeSet<(SlotKind, usize, u64, AgentId)>>,
     /// The processes that wait for a slot, by the last kind of slot that they may use.
-    pub(super) queue: BTreeSet<(SlotKind, JobId, ProcessId)>,
-    /// The assignments of finished processes that ended without an exit report, each with its
-    /// `placement_token`. They outlast the record of their agent.
-    #[serde(with = "AddedIn::<4>")]
-    pub(super) finishing_workers: BTreeMap<AssignmentId, (AgentId, u64)>,
+    pub(super) queue: Set<(SlotKind, JobId, ProcessId)>,
     #[serde(skip)]
     pub(super) changed: BTreeSet<AgentId>,
     /// Whether the current command has changed an agent or added to `queue`.
@@ -113,12 +107,19 @@ pub(super) struct Agents {
 }
 
 impl ControlState {
+    /// Returns whether another agent has registered under `id` with a higher epoch than `epoch`.
+    pub fn is_agent_fenced(&self, id: AgentId, epoch: AgentEpoch) -> bool {
+        self.agents().get(&id).is_some_and(|agent| agent.descriptor.epoch > epoch)
+    }
+
     /// An operator drains a name. The machine may return from its maintenance with an empty data
     /// directory, and so with a new id, which inherits the drain.
     pub(super) fn register_agent(&mut self, descriptor: AgentDescriptor) {
+        if self.is_agent_fenced(descriptor.id, descriptor.epoch) {
+            return;
+        }
         let (id, agents) = (descriptor.id, &mut self.tables.agents);
-        let inherits_drain = self.format >= 4
-            && !agents.records.contains_key(&id)
+        let inherits_drain = !agents.records.contains_key(&id)
             && (agents.records.values())
                 .any(|other| other.is_draining && other.descriptor.name == descriptor.name);
         agents.register(descriptor);
@@ -130,21 +131,22 @@ impl Agents {
     pub fn register(&mut self, descriptor: AgentDescriptor) {
         let id = descriptor.id;
         if !self.records.contains_key(&id) {
-            let rack_size = self.rack_sizes.entry(descriptor.rack.clone()).or_default();
+            let rack_size = self.rack_sizes.get_or_default(descriptor.rack.clone());
             let agent = Agent {
                 descriptor: descriptor.clone(),
                 is_lost: false,
                 list_version: 0,
-                processes: BTreeMap::new(),
-                standbys: BTreeMap::new(),
+                processes: Table::default(),
+                standbys: Table::default(),
                 list_bytes: 0,
                 index_in_rack: *rack_size,
                 is_draining: false,
-                _quarantine_reasons: RemovedIn::default(),
-                _quarantine_count: RemovedIn::default(),
             };
             *rack_size += 1;
             self.records.insert(id, agent);
+            self.advance_list_version(id);
+        } else if self.records[&id].descriptor.epoch != descriptor.epoch {
+            // This answers the waiting poll of the fenced agent.
             self.advance_list_version(id);
         }
         self.update_agent(id, |agent| {
@@ -217,16 +219,8 @@ impl Agents {
         self.needs_scheduling = true;
     }
 
-    pub fn is_waiting(&self, job: JobId, process: ProcessId) -> bool {
-        [SlotKind::Ordinary, SlotKind::Spare]
-            .iter()
-            .any(|&kind| self.queue.contains(&(kind, job, process)))
-    }
-
-    /// Returns whether the process was waiting.
-    pub fn dequeue_process(&mut self, job: JobId, process: ProcessId) -> bool {
-        self.queue.remove(&(SlotKind::Ordinary, job, process))
-            || self.queue.remove(&(SlotKind::Spare, job, process))
+    pub fn dequeue_process(&mut self, kind: SlotKind, job: JobId, process: ProcessId) {
+        assert!(self.queue.remove(&(kind, job, process)), "process {process} was not queued");
     }
 
     fn update_agent(&mut self, id: AgentId, update: impl FnOnce(&mut Agent)) {

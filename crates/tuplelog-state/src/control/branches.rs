@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use tuplelog_protocol::control::{Branch, ControlResponse, Open};
+use tuplelog_protocol::control::{Branch, ControlResponse, Open, SuspensionRequester};
 use tuplelog_protocol::event::JobEventKind;
-use tuplelog_protocol::ids::{AssignmentEpoch, JobId, ProcessId, SpaceId};
+use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
 use super::groups::Groups;
 use super::jobs::Job;
+use super::logs::LogState;
 use super::spaces::iterate_ids;
 
 impl ControlState {
@@ -20,14 +21,14 @@ impl ControlState {
             let space =
                 self.get_or_create_space(open.space.clone(), open.space_settings.clone())?;
             self.tables.spaces.get_mut(space)?.is_reserved = true;
-        } else if (self.find_process_id(&open.space, &open.name))
-            .and_then(|id| self.get_process(id))
-            .is_none_or(|process| process.open_token != Some(open.token))
+        } else if (self.find_stream(&open.space, &open.name, open.stream_index))
+            .and_then(|id| self.tables.logs.get(&id))
+            .is_none_or(|log| log.open_token != Some(open.token))
         {
             let name = &open.space;
             return Err(Refusal::Invalid(format!("space {name:?} exists; choose another name")));
         }
-        self.open_process(open)
+        self.open_external_process(open)
     }
 
     pub(super) fn branch_job(&mut self, branch: Branch) -> Result<JobId, Refusal> {
@@ -45,7 +46,8 @@ impl ControlState {
             progress_timeout: source.progress_timeout,
             uses_standbys: source.uses_standbys,
             resume_count: source.resume_count,
-            ancestor_jobs: (self.format >= 5).then(Default::default),
+            suspension_requester: Some(SuspensionRequester::Operator),
+            opened_groups: source.opened_groups.clone(),
             ..Job::new(space)
         });
         self.tables.jobs.ids_by_token.insert(token, job);
@@ -53,44 +55,47 @@ impl ControlState {
         let mut finished = Vec::new();
         for original in iterate_ids(&source.process_ids, ProcessId(0)) {
             let name = self.get_process_name(original).expect("a job lists existing processes");
-            let id = match self.process_ids.get(&space).and_then(|ids| ids.get(&name)) {
-                Some(&id) => id,
-                None => self.create_process(space, &name, Groups::default())?,
+            let id = self.get_or_create_copy(space, &name, 0);
+            let Some(worker) = self.tables.workers.get(&original).cloned() else {
+                finished.extend((!self.tables.logs.contains_key(&original)).then_some(id));
+                self.add_to_job(job, id);
+                continue;
             };
-            let original = self.get_process(original).filter(|process| !process.is_finished());
-            finished.extend(original.is_none().then_some(id));
-            self.add_to_job(job, id, original.and_then(|process| process.launch.clone()));
+            self.add_worker(job, id, worker.launch);
+            for index in 1..worker.streams.len() as u32 {
+                let stream = self.get_or_create_copy(space, &name, index);
+                self.add_stream(id, stream);
+            }
         }
         finished.into_iter().for_each(|id| self.finish_process(id));
-        self.copy_finished_names(source.space, space)?;
+        self.copy_finished_names(source.space, space);
         self.copy_properties(source.space, space)?;
         Ok(job)
     }
 
+    /// Only the streams that have a checkpoint have been copied.
+    fn get_or_create_copy(&mut self, space: SpaceId, name: &str, index: u32) -> ProcessId {
+        let copy = self.find_log(space, name, index);
+        copy.unwrap_or_else(|| self.create_log(space, name, index, Groups::default()))
+    }
+
     fn check_branch(&self, branch: &Branch) -> Result<(), Refusal> {
         let source = self.tables.jobs.get(branch.source)?;
-        let mut copies =
-            iterate_ids(&self.tables.spaces.get(branch.space)?.process_ids, ProcessId(0));
+        let mut copies = self.tables.spaces.get(branch.space)?.names.iter();
         // A finished process is the one that has put the tuples, and its name is not that of a member.
-        let is_in_use = |id| match self.get_process(id) {
-            Some(copy) => copy.job.is_some(),
-            None => (self.get_process_name(id).zip(self.process_ids.get(&source.space)))
-                .is_some_and(|(name, originals)| originals.contains_key(&name)),
+        let is_in_use = |((name, index), id): (&(Arc<str>, u32), &ProcessId)| {
+            let has_original = self.find_log(source.space, name, *index).is_some();
+            match self.tables.logs.get(id) {
+                Some(copy) => copy.job.is_some() || (*index > 0 && !has_original),
+                None => has_original,
+            }
         };
         let cause = if source.revision != branch.revision {
-            "it was resumed or changed during the copy".into()
+            "it was resumed or changed during the copy"
         } else if !matches!(source.state, JobState::Suspended | JobState::Failed) {
-            "it is not stopped".into()
+            "it is not stopped"
         } else if copies.any(is_in_use) {
-            "the new space is in use".into()
-        } else if let Some(handle) =
-            source.remaining.iter().find_map(|&owner| self.find_handle_to_replay(owner))
-        {
-            format!(
-                "the handle {:?} may have finished since the checkpoint of its worker, and a copy has no \
-                 log to replay; the workers must stop with `suspend`",
-                handle.name
-            )
+            "the new space is in use"
         } else {
             return Ok(());
         };
@@ -98,54 +103,34 @@ impl ControlState {
     }
 
     /// A program may do something once by opening a name of its own, whose effects the copy has.
-    fn copy_finished_names(&mut self, source: SpaceId, target: SpaceId) -> Result<(), Refusal> {
-        let is_finished = |id| self.get_process(id).is_none_or(|process| process.is_finished());
-        let is_copied =
-            |name: &str| self.process_ids.get(&target).is_some_and(|ids| ids.contains_key(name));
-        let names: Vec<_> = iterate_ids(&self.tables.spaces.get(source)?.process_ids, ProcessId(0))
-            .filter(|&id| is_finished(id))
-            .filter_map(|id| self.get_process_name(id))
-            .filter(|name| !is_copied(name))
-            .collect();
-        for name in names {
-            let id = self.create_process(target, &name, Groups::default())?;
-            self.finish_process(id);
+    fn copy_finished_names(&mut self, source: SpaceId, target: SpaceId) {
+        for ((name, index), id) in self.tables.spaces.records[&source].names.clone().iter() {
+            let is_finished = !self.tables.logs.contains_key(id);
+            if *index == 0 && is_finished && self.find_log(target, name, 0).is_none() {
+                let copy = self.create_log(target, name, 0, Groups::default());
+                self.finish_process(copy);
+            }
         }
-        Ok(())
     }
 
-    /// The copies stay in the groups of their originals, whose messages the copied tuples may be. A
-    /// further handle belongs to the copy of its owner, under an epoch that no worker will have.
+    /// The copies stay in the groups of their originals, whose messages the copied tuples may be.
     fn copy_properties(&mut self, source: SpaceId, target: SpaceId) -> Result<(), Refusal> {
         let is_of_format_3 = self.tables.spaces.get(source)?.is_of_format_3;
         let record = self.tables.spaces.get_mut(target)?;
         (record.is_of_format_3, record.is_reserved) = (is_of_format_3, false);
-        for (name, id) in &self.process_ids[&target] {
-            let original = self.process_ids[&source].get(name).and_then(|&id| self.get_process(id));
-            let original = original.cloned();
-            let worker = original.as_ref().and_then(|original| {
-                let name = self.get_process_name(original.worker?)?;
-                let is_in_source = self.process_ids[&source].get(&name) == original.worker.as_ref();
-                self.process_ids[&target].get(&name).copied().filter(|_| is_in_source)
-            });
-            let Some(copy) = self.tables.processes.get_mut(id) else { continue };
-            copy.groups = original.as_ref().map(|it| it.groups.clone()).unwrap_or_default();
-            let Some(original) = original else { continue };
-            copy.is_cooperative = original.is_cooperative;
-            if self.format >= 7 {
+        for ((name, index), id) in record.names.clone().iter() {
+            let original = self.find_log(source, name, *index);
+            let original = original.and_then(|id| self.tables.logs.get(&id)).cloned();
+            let Some(copy) = self.tables.logs.get_mut(id) else { continue };
+            copy.groups = original.as_ref().map(|log| log.groups.clone()).unwrap_or_default();
+            if copy.worker.is_some() {
+                copy.state = LogState::Closed;
+            }
+            if let Some(original) = original {
+                copy.has_ever_suspended = original.has_ever_suspended;
                 copy.asking_incarnation = original.asking_incarnation.min(copy.incarnation);
             }
-            copy.has_only_own_handle = original.has_only_own_handle;
-            copy.worker = worker;
-            copy.sole_worker = worker.filter(|_| original.sole_worker.is_some());
-            copy.worker_epoch = worker.and(original.worker_epoch).map(|_| AssignmentEpoch(0));
         }
         Ok(())
-    }
-
-    /// Returns the name of a process, finished or not.
-    pub fn get_process_name(&self, id: ProcessId) -> Option<Arc<str>> {
-        let name = self.get_process(id).map(|process| &process.name);
-        name.or_else(|| Some(&self.tables.finished.get(id)?.name)).cloned()
     }
 }

@@ -2,49 +2,66 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::control::{
-    AgentChange, Branch, JobChange, Open, OpenGuard, Promotion, RecoveryProgress, ServerChange,
-    SpaceTableVersion,
+    AgentChange, Branch, JobChange, Open, OpenGuard, OpenStream, Promotion, RecoveryProgress,
+    ServerChange, SpaceTableVersion,
 };
-use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::group::Formation;
 use tuplelog_protocol::ids::{
-    AgentId, AssignmentEpoch, Incarnation, JobId, PlacementVersion, ProcessId, ShardId, SpaceId,
-    StoreId,
+    AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, PlacementVersion, ProcessId,
+    ShardId, SpaceId, StoreId,
 };
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, ExitReport, JobSpec};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 
-use super::StandbyRecord;
+use super::CommitKind;
 
-/// One logged change. A variant without a description is the `ControlRequest` of the same name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One change that the leader makes. Only its effect on the rows is logged. A variant without a
+/// description is the `ControlRequest` of the same name.
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the requests describe the variants and their fields")]
 pub enum ControlCommand {
+    Open(Open, OpenGuard),
+    OpenStream(OpenStream),
+    /// The duration is the silence of the agent of the original.
+    Promote(Promotion, Duration),
     ReportRecovery {
         process: ProcessId,
         incarnation: Incarnation,
         progress: RecoveryProgress,
     },
+    /// Commits the checkpoint of a worker or an external process, with one manifest for each stream.
     CommitCheckpoint {
         process: ProcessId,
-        manifest: CheckpointManifest,
+        manifests: Vec<CheckpointManifest>,
+        kind: CommitKind,
     },
+    /// Records that holders have every part of this checkpoint of a worker.
+    CompleteCheckpoint(ProcessId, CheckpointId),
     Spawn {
         header: CallHeader,
         name: String,
         command: Vec<String>,
+        stream_count: u32,
     },
-    /// A `Finish` that needs no current worker: that of an operator, and any of formats 1 to 3.
-    UnguardedFinish {
+    FormGroup(Formation),
+    Finish {
         process: ProcessId,
         incarnation: Incarnation,
     },
+    ForceFinish {
+        process: ProcessId,
+        incarnation: Incarnation,
+    },
+    SkipVerification {
+        process: ProcessId,
+        incarnation: Incarnation,
+    },
+
     SubmitJob {
         token: u64,
         spec: JobSpec,
@@ -54,6 +71,26 @@ pub enum ControlCommand {
         revision: u64,
         change: JobChange,
     },
+    UpdateJob {
+        job: JobId,
+        revision: u64,
+        spec: JobSpec,
+    },
+    BranchJob(Branch),
+    DeleteJob {
+        job: JobId,
+    },
+    /// Stops a job that is still suspending at `revision`, because its timeout has passed.
+    EndSuspension {
+        job: JobId,
+        revision: u64,
+    },
+
+    CreateSpace {
+        name: String,
+        settings: SpaceSettings,
+        version: SpaceTableVersion,
+    },
     SetSpaceLimits {
         space: SpaceId,
         limits: SpaceLimits,
@@ -61,137 +98,59 @@ pub enum ControlCommand {
     DeleteSpace {
         space: SpaceId,
     },
-    /// Stops a job that is still suspending at `revision`, because its timeout has passed.
-    EndSuspension {
-        job: JobId,
-        revision: u64,
+    DeleteIdleSpace {
+        space: SpaceId,
     },
-    /// Adds an agent, replaces its descriptor, or makes a lost one usable again.
+
+    /// Adds an agent, replaces its descriptor, or makes a lost one usable again, unless it is fenced.
     RegisterAgent(AgentDescriptor),
-    /// Acts on expired leases.
-    ExpireLeases(LeaseExpiry),
-    /// Changes servers or placements.
-    Cluster(ClusterCommand),
-    Open(Open, OpenGuard),
-    CreateSpace {
-        name: String,
-        settings: SpaceSettings,
-        version: SpaceTableVersion,
-    },
-    CommitDeferredCheckpoint {
-        process: ProcessId,
-        manifest: CheckpointManifest,
-    },
-    /// The action applies if the exit is a failure.
-    ReportExit(ExitReport, FailureAction),
-    /// Acts on the failures of a process, if its assignment is still `epoch`.
-    HandleFailures {
-        process: ProcessId,
-        epoch: AssignmentEpoch,
-        action: FailureAction,
-    },
-    /// Gives processes to agents, with this `placement_token`.
-    AssignProcesses(Vec<ProcessPlacement>, #[serde(with = "AddedIn::<4>")] u64),
-    /// Takes processes from an agent. Only format 2 logged it.
-    ObsoleteMoveProcesses(Relocation),
-    ObsoleteReleaseAgent(AgentId, u32),
-    ObsoleteResetQuarantineCount(AgentId),
     ChangeAgent {
         agent: AgentId,
         change: AgentChange,
     },
-    RestartProcess {
-        process: ProcessId,
-        epoch: AssignmentEpoch,
-    },
-    Promote(Promotion),
+    /// Acts on expired leases.
+    ExpireLeases(LeaseExpiry),
+    /// Gives workers to agents, with this `placement_token`.
+    AssignProcesses(Vec<ProcessPlacement>, u64),
+    /// Gives slots to the workers for which the replay barrier of a job waits.
+    LendSlots(JobId),
     /// Ends standbys, and then starts others. A placement has no effect unless its process is open
     /// on another agent and has no standby.
     ChangeStandbys {
         ended: Vec<AssignmentId>,
         started: Vec<ProcessPlacement>,
     },
-    CommitFinalCheckpoint {
+    /// The action applies if the exit is a failure.
+    ReportExit(ExitReport, FailureAction),
+    /// Acts on the failures of a worker, if its assignment is still `epoch`.
+    HandleFailures {
         process: ProcessId,
-        manifest: CheckpointManifest,
+        epoch: AssignmentEpoch,
+        action: FailureAction,
     },
-    BranchJob(Branch),
-    UpdateJob {
-        job: JobId,
-        revision: u64,
-        spec: JobSpec,
-    },
-    Finish {
+    RestartProcess {
         process: ProcessId,
-        incarnation: Incarnation,
+        epoch: AssignmentEpoch,
     },
-    FormGroup(Formation),
-    /// Holds a running job whose workers may all be gone (R26).
-    HoldSilentJob(JobId, SilenceCause),
-    /// Ends that hold, because this incarnation is still running.
-    ReportSurvivor(ProcessId, Incarnation),
-    /// Acts on a hold that has stalled.
-    ExpireVerification(JobId),
-    /// Ends a hold that still has a deadline.
-    EndHoldAtDeadline(JobId),
-    /// Fails the job of a held child that has kept its worker from repeating its logs.
-    FailBlockedReplay(ProcessId),
-    /// The request `DescribeForStandby`, after a `StoreStandbyRecord`.
-    OpenForStandby {
-        standby: AssignmentId,
-        space: String,
-        name: String,
-        token: u64,
-    },
-    RepeatFinish {
-        standby: AssignmentId,
-        process: ProcessId,
-    },
-    FinishAfterPolls {
-        process: ProcessId,
-        incarnation: Incarnation,
-        missed_polls: Vec<u64>,
-    },
-    /// Precedes the first `Promote` of a standby.
-    StoreStandbyRecord(AssignmentId, StandbyRecord),
-    FinishAfterCloses {
-        process: ProcessId,
-        incarnation: Incarnation,
-        closed_handles: Vec<ProcessId>,
-    },
-}
 
-/// Why the leader has not heard the workers of a job.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SilenceCause {
-    /// They have crashed so recently that they can still meet the deadline of a recovery (P6).
-    Crash {
-        /// The Unix time at which the hold must end for that.
-        deadline: Duration,
-    },
-    /// They have been gone for longer.
-    Outage,
-    /// The servers and the agents have started again.
-    ClusterRestart,
+    /// Changes servers or placements.
+    Cluster(ClusterCommand),
 }
 
 /// What the leader decided for a process that has failed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FailureAction {
     /// It stays on its agent.
     Restart,
     /// It waits for another agent, for this reason.
     Move(String),
-    /// Its job fails.
+    /// Its job is suspended, so that the other workers flush their peer checkpoints, and then fails.
     FailJob,
-    /// Its job is suspended with this timeout, so that the other processes flush their peer
-    /// checkpoints, and then fails.
-    FlushAndFailJob(Duration),
 }
 
 /// The agent that the leader chose for a process. It has no effect unless the process is waiting, or
 /// on `previous_agent` or a draining one, and `agent` has a free slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProcessPlacement {
     /// The process.
     pub process: ProcessId,
@@ -202,33 +161,22 @@ pub struct ProcessPlacement {
     /// The encoded length of the assignment.
     pub assignment_bytes: usize,
     /// The agent that the process had when the leader decided.
-    #[serde(with = "AddedIn::<3>")]
     pub previous_agent: Option<AgentId>,
 }
 
-/// Processes that must leave an agent. They wait for a slot, and may use spare ones.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Relocation {
-    /// The agent.
-    pub agent: AgentId,
-    /// The assignments to end, if they are still current, unfinished and on `agent`.
-    pub assignments: Vec<(ProcessId, AssignmentEpoch)>,
-    pub(super) _quarantine_reason: Option<String>,
-}
-
 /// What the leader concluded from the leases in its memory.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LeaseExpiry {
     /// Agents that get no further process until they register again.
     pub lost_agents: Vec<AgentId>,
-    /// Assignments to end, if they are still current and their agent is lost.
-    pub lost_assignments: Vec<(ProcessId, AssignmentEpoch)>,
+    /// Assignments to end, if they are still current and their agent is lost, each with its silence.
+    pub lost_assignments: Vec<(AssignmentId, Duration)>,
     /// Agents to forget, if they are lost and have no process.
     pub forgotten_agents: Vec<AgentId>,
 }
 
 /// A change of servers or placements.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClusterCommand {
     /// Adopts the settings, and records the store as the only member of the control shard. Only the
     /// first such command has an effect.
@@ -250,7 +198,7 @@ pub enum ClusterCommand {
 }
 
 /// The new stores and preferred leader of one shard.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PlacementChange {
     /// The shard.
     pub shard: ShardId,
@@ -284,12 +232,13 @@ pub enum ControlEvent {
     LeasesExpired,
     /// A [`ControlCommand::Cluster`].
     ClusterChanged,
-    /// A [`ControlCommand::AssignProcesses`].
+    /// A [`ControlCommand::AssignProcesses`] or [`ControlCommand::LendSlots`].
     ProcessesAssigned,
     /// A [`ControlCommand::ChangeStandbys`].
     StandbysChanged,
-    /// A [`ControlCommand::OpenForStandby`], which starts no incarnation.
-    StandbyOpened,
+    /// An open of the stream with this index. If it is `Fenced` although its assignment is current, that
+    /// stream was opened twice.
+    StreamOpened(AssignmentId, u32),
     /// A [`ControlCommand::FormGroup`], with or without an effect.
     FormationApplied,
     /// The process reported its frontier, which settles its newest failure.
@@ -300,18 +249,16 @@ impl ControlCommand {
     pub(super) fn describe_event(&self) -> Option<ControlEvent> {
         match self {
             Self::CommitCheckpoint { process, .. }
-            | Self::CommitDeferredCheckpoint { process, .. }
-            | Self::CommitFinalCheckpoint { process, .. }
-            | Self::UnguardedFinish { process, .. }
-            | Self::FinishAfterCloses { process, .. }
-            | Self::FinishAfterPolls { process, .. }
+            | Self::ForceFinish { process, .. }
             | Self::Finish { process, .. } => Some(ControlEvent::UploadEnded(*process)),
             Self::ExpireLeases(_) => Some(ControlEvent::LeasesExpired),
             Self::FormGroup(_) => Some(ControlEvent::FormationApplied),
             Self::Cluster(_) => Some(ControlEvent::ClusterChanged),
             Self::ChangeStandbys { .. } => Some(ControlEvent::StandbysChanged),
-            Self::OpenForStandby { .. } => Some(ControlEvent::StandbyOpened),
-            Self::AssignProcesses(..) => Some(ControlEvent::ProcessesAssigned),
+            Self::OpenStream(open) => {
+                Some(ControlEvent::StreamOpened(open.assignment, open.stream_index))
+            }
+            Self::AssignProcesses(..) | Self::LendSlots(_) => Some(ControlEvent::ProcessesAssigned),
             Self::ReportRecovery {
                 process, progress: RecoveryProgress::Replaying { .. }, ..
             } => Some(ControlEvent::FrontierReported(*process)),

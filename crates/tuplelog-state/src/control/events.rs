@@ -8,6 +8,7 @@ use tuplelog_protocol::ids::{JobId, ProcessId};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
+use super::logs::LogState;
 use super::table::{Diff, Table};
 
 /// A month in which 5 machines with 8 workers fail each day has 2,400 events, and a lost rack 640.
@@ -52,25 +53,30 @@ impl ControlState {
         silence: Duration,
     ) {
         let Some((job, worker)) = self.locate_worker(id) else { return };
-        self.tables.processes.get_mut(&id).expect("a worker has a process").is_interrupted = true;
+        self.get_worker_mut(id).is_interrupted = true;
         self.record_event(job, JobEventKind::Interrupted { worker, cause, silence });
     }
 
+    /// Records the recovery of the interrupted worker `id`, once all its streams are at their frontiers.
     pub(super) fn record_recovery(&mut self, id: ProcessId) {
-        if let Some(process) =
-            self.tables.processes.get_mut(&id).filter(|process| process.is_open())
-            && std::mem::take(&mut process.is_interrupted)
+        let has_recovered = |stream| {
+            !matches!(self.tables.logs[stream].state, LogState::Closed | LogState::Recovering)
+        };
+        let row = &self.tables.workers[&id];
+        if row.is_interrupted
+            && row.streams.iter().all(has_recovered)
             && let Some((job, worker)) = self.locate_worker(id)
         {
+            self.get_worker_mut(id).is_interrupted = false;
             self.record_event(job, JobEventKind::Recovered(worker));
         }
     }
 
     fn locate_worker(&self, id: ProcessId) -> Option<(JobId, WorkerSite)> {
-        let process = self.get_process(id).filter(|process| !process.is_finished())?;
-        let agent = process.agent?;
+        let agent = self.tables.assignments.get(&id)?.agent;
         let host = self.agents()[&agent].descriptor.name.clone();
-        Some((process.job?, WorkerSite { process: process.name.to_string(), agent, host }))
+        let process = self.tables.logs[&id].name.to_string();
+        Some((self.tables.workers[&id].job, WorkerSite { process, agent, host }))
     }
 
     /// Returns one page of the events of `job` from the number `start` on, each with its number.

@@ -1,20 +1,25 @@
 //! The exits of workers: what they count as, and the action that the leader chose.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tuplelog_protocol::event::InterruptionCause;
-use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
-use tuplelog_protocol::inspect::ProcessState;
-use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport, OpenRecord};
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport};
 
+use super::assignments::AssignmentState;
 use super::failures::{FailureCount, FailureCounter};
-use super::jobs::{Job, LaunchSource};
-use super::{ControlState, FailureAction, Process};
+use super::logs::LogState;
+use super::workers::{LaunchSource, Worker, WorkerState};
+use super::{ControlState, FailureAction};
 
-/// The failures of a process since it last made progress.
+/// How long a failing job waits for its other workers to flush their peer checkpoints.
+const FAILURE_FLUSH_TIMEOUT: Duration = Duration::from_mins(1);
+
+/// The failures of a worker since it last made progress.
 #[derive(Clone, Debug)]
 pub struct FailureHistory<'a> {
-    /// The name of the process.
+    /// The name of the worker.
     pub name: &'a str,
     /// Its job.
     pub job: JobId,
@@ -26,41 +31,41 @@ pub struct FailureHistory<'a> {
     pub last_cause: &'a ExitCause,
 }
 
+/// What the exit of the current assignment of a worker means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ExitOutcome {
+    Success,
+    /// It follows a `suspend`, so its code is irrelevant.
+    Suspension,
+    /// Code 0 without an open. A restart would repeat the effects of the command, and end the same way.
+    MissingOpen,
+    Failure,
+}
+
 impl ControlState {
-    /// Returns the failures of a process, if it has ever had one.
+    fn classify_exit(&self, id: ProcessId, cause: &ExitCause) -> ExitOutcome {
+        if self.tables.logs[&id].state == LogState::Suspended {
+            return ExitOutcome::Suspension;
+        }
+        // A pipeline, a signal handler or a Fortran `stop` turns a crash into exit code 0, so that code
+        // alone finishes only a worker that has declared no streams.
+        let has_streams = self.count_declared_streams(&self.tables.workers[&id]) > 0;
+        match (cause, self.tables.assignments[&id].state) {
+            (ExitCause::Code(0), AssignmentState::Starting) if has_streams => {
+                ExitOutcome::MissingOpen
+            }
+            (ExitCause::Code(0), AssignmentState::Starting | AssignmentState::Finishing) => {
+                ExitOutcome::Success
+            }
+            _ => ExitOutcome::Failure,
+        }
+    }
+
+    /// Returns the failures of the worker `id`, if it has ever had one.
     pub fn get_failure_history(&self, id: ProcessId) -> Option<FailureHistory<'_>> {
-        let process = self.get_process(id)?;
-        let (cause, _) = process.failures.last_failure.as_deref()?;
-        self.build_history(process, &process.failures, cause)
-    }
-
-    /// Returns whether `worker` is a current assignment with another token than `placement_token`. A
-    /// restore from a backup reuses process ids and epochs.
-    pub fn is_assignment_reused(&self, worker: AssignmentId, placement_token: u64) -> bool {
-        self.get_process(worker.process).is_some_and(|process| {
-            process.agent.is_some()
-                && process.epoch == worker.epoch
-                && process.placement_token != placement_token
-        })
-    }
-
-    /// Returns whether `open` has been applied. That of a deleted space counts.
-    pub fn has_applied_open(&self, open: OpenRecord) -> bool {
-        let row = self.get_process(open.process).map(|it| {
-            let has_finished = it.is_finished() || it.retention.finish_version.is_some();
-            (it.space, &it.name, (it.incarnation, has_finished))
-        });
-        let finished = self.tables.finished.get(open.process);
-        let Some((space, name, progress)) =
-            row.or(finished.map(|it| (it.space, &it.name, (it.incarnation, true))))
-        else {
-            let spaces = &self.tables.spaces;
-            let is_deleted = open.space <= spaces.last_id && spaces.get(open.space).is_err();
-            return is_deleted && open.process <= self.tables.last_process;
-        };
-        progress >= (open.incarnation, open.is_finished)
-            && (self.tables.spaces.get(space).ok())
-                .is_none_or(|it| OpenRecord::hash_name(&it.space.name, name) == open.name_hash)
+        let failures = &self.tables.workers.get(&id)?.failures;
+        let (cause, _) = failures.last_failure.as_deref()?;
+        Some(self.build_history(id, failures, cause))
     }
 
     /// Returns what [`Self::get_failure_history`] will after `report`, if that is a new failure.
@@ -68,91 +73,77 @@ impl ControlState {
         &'a self,
         report: &'a ExitReport,
     ) -> Option<FailureHistory<'a>> {
-        self.get_assigned_agent(report.process, report.epoch)?;
-        let process =
-            self.get_process(report.process).filter(|_| !self.has_suspended(report.process))?;
-        self.build_history(process, &self.count_exit(report.process, &report.cause)?, &report.cause)
+        let ExitReport { process: id, epoch, ref cause, .. } = *report;
+        self.get_assigned_agent(id, epoch)?;
+        (self.classify_exit(id, cause) == ExitOutcome::Failure)
+            .then(|| self.build_history(id, &self.count_failure(id, cause), cause))
     }
 
     fn build_history<'a>(
-        &self,
-        process: &'a Process,
+        &'a self,
+        id: ProcessId,
         failures: &FailureCounter,
         last_cause: &'a ExitCause,
-    ) -> Option<FailureHistory<'a>> {
-        let max_failure_count = self.get_job_of(process)?.max_failure_count;
+    ) -> FailureHistory<'a> {
+        let (name, job) = (&self.tables.logs[&id].name, self.tables.workers[&id].job);
+        let max_failure_count = self.tables.jobs.records[&job].max_failure_count;
         let counts = failures.count_by_agent(max_failure_count);
-        Some(FailureHistory {
-            name: &process.name,
-            job: process.job?,
-            max_failure_count,
-            counts,
-            last_cause,
-        })
+        FailureHistory { name, job, max_failure_count, counts, last_cause }
     }
 
-    pub(super) fn get_job_of(&self, process: &Process) -> Option<&Job> {
-        self.tables.jobs.records.get(&process.job?)
+    /// Returns whether `worker` is a current assignment with another token than `placement_token`. A
+    /// restore from a backup reuses process ids and epochs.
+    pub fn is_assignment_reused(&self, worker: AssignmentId, placement_token: u64) -> bool {
+        self.get_assignment(worker).is_some_and(|record| record.placement_token != placement_token)
     }
 
-    /// Learns that the assigned worker of a process has run.
+    /// Learns that the worker `id` has run.
     pub(super) fn record_start(&mut self, id: ProcessId) {
-        if self.format >= 4
-            && let Some(process) = self.tables.processes.get(&id).filter(|row| row.agent.is_some())
-            && let Some((job, launch)) = process.job.zip(process.launch.as_ref())
-            && let Some(job) = self.tables.jobs.get_mut(job)
-        {
-            job.started_groups.insert(launch.get_group_index());
-        }
+        let worker = &self.tables.workers[&id];
+        let (job, group_index) = (worker.job, worker.launch.get_group_index());
+        self.get_job_mut(job).started_groups.insert(group_index);
     }
 
-    /// Iterates over the groups of the job of `process` that have run in its working directory, and
+    /// Iterates over the groups of the job of `worker` that have run in its working directory, and
     /// yields the program of each.
-    fn iterate_started_programs(&self, process: &Process) -> impl Iterator<Item = Option<&String>> {
-        let (job, source) = (self.get_job_of(process), process.launch.as_ref());
-        let get_launch = move |index: Option<usize>| Some(&job?.groups.get(index?)?.launch);
+    fn iterate_started_programs(&self, worker: &Worker) -> impl Iterator<Item = Option<&String>> {
+        let job = &self.tables.jobs.records[&worker.job];
+        let get_launch = move |index: Option<usize>| Some(&job.groups[index?].launch);
         let get_directory = move |index| get_launch(index)?.working_directory.as_ref();
-        let directory = source.map(|source| get_directory(source.get_group_index()));
-        (job.into_iter().flat_map(|job| &job.started_groups))
-            .filter(move |&&index| Some(get_directory(index)) == directory)
+        let directory = get_directory(worker.launch.get_group_index());
+        (job.started_groups.iter())
+            .filter(move |&&index| get_directory(index) == directory)
             .map(move |&index| get_launch(index)?.command.first())
     }
 
-    /// Returns whether the program of a process has run in this job. A failure to launch it is then no
+    /// Returns whether the program of a worker has run in this job. A failure to launch it is then no
     /// mistake in its command.
     pub fn has_program_run(&self, id: ProcessId) -> bool {
-        let Some((process, assignment)) = self.get_process(id).zip(self.build_next_assignment(id))
-        else {
-            return false;
-        };
+        let Some(assignment) = self.build_next_assignment(id) else { return false };
+        let worker = &self.tables.workers[&id];
         // No update changes the command of a child.
-        let is_opened_child = matches!(process.launch, Some(LaunchSource::Spawned { .. }))
-            && process.open_token.is_some();
-        (self.iterate_started_programs(process))
+        let is_opened_child = matches!(worker.launch, LaunchSource::Spawned { .. })
+            && assignment.incarnation > Incarnation(0);
+        (self.iterate_started_programs(worker))
             .any(|program| is_opened_child || program == assignment.launch.command.first())
     }
 
-    /// Returns the failures of process `id` after an exit, or `None` if it needs no further worker.
-    fn count_exit(&self, id: ProcessId, cause: &ExitCause) -> Option<FailureCounter> {
-        let process = &self.tables.processes[&id];
-        // A pipeline, a signal handler or a Fortran `stop` turns a crash into exit code 0, and
-        // finishing frees the checkpoint and the log. So code 0 finishes only a process without either.
-        let was_opened = process.open_token.is_some();
-        let is_done =
-            *cause == ExitCause::Code(0) && !was_opened && !self.has_unfinished_handle(id);
-        if process.is_finished() || is_done {
-            return None;
-        }
+    /// Returns the failures of the worker `id` after one more.
+    fn count_failure(&self, id: ProcessId, cause: &ExitCause) -> FailureCounter {
+        let (worker, assignment) = (&self.tables.workers[&id], &self.tables.assignments[&id]);
         // A mistyped directory looks like a fault of every machine, but one in which a worker has run is not.
-        let has_run = match self.format {
-            ..4 => was_opened || self.get_job_of(process).is_some_and(|job| job.finished_count > 0),
-            4.. => self.iterate_started_programs(process).next().is_some(),
-        };
-        let is_exempt = has_run && matches!(cause, ExitCause::MachineFault(_));
-        let mut failures = process.failures.clone();
-        let agent = process.agent.filter(|_| !is_exempt);
-        failures.count_failure(agent, cause, process.is_open());
-        Some(failures)
+        let is_exempt = matches!(cause, ExitCause::MachineFault(_))
+            && self.iterate_started_programs(worker).next().is_some();
+        // The calls of one of several streams are no progress: another may crash at the same point forever.
+        let may_have_progressed =
+            assignment.state != AssignmentState::Starting && worker.streams.len() == 1;
+        let mut failures = worker.failures.clone();
+        failures.count_failure(
+            (!is_exempt).then_some(assignment.agent),
+            cause,
+            may_have_progressed,
+        );
+        failures
     }
 
     /// Ends the assignment in `report`, and returns the one that follows it on the same agent.
@@ -167,55 +158,50 @@ impl ControlState {
             self.end_standby(id);
             return None;
         }
-        let Some(process) = self.get_process(id).filter(|process| process.agent.is_some()) else {
-            self.record_late_exit(AssignmentId { process: id, epoch }, (cause, output_tail));
-            return None;
-        };
-        if process.epoch != epoch {
-            let is_repeated = process.restarted_epoch == Some(epoch) && !process.is_finished();
+        let assignment = self.tables.assignments.get(&id)?;
+        if assignment.epoch != epoch {
+            let is_repeated = assignment.restarted_epoch == Some(epoch);
             return self.build_assignment(id).filter(|_| is_repeated);
         }
-        if self.has_suspended(id) {
-            if !self.stop_suspended_process(id) {
-                self.restart_process(id, epoch);
+        match self.classify_exit(id, &cause) {
+            ExitOutcome::Success => self.handle_success(id),
+            ExitOutcome::Suspension => self.restart_worker(id),
+            ExitOutcome::MissingOpen => self.fail_worker(id, ExitCause::NeverOpened, output_tail),
+            ExitOutcome::Failure => {
+                self.get_worker_mut(id).failures = self.count_failure(id, &cause);
+                self.record_failure(id, cause, output_tail);
+                self.handle_failures(id, epoch, action);
             }
-            return self.build_assignment(id);
         }
-        let Some(mut failures) = self.count_exit(id, &cause) else {
-            // The program may have changed, and may turn its failure to start into code 0 (R26).
-            if !process.is_finished()
-                && process.job.is_some_and(|it| self.get_held_revision(it).is_some())
-            {
-                self.tables.processes.get_mut(&id)?.has_exited_in_hold = true;
-                self.void_replays_of_hold(id);
-                self.requeue_process(id);
-                return None;
-            }
-            let worker = AssignmentId { process: id, epoch };
-            let late_failure = self.classify_late_exit(worker, (cause, output_tail));
-            self.record_start(id);
-            self.finish_process(id);
-            self.retire_process(id, late_failure);
-            return None;
-        };
-        self.record_interruption(id, InterruptionCause::Exit(cause.clone()));
-        if !cause.is_external() {
-            self.record_failure_in_hold(id);
-            self.void_replays_of_hold(id);
-        }
-        let process = self.tables.processes.get_mut(&id)?;
-        // The replay may have diverged, whether or not it has noticed (R8).
-        if self.format >= 4
-            && process.state == ProcessState::Recovering
-            && process.replay.is_some()
-            && !cause.is_external()
-        {
-            process.lineage.remove_replays();
-        }
-        failures.last_failure = Some(Box::new((cause, output_tail)));
-        process.failures = failures;
-        self.handle_failures(id, epoch, action);
         self.build_assignment(id)
+    }
+
+    fn handle_success(&mut self, id: ProcessId) {
+        self.record_start(id);
+        // If the job stops before its barrier opens, another program may have to repeat this work.
+        if self.is_barrier_closed(id) {
+            return self.unassign_worker(id, WorkerState::Exited);
+        }
+        self.complete_worker(id);
+    }
+
+    fn record_failure(&mut self, id: ProcessId, cause: ExitCause, output_tail: String) {
+        self.record_interruption(id, InterruptionCause::Exit(cause.clone()));
+        // The replay may have diverged, whether or not it has noticed (R8). The replay of several
+        // streams saves no checkpoints.
+        let has_one_stream = self.tables.workers[&id].streams.len() == 1;
+        let log = self.get_log_mut(id);
+        let is_replaying = log.state == LogState::Recovering && log.replay.is_some();
+        if has_one_stream && is_replaying && !cause.is_external() {
+            log.lineage.remove_replays();
+        }
+        self.get_worker_mut(id).failures.last_failure = Some(Box::new((cause, output_tail)));
+    }
+
+    /// Fails the job of the worker `id` without a restart. The job can be resumed.
+    pub(super) fn fail_worker(&mut self, id: ProcessId, cause: ExitCause, output_tail: String) {
+        self.record_failure(id, cause, output_tail);
+        self.suspend_failing_job(id, FAILURE_FLUSH_TIMEOUT);
     }
 
     pub(super) fn handle_failures(
@@ -228,17 +214,9 @@ impl ControlState {
             return;
         }
         match action {
-            FailureAction::Restart => self.restart_process(id, epoch),
-            FailureAction::Move(_) => self.displace_process(id),
-            FailureAction::FailJob => self.fail_job(id),
-            FailureAction::FlushAndFailJob(timeout) => self.suspend_failing_job(id, timeout),
+            FailureAction::Restart => self.restart_worker(id),
+            FailureAction::Move(_) => self.displace_worker(id),
+            FailureAction::FailJob => self.suspend_failing_job(id, FAILURE_FLUSH_TIMEOUT),
         }
-    }
-}
-
-impl Process {
-    /// Returns the agent of the process, if the previous assignment was on the same one.
-    pub fn get_restarting_agent(&self) -> Option<AgentId> {
-        self.restarted_epoch.and(self.agent)
     }
 }

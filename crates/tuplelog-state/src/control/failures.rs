@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{AgentId, CheckpointId, Digest, Sequence};
 use tuplelog_protocol::job::ExitCause;
 
@@ -46,36 +45,34 @@ impl FailureCount {
 ///
 /// The control shard does not see calls. It learns where an incarnation failed only when the next
 /// one reports its frontier, so the newest failure is counted provisionally.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FailureCounter {
-    pub(super) frontier: Sequence,
-    /// The weight of the failures that are known, or presumed, to be at `frontier`. Only commands
-    /// of format 1 read it.
-    pub(super) settled_weight: u64,
+    pub frontier: Sequence,
     /// The weight of the newest failure, if it may have been past `frontier`.
-    pub(super) provisional_weight: u64,
+    pub provisional_weight: u64,
     pub last_failure: Option<Box<Failure>>,
-    /// The failures in `settled_weight`, by the agent on which they happened.
-    #[serde(with = "AddedIn::<2>")]
-    pub(super) settled_counts: BTreeMap<AgentId, FailureCount>,
+    /// The failures that are known, or presumed, to be at `frontier`, by their agent.
+    pub settled_counts: BTreeMap<AgentId, FailureCount>,
     /// The agent of the failure in `provisional_weight`.
-    #[serde(with = "AddedIn::<2>")]
-    pub(super) provisional_agent: Option<AgentId>,
+    pub provisional_agent: Option<AgentId>,
     /// The newest checkpoint that an incarnation has restored.
-    #[serde(with = "AddedIn::<3>")]
-    restored: Option<(CheckpointId, Digest)>,
+    pub restored: Option<(CheckpointId, Digest)>,
     /// The crashes after an initial checkpoint, since the last other progress.
-    #[serde(with = "AddedIn::<7>")]
-    early_crash_count: u32,
+    pub early_crash_count: u32,
 }
 
 impl FailureCounter {
-    /// Counts a failure, and charges it to `agent` if there is one. A worker that was not open has
-    /// made no progress, so its failure is settled at once.
-    pub fn count_failure(&mut self, agent: Option<AgentId>, cause: &ExitCause, was_open: bool) {
+    /// Counts a failure, and charges it to `agent` if there is one. It is settled at once, unless the
+    /// next frontier may show that the worker has progressed.
+    pub fn count_failure(
+        &mut self,
+        agent: Option<AgentId>,
+        cause: &ExitCause,
+        may_have_progressed: bool,
+    ) {
         self.settle_weight();
         (self.provisional_agent, self.provisional_weight) = (agent, get_weight(cause));
-        if !was_open {
+        if !may_have_progressed {
             self.settle_weight();
         }
     }
@@ -92,71 +89,63 @@ impl FailureCounter {
     }
 
     /// Learns where the previous incarnation ended. A newer checkpoint is progress even without a call,
-    /// if it [has a new state](Self::is_new_state). Returns whether it has made progress.
+    /// if it [has a new state](Self::is_new_state).
     pub fn record_frontier(
         &mut self,
         frontier: Sequence,
         restored: Option<(CheckpointId, Digest)>,
-        format: u8,
-    ) -> bool {
-        let has_progressed = frontier > self.frontier || self.is_new_state(restored);
-        if has_progressed && format >= 7 {
+    ) {
+        if frontier > self.frontier || self.is_new_state(restored) {
             if frontier > self.frontier || !is_initial_checkpoint(restored) {
                 self.early_crash_count = 0;
             } else if self.provisional_weight == CRASH_WEIGHT {
                 self.early_crash_count += 1;
             }
-        }
-        (self.frontier, self.restored) = (self.frontier.max(frontier), self.restored.max(restored));
-        if has_progressed {
-            self.settled_weight = 0;
             self.settled_counts.clear();
         }
+        (self.frontier, self.restored) = (self.frontier.max(frontier), self.restored.max(restored));
         self.settle_weight();
-        has_progressed
     }
 
     /// Returns whether `restored` is newer than every restored checkpoint, and has other contents. An
     /// initial checkpoint does not qualify after `MAX_EARLY_CRASH_COUNT` crashes.
-    pub fn is_new_state(&self, restored: Option<(CheckpointId, Digest)>) -> bool {
+    fn is_new_state(&self, restored: Option<(CheckpointId, Digest)>) -> bool {
         let ((id, digest), (old_id, old_digest)) = (restored.unzip(), self.restored.unzip());
         let is_crash_loop =
             self.early_crash_count >= MAX_EARLY_CRASH_COUNT && is_initial_checkpoint(restored);
         id > old_id && digest != old_digest && !is_crash_loop
     }
 
-    /// Returns whether `restored` is the newest checkpoint that an incarnation has restored.
-    pub fn has_restored(&self, restored: Option<(CheckpointId, Digest)>) -> bool {
-        restored.is_some() && restored == self.restored
-    }
-
-    /// Learns that the current incarnation has completed call `sequence`, and returns whether that is new.
-    pub fn record_progress(&mut self, sequence: Sequence) -> bool {
-        let has_progressed = sequence > self.frontier;
-        if has_progressed {
+    /// Learns that the current incarnation has completed call `sequence`.
+    pub fn record_progress(&mut self, sequence: Sequence) {
+        if sequence > self.frontier {
             self.frontier = sequence;
             self.reset_weight();
         }
-        has_progressed
+    }
+
+    /// Learns that all streams have saved `checkpoint`.
+    pub fn record_checkpoint(&mut self, checkpoint: CheckpointId) {
+        let has_crashed = self.settled_counts.values().any(|count| count.crash_count > 0);
+        if checkpoint.counter > MAX_INITIAL_CHECKPOINT_COUNTER {
+            self.reset_weight();
+        } else if self.early_crash_count < MAX_EARLY_CRASH_COUNT {
+            self.early_crash_count += u32::from(has_crashed);
+            self.settled_counts.clear();
+        }
     }
 
     pub fn reset_weight(&mut self) {
         self.early_crash_count = 0;
-        self.settled_weight = 0;
         self.settled_counts.clear();
         (self.provisional_agent, self.provisional_weight) = (None, 0);
-    }
-
-    pub fn has_reached(&self, max_failure_count: u32) -> bool {
-        self.settled_weight.max(self.provisional_weight)
-            >= u64::from(max_failure_count) * CRASH_WEIGHT
     }
 
     fn settle_weight(&mut self) {
         if let Some(agent) = self.provisional_agent.take() {
             self.settled_counts.entry(agent).or_default().add_failure(self.provisional_weight);
         }
-        self.settled_weight += std::mem::take(&mut self.provisional_weight);
+        self.provisional_weight = 0;
     }
 }
 

@@ -1,92 +1,83 @@
-//! The compact records of finished processes.
+//! The compact records of finished processes, and the deletion of their jobs.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId, SpaceId};
+use tuplelog_protocol::job::StreamPosition;
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
-use super::failures::Failure;
+use super::feed::get_id_range;
+use super::spaces::iterate_ids;
 
-const IDS_PER_PAGE: u64 = 256;
-
-/// What remains of a finished process until its space is deleted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What remains of a finished stream or external process, until its job or its space is deleted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct FinishedProcess {
-    pub id: ProcessId,
     pub space: SpaceId,
     pub name: Arc<str>,
+    pub stream: StreamPosition,
     pub incarnation: Incarnation,
     pub job: Option<JobId>,
-    /// How its worker failed after `finish`, if it did. `Unknown` if no exit was reported.
-    pub late_failure: Option<Box<Failure>>,
+    /// The last committed checkpoint of a stream whose worker has succeeded.
+    pub checkpoint: Option<Box<CheckpointManifest>>,
 }
 
-/// This table grows throughout a run, so it is kept in dense pages that snapshots share.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct FinishedTable {
-    pub(super) pages: BTreeMap<u64, Arc<Vec<FinishedProcess>>>,
-    pub(super) length: usize,
-}
-
-impl FinishedTable {
-    pub fn len(&self) -> usize {
-        self.length
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &FinishedProcess> {
-        self.pages.values().flat_map(|page| page.iter())
-    }
-
-    pub fn get(&self, id: ProcessId) -> Option<&FinishedProcess> {
-        let page = self.pages.get(&(id.0 / IDS_PER_PAGE))?;
-        page.get(page.binary_search_by_key(&id, |record| record.id).ok()?)
-    }
-
-    pub fn get_mut(&mut self, id: ProcessId) -> Option<&mut FinishedProcess> {
-        let page = self.pages.get_mut(&(id.0 / IDS_PER_PAGE))?;
-        let index = page.binary_search_by_key(&id, |record| record.id).ok()?;
-        Arc::make_mut(page).get_mut(index)
-    }
-
-    pub fn insert(&mut self, record: FinishedProcess) {
-        let page = Arc::make_mut(self.pages.entry(record.id.0 / IDS_PER_PAGE).or_default());
-        page.insert(page.partition_point(|other| other.id < record.id), record);
-        self.length += 1;
-    }
-
-    pub fn remove(&mut self, id: ProcessId) {
-        let key = id.0 / IDS_PER_PAGE;
-        let page = Arc::make_mut(self.pages.get_mut(&key).expect("the process has finished"));
-        page.retain(|record| record.id != id);
-        if page.is_empty() {
-            self.pages.remove(&key);
-        }
-        self.length -= 1;
-    }
-
-    pub fn remove_space(&mut self, space: SpaceId) {
-        self.pages.retain(|_, page| {
-            if page.iter().any(|record| record.space == space) {
-                Arc::make_mut(page).retain(|record| record.space != space);
-            }
-            !page.is_empty()
-        });
-        self.length = self.pages.values().map(|page| page.len()).sum();
-    }
+/// What becomes of the last checkpoint of a process that finishes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CheckpointDisposal {
+    Retain,
+    Free,
 }
 
 impl ControlState {
-    /// Succeeds if the process `id` has finished, and `incarnation` was its last one.
-    pub fn confirm_finish(&self, id: ProcessId, incarnation: Incarnation) -> Result<(), Refusal> {
-        let finished_incarnation = match self.get_process(id) {
-            Some(process) => process.is_finished().then(|| process.incarnation()),
-            None => self.tables.finished.get(id).map(|process| process.incarnation),
+    /// Replaces a log by its compact record, and lets the shards free it.
+    pub(super) fn retire_log(
+        &mut self,
+        id: ProcessId,
+        stream: StreamPosition,
+        disposal: CheckpointDisposal,
+    ) {
+        let log = self.tables.logs.remove(&id).expect("an unfinished process has a log");
+        let checkpoint = log.checkpoint.filter(|_| disposal == CheckpointDisposal::Retain);
+        match checkpoint {
+            Some(_) => self.tables.feed.publish_retained_finish(id),
+            None => self.tables.feed.publish_finish(id),
+        }
+        let record = FinishedProcess {
+            space: log.space,
+            name: log.name,
+            stream,
+            incarnation: log.incarnation,
+            job: log.job,
+            checkpoint: checkpoint.map(Box::new),
         };
-        (finished_incarnation == Some(incarnation)).then_some(()).ok_or_else(|| {
-            Refusal::NotFound(format!("incarnation {incarnation} has not finished process {id}"))
-        })
+        self.tables.finished.insert(id, record);
+    }
+
+    /// Forgets a job that has ended, with the names and the retained checkpoints of its processes.
+    pub(super) fn delete_job(&mut self, id: JobId) -> Result<(), Refusal> {
+        let jobs = &self.tables.jobs;
+        if (JobId(1)..=jobs.last_id).contains(&id) && !jobs.records.contains_key(&id) {
+            return Ok(());
+        }
+        let job = jobs.get(id)?;
+        if !job.has_ended() {
+            return Err(Refusal::Invalid(format!(
+                "job {id} is running or can be resumed; end it with `tuplelog job cancel {id}` first"
+            )));
+        }
+        let space = self.tables.spaces.get_mut(job.space)?;
+        for process in iterate_ids(&space.process_ids.clone(), ProcessId(0)) {
+            let record = self.tables.finished.get(&process).filter(|record| record.job == Some(id));
+            let Some(record) = record else { continue };
+            space.names.remove(&(Arc::clone(&record.name), record.stream.index));
+            space.process_ids.remove(get_id_range(process));
+            self.tables.finished.remove(&process);
+            self.tables.feed.publish_finish(process);
+        }
+        self.tables.jobs.records.remove(&id);
+        Ok(())
     }
 }

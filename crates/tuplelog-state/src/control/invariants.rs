@@ -1,114 +1,130 @@
 //! The counters and cross-references of the control state.
 
-use std::collections::BTreeSet;
-
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
-use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::JobState;
 
+use super::ControlState;
+use super::assignments::AssignmentState;
 use super::jobs::Job;
+use super::logs::{Log, LogState};
 use super::spaces::iterate_ids;
-use super::{ControlState, Process};
+use super::workers::{Worker, WorkerState};
 
 impl ControlState {
     pub(super) fn assert_tables_are_consistent(&self) {
         let tables = &self.tables;
-        for (&id, process) in &tables.processes {
-            self.assert_process_is_consistent(id, process);
+        tables.logs.iter().for_each(|(&id, log)| self.assert_log_is_consistent(id, log));
+        tables.workers.iter().for_each(|(&id, row)| self.assert_worker_is_consistent(id, row));
+        tables.jobs.records.iter().for_each(|(&id, job)| self.assert_job_is_consistent(id, job));
+        tables.assignments.keys().for_each(|&id| self.assert_assignment_is_consistent(id));
+        for (&id, standby) in tables.standbys.iter() {
+            let assignment = &tables.assignments[&id];
+            assert!(self.agents()[&standby.agent].standbys.contains_key(&id), "worker {id}");
+            assert!(self.is_eligible_for_standby(id), "worker {id} violates R22");
+            assert!(standby.agent != assignment.agent && standby.epoch > assignment.epoch);
         }
-        for (&id, job) in &tables.jobs.records {
-            self.assert_job_is_consistent(id, job);
-        }
-        for (&id, agent) in self.agents() {
-            for process in agent.processes() {
-                assert_eq!(tables.processes[&process].agent, Some(id), "process {process}");
-            }
-            for process in agent.standbys() {
-                assert_eq!(tables.processes[&process].standby_agent, Some(id), "process {process}");
-            }
+        for (&id, agent) in self.agents().iter() {
+            assert!(agent.processes().all(|worker| tables.assignments[&worker].agent == id));
+            assert!(agent.standbys().all(|worker| tables.standbys[&worker].agent == id));
             let assignment_bytes = agent.processes.values().chain(agent.standbys.values());
             assert_eq!(agent.list_bytes, assignment_bytes.sum(), "agent {id}");
         }
-        for &(_, job, id) in &tables.agents.queue {
-            let process = &tables.processes[&id];
-            let expected = (Some(job), ProcessState::Pending, None);
-            assert_eq!((process.job, process.state, process.agent), expected, "process {id}");
+        let pending_count: u64 = tables.jobs.records.values().map(|job| job.pending_count).sum();
+        assert_eq!(tables.agents.queue.len() as u64, pending_count);
+        for (&id, process) in &tables.finished {
+            assert_eq!(self.find_log(process.space, &process.name, process.stream.index), Some(id));
+            assert!(tables.feed.is_finished(id), "process {id}");
+            let mark = process.checkpoint.as_ref().map(|manifest| manifest.mark);
+            assert_eq!(tables.feed.get_checkpoint(id), mark, "process {id}");
         }
-        for process in tables.finished.iter() {
-            assert_eq!(self.process_ids[&process.space][&process.name], process.id);
-            let is_freed = tables.feed.finished.contains(&process.id.0);
-            let is_retained = tables.retained_handles.contains_key(&process.id);
-            assert_ne!(is_freed, is_retained, "process {}", process.id);
-        }
-        for (&id, handle) in &tables.retained_handles {
-            let owner = &tables.processes[&handle.worker.expect("a retained handle has an owner")];
-            assert!(!owner.is_finished() && owner.retention.handles.contains(&id), "process {id}");
-            assert!(tables.finished.get(id).is_some(), "process {id}");
-            assert_eq!(tables.feed.get_checkpoint(id), handle.checkpoint.map(|it| it.mark));
-        }
-        let retained_count = tables.processes.values().map(|it| it.retention.handles.len()).sum();
-        assert_eq!(tables.retained_handles.len(), retained_count);
-        let name_count: usize = self.process_ids.values().map(|ids| ids.len()).sum();
-        assert_eq!(name_count, tables.processes.len() + tables.finished.len());
+        let name_count: usize = tables.spaces.records.values().map(|row| row.names.len()).sum();
+        assert_eq!(name_count, tables.logs.len() + tables.finished.len());
         assert!(tables.jobs.suspensions.keys().all(|job| tables.jobs.records.contains_key(job)));
     }
 
-    fn assert_process_is_consistent(&self, id: ProcessId, process: &Process) {
+    fn assert_log_is_consistent(&self, id: ProcessId, log: &Log) {
         let feed = &self.tables.feed;
-        assert_eq!(self.process_ids[&process.space][&process.name], id);
-        assert!(self.tables.spaces.records[&process.space].process_ids.contains(&id.0));
-        assert_eq!(
-            process.open_token.is_some(),
-            process.incarnation > Incarnation(0),
-            "process {id}"
-        );
-        assert!(process.stopped_incarnation <= process.incarnation, "process {id}");
-        // Shards trim and free by the feed, so it must agree with what `open` returns.
-        assert_eq!(feed.finished.contains(&id.0), process.is_finished(), "process {id}");
-        assert_eq!(feed.get_checkpoint(id), process.checkpoint.map(|manifest| manifest.mark));
-        if let Some(job) = process.job {
-            assert!(self.tables.jobs.records[&job].remaining.contains(&id), "process {id}");
+        assert_eq!(self.find_log(log.space, &log.name, log.stream_index), Some(id));
+        assert!(self.tables.spaces.records[&log.space].process_ids.contains(&id.0));
+        assert!(log.open_token.is_none() || log.incarnation > Incarnation(0), "process {id}");
+        assert!(log.open_token.is_some() || log.state == LogState::Closed, "process {id}");
+        assert!(log.stopped_incarnation <= log.incarnation, "process {id}");
+        // Shards trim and free by the feed, so it must agree with what an open returns.
+        assert!(!feed.is_finished(id), "process {id}");
+        assert_eq!(feed.get_checkpoint(id), log.checkpoint.map(|manifest| manifest.mark));
+        match log.worker.map(|worker| &self.tables.workers[&worker]) {
+            Some(worker) => {
+                assert_eq!(
+                    (worker.streams[log.stream_index as usize], Some(worker.job)),
+                    (id, log.job)
+                );
+                let is_assigned = worker.state == WorkerState::Assigned;
+                assert!(is_assigned || log.state == LogState::Closed, "process {id}");
+            }
+            None => assert_ne!(log.state, LogState::Marked, "process {id}"),
         }
-        if let Some(job) =
-            process.job.filter(|job| self.tables.jobs.records[job].state == JobState::Running)
-            && matches!(process.state, ProcessState::Pending | ProcessState::Failed)
-        {
-            assert!(self.tables.agents.is_waiting(job, id), "nothing will start process {id}");
-        }
-        if let Some(agent) = process.agent {
-            assert!(self.agents()[&agent].processes.contains_key(&id), "process {id}");
-        }
-        if let Some((agent, epoch)) = process.get_standby() {
-            assert!(self.agents()[&agent].standbys.contains_key(&id), "process {id}");
-            assert!(process.agent.is_some_and(|original| original != agent), "process {id}");
-            assert!(process.is_open() && epoch > process.epoch, "process {id} violates R22");
+        if let Some(job) = log.job {
+            let member = log.worker.unwrap_or(id);
+            assert!(self.tables.jobs.records[&job].remaining.contains(&member), "process {id}");
         }
     }
 
+    fn assert_worker_is_consistent(&self, id: ProcessId, worker: &Worker) {
+        assert_eq!(worker.streams[0], id);
+        assert!(worker.streams.iter().all(|stream| self.tables.logs[stream].worker == Some(id)));
+        let declared_count = self.count_declared_streams(worker);
+        assert!([1, declared_count as usize].contains(&worker.streams.len()), "worker {id}");
+        let is_queued = self.tables.agents.queue.contains(&(worker.slot_kind, worker.job, id));
+        assert_eq!(is_queued, worker.state == WorkerState::Queued, "worker {id}");
+        let is_assigned = self.tables.assignments.contains_key(&id);
+        assert_eq!(is_assigned, worker.state == WorkerState::Assigned, "worker {id}");
+        let job = &self.tables.jobs.records[&worker.job];
+        let is_possible = match worker.state {
+            WorkerState::Stopped => !job.is_active(),
+            WorkerState::Queued | WorkerState::Assigned => job.is_active(),
+            WorkerState::Suspended => job.state == JobState::Suspending,
+            WorkerState::Failed => matches!(job.state, JobState::Suspending | JobState::Failed),
+            WorkerState::Exited => declared_count == 0 && self.is_job_barrier_closed(worker.job),
+        };
+        assert!(is_possible, "worker {id} is {:?} in a job that is {:?}", worker.state, job.state);
+    }
+
+    fn assert_assignment_is_consistent(&self, id: ProcessId) {
+        let (assignment, worker) = (&self.tables.assignments[&id], &self.tables.workers[&id]);
+        assert!(self.agents()[&assignment.agent].processes.contains_key(&id), "worker {id}");
+        assert!(assignment.epoch <= worker.last_epoch, "worker {id}");
+        assert!(assignment.barrier.awaited_streams.iter().all(|id| worker.streams.contains(id)));
+        let mut logs = worker.streams.iter().map(|stream| &self.tables.logs[stream]);
+        if assignment.state == AssignmentState::Starting {
+            return assert!(logs.all(|log| log.state == LogState::Closed), "worker {id}");
+        }
+        let incarnation = self.tables.logs[&id].incarnation;
+        assert!(logs.clone().all(|log| log.incarnation == incarnation), "worker {id}");
+        let is_marked = |log: &Log| log.state == LogState::Marked;
+        assert!(!(self.is_barrier_closed(id) && logs.clone().any(is_marked)), "worker {id} (R26)");
+        let is_finishing = assignment.state == AssignmentState::Finishing;
+        assert_eq!(is_finishing, logs.all(is_marked), "worker {id}");
+    }
+
     fn assert_job_is_consistent(&self, id: JobId, job: &Job) {
-        let members: Vec<_> = iterate_ids(&job.process_ids, ProcessId(0)).collect();
-        let mut remaining = BTreeSet::from_iter(members.iter().copied());
-        remaining.retain(|&member| self.get_process(member).is_some());
-        assert_eq!(job.remaining, remaining, "job {id}");
-        let unfinished: BTreeSet<_> =
-            remaining.iter().filter(|id| !self.tables.processes[id].is_finished()).collect();
-        let pending = members.iter().filter(|&&member| self.tables.agents.is_waiting(id, member));
+        let members = Vec::from_iter(iterate_ids(&job.process_ids, ProcessId(0)));
+        let unfinished = members.iter().filter(|member| self.tables.logs.contains_key(member));
+        assert!(job.remaining.iter().eq(unfinished), "job {id}");
+        let pending_count = self.list_workers_in(id, &[WorkerState::Queued]).len();
         assert_eq!(
-            [job.process_count, job.finished_count, job.pending_count],
-            [members.len(), members.len() - unfinished.len(), pending.count()]
-                .map(|count| count as u64),
-            "job {id}"
+            [job.process_count, job.pending_count],
+            [members.len(), pending_count].map(|count| count as u64)
         );
-        let has_ended = matches!(job.state, JobState::Finished | JobState::Cancelled);
-        assert_eq!(has_ended, remaining.is_empty(), "job {id} is {:?}", job.state);
-        let is_stopped = unfinished.iter().all(|id| self.tables.processes[id].agent.is_none());
-        assert!(job.is_active() || (is_stopped && job.pending_count == 0), "job {id}");
-        let mut awaited_members = job.verification.iter_awaited().filter(|id| members.contains(id));
-        assert!(awaited_members.all(|id| unfinished.contains(&id)), "job {id}");
+        assert_eq!(job.has_ended(), job.remaining.is_empty(), "job {id} is {:?}", job.state);
+        let is_stream_of_job =
+            |stream| self.tables.logs[stream].worker.and(self.tables.logs[stream].job) == Some(id);
+        assert!(job.barrier.awaited_streams.iter().all(is_stream_of_job), "job {id}");
+        assert!(job.slot_lenders.is_empty() || self.is_job_barrier_closed(id), "job {id}");
         let awaited = self.get_awaited_processes(id);
         assert_eq!(awaited.is_some(), job.state == JobState::Suspending, "job {id}");
-        assert!(awaited.is_none_or(|awaited| !awaited.is_empty()), "job {id}");
-        let mut awaited_members = awaited.into_iter().flatten().filter(|id| members.contains(id));
-        assert!(awaited_members.all(|id| remaining.contains(id)), "job {id}");
+        if let Some(awaited) = awaited {
+            assert!(!awaited.is_empty() && !job.barrier.is_closed(), "job {id}");
+            assert!(awaited.iter().all(|id| job.remaining.contains(id)), "job {id}");
+        }
     }
 }

@@ -1,126 +1,67 @@
 //! Jobs: their submission, and the changes that operators make.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::event::JobEventKind;
-use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
-use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup};
 use tuplelog_protocol::message::Refusal;
-use tuplelog_protocol::space::Space;
 
 use super::ControlState;
+use super::barrier::ReplayBarrier;
 use super::events::EventLog;
 use super::feed::get_id_range;
 use super::groups::Groups;
-use super::spaces::iterate_ids;
-use super::verification::Verification;
+use super::suspensions::Suspension;
+use super::table::{Diff, IdRanges, Set, Table};
+use super::workers::{LaunchSource, WorkerState};
 
 /// The `max_failure_count` of a job that `spawn` created.
 const IMPLICIT_MAX_FAILURE_COUNT: u32 = 5;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Diff)]
 pub(super) struct Jobs {
-    pub(super) last_id: JobId,
-    pub records: BTreeMap<JobId, Job>,
+    pub last_id: JobId,
+    pub records: Table<JobId, Job>,
     /// Outlives the jobs, so that a delayed submission cannot bring back a deleted one.
-    pub(super) ids_by_token: BTreeMap<u64, JobId>,
-    pub suspensions: BTreeMap<JobId, Suspension>,
-    #[serde(with = "AddedIn::<3>")]
-    pub with_untimed_events: BTreeSet<JobId>,
+    pub ids_by_token: Table<u64, JobId>,
+    pub suspensions: Table<JobId, Suspension>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Diff)]
 pub(super) struct Job {
     pub space: SpaceId,
     pub state: JobState,
     pub revision: u64,
-    pub groups: Arc<[ProcessGroup]>,
+    /// See `JobSummary::suspension_requester`.
+    pub suspension_requester: Option<SuspensionRequester>,
+    pub groups: Arc<Vec<ProcessGroup>>,
     pub output_directory: Option<String>,
     pub max_failure_count: u32,
-    #[serde(with = "AddedIn::<2>")]
     pub progress_timeout: Option<Duration>,
-    #[serde(with = "AddedIn::<2>")]
     pub uses_standbys: bool,
-    pub process_ids: RangeSet<u64>,
-    /// The processes that have not finished, or whose worker has not yet exited.
-    pub remaining: BTreeSet<ProcessId>,
+    /// Its workers, and the external process that has created it with a `spawn`.
+    pub process_ids: IdRanges,
+    /// Those that have not finished.
+    pub remaining: Set<ProcessId>,
     pub process_count: u64,
-    pub finished_count: u64,
     pub pending_count: u64,
     pub restart_count: u64,
-    #[serde(with = "AddedIn::<3>")]
     pub resume_count: u64,
-    /// Only commands of format 3 use it.
-    #[serde(with = "AddedIn::<3>")]
-    pub format_3_hold: BTreeSet<ProcessId>,
-    #[serde(with = "AddedIn::<4>")]
-    pub verification: Verification,
-    /// For each name of a group that has formed in the job, the newest process at that time.
-    #[serde(with = "AddedIn::<4>")]
-    pub formed_groups: BTreeMap<String, ProcessId>,
-    /// The same for the groups that formed in format 5 or later, whose names are local to their space.
-    #[serde(with = "AddedIn::<5>")]
-    pub formed_groups_by_space: BTreeMap<SpaceId, BTreeMap<String, ProcessId>>,
-    #[serde(with = "AddedIn::<3>")]
+    /// The barrier of the last resume. It stays closed if the job stops before it opens.
+    pub barrier: ReplayBarrier,
+    /// For each worker in a lent slot, the worker that the scheduler gave that slot to.
+    pub slot_lenders: Table<ProcessId, ProcessId>,
     pub events: EventLog,
     /// The groups of which a worker has opened its process or succeeded since the last update. `None`
     /// stands for the children of a process without a group.
-    #[serde(with = "AddedIn::<4>")]
     pub started_groups: BTreeSet<Option<usize>>,
-    /// After an update, the commands of the groups that wrote the logs.
-    #[serde(with = "AddedIn::<4>")]
-    pub logged_commands: Option<Vec<Vec<String>>>,
-    /// See `JobSummary::ancestor_jobs`.
-    #[serde(with = "AddedIn::<5>")]
-    pub ancestor_jobs: Option<BTreeSet<JobId>>,
-    /// See `JobSummary::deleted_child`.
-    #[serde(with = "AddedIn::<7>")]
-    pub deleted_child: Option<(JobId, String)>,
-}
-
-/// The progress of a job in the state `Suspending`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Suspension {
-    pub timeout: Duration,
-    /// The processes that have not committed a checkpoint since the suspension began.
-    pub(super) awaited: BTreeSet<ProcessId>,
-}
-
-/// How to start a process, as a reference to a group of its job.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum LaunchSource {
-    Group {
-        group_index: usize,
-        rank: u32,
-    },
-    /// It has the environment and working directory of the group, if there is one.
-    Spawned {
-        group_index: Option<usize>,
-        command: Arc<[String]>,
-    },
-}
-
-impl LaunchSource {
-    pub fn inherit(parent: Option<&Self>, command: Vec<String>) -> Self {
-        Self::Spawned {
-            group_index: parent.and_then(Self::get_group_index),
-            command: command.into(),
-        }
-    }
-
-    pub fn get_group_index(&self) -> Option<usize> {
-        match *self {
-            Self::Group { group_index, .. } => Some(group_index),
-            Self::Spawned { group_index, .. } => group_index,
-        }
-    }
+    /// The groups of which a worker has ever opened its process. Their `stream_count` is fixed.
+    pub opened_groups: BTreeSet<usize>,
 }
 
 impl Job {
@@ -129,37 +70,49 @@ impl Job {
             space,
             state: JobState::Running,
             revision: 0,
+            suspension_requester: None,
             groups: Arc::default(),
             output_directory: None,
             max_failure_count: IMPLICIT_MAX_FAILURE_COUNT,
             progress_timeout: None,
             uses_standbys: false,
-            process_ids: RangeSet::new(),
-            remaining: BTreeSet::new(),
+            process_ids: IdRanges::default(),
+            remaining: Set::default(),
             process_count: 0,
-            finished_count: 0,
             pending_count: 0,
             restart_count: 0,
             resume_count: 0,
-            format_3_hold: BTreeSet::new(),
-            verification: Verification::default(),
-            formed_groups: BTreeMap::new(),
-            formed_groups_by_space: BTreeMap::new(),
+            barrier: ReplayBarrier::default(),
+            slot_lenders: Table::default(),
             events: EventLog::default(),
             started_groups: BTreeSet::new(),
-            logged_commands: None,
-            ancestor_jobs: None,
-            deleted_child: None,
+            opened_groups: BTreeSet::new(),
         }
     }
 
-    pub fn list_commands(&self) -> Vec<Vec<String>> {
-        self.groups.iter().map(|group| group.launch.command.clone()).collect()
-    }
-
-    /// Returns whether its processes are started and restarted.
+    /// Returns whether its workers are started and restarted.
     pub fn is_active(&self) -> bool {
         matches!(self.state, JobState::Running | JobState::Suspending)
+    }
+
+    /// Returns whether it can never run again.
+    pub fn has_ended(&self) -> bool {
+        matches!(self.state, JobState::Finished | JobState::Cancelled)
+    }
+
+    /// Returns why `groups` cannot replace those of this job, if they cannot.
+    fn find_update_conflict(&self, groups: &[ProcessGroup]) -> Option<String> {
+        let get_size = |group: &ProcessGroup| (group.name.clone(), group.count);
+        if !self.groups.iter().map(get_size).eq(groups.iter().map(get_size)) {
+            return Some("the names and sizes of its groups are fixed".into());
+        }
+        let mut opened =
+            self.opened_groups.iter().map(|&index| (&self.groups[index], &groups[index]));
+        let (old, new) = opened.find(|(old, new)| old.stream_count != new.stream_count)?;
+        Some(format!(
+            "group {:?} has logs of {} streams, so its stream_count cannot become {}; submit a new job",
+            old.name, old.stream_count, new.stream_count
+        ))
     }
 }
 
@@ -177,17 +130,6 @@ impl Jobs {
         self.suspensions.retain(|job, _| self.records.contains_key(job));
     }
 
-    /// Returns the existing jobs of which `job` is a direct or indirect child.
-    fn collect_ancestors(&self, job: JobId) -> BTreeSet<JobId> {
-        let (mut ancestors, mut unvisited) = (BTreeSet::new(), vec![job]);
-        while let Some(id) = unvisited.pop() {
-            let ids = self.records[&id].ancestor_jobs.iter().flatten();
-            unvisited
-                .extend(ids.filter(|&id| self.records.contains_key(id) && ancestors.insert(*id)));
-        }
-        ancestors
-    }
-
     pub fn insert(&mut self, job: Job) -> JobId {
         self.last_id = self.last_id.next();
         self.records.insert(self.last_id, job);
@@ -195,7 +137,7 @@ impl Jobs {
     }
 
     pub fn list_remaining(&self, job: JobId) -> Vec<ProcessId> {
-        self.records.get(&job).into_iter().flat_map(|job| &job.remaining).copied().collect()
+        self.records[&job].remaining.iter().copied().collect()
     }
 }
 
@@ -208,6 +150,24 @@ fn iterate_members(groups: &[ProcessGroup]) -> impl Iterator<Item = (String, Lau
 }
 
 impl ControlState {
+    pub(super) fn get_job_mut(&mut self, job: JobId) -> &mut Job {
+        self.tables.jobs.get_mut(job).expect("the job of a process exists")
+    }
+
+    pub(super) fn list_workers_in(&self, job: JobId, states: &[WorkerState]) -> Vec<ProcessId> {
+        let mut workers = self.tables.jobs.list_remaining(job);
+        workers.retain(|id| {
+            self.tables.workers.get(id).is_some_and(|row| states.contains(&row.state))
+        });
+        workers
+    }
+
+    /// Lists the unfinished streams and external processes of `job`.
+    pub(super) fn list_logs_of_job(&self, job: JobId) -> Vec<ProcessId> {
+        let remaining = self.tables.jobs.records[&job].remaining.iter();
+        remaining.flat_map(|&id| self.list_streams(id)).collect()
+    }
+
     pub(super) fn submit_job(&mut self, token: u64, spec: JobSpec) -> Result<JobId, Refusal> {
         if let Some(&job) = self.tables.jobs.ids_by_token.get(&token) {
             return Ok(job);
@@ -215,7 +175,7 @@ impl ControlState {
         self.tables.spaces.check_unreserved(&spec.space)?;
         self.check_names_are_free(&spec)?;
         let space = self.get_or_create_space(spec.space, spec.space_settings)?;
-        let groups = Arc::<[ProcessGroup]>::from(spec.groups);
+        let groups = Arc::new(spec.groups);
         let job = self.tables.jobs.insert(Job {
             groups: Arc::clone(&groups),
             output_directory: spec.output_directory,
@@ -227,8 +187,8 @@ impl ControlState {
         self.tables.jobs.ids_by_token.insert(token, job);
         self.record_event(job, JobEventKind::StateChanged(JobState::Running));
         for (name, launch) in iterate_members(&groups) {
-            let process = self.create_process(space, &name, Groups::new(Some(job)))?;
-            self.add_to_job(job, process, Some(launch));
+            let id = self.create_log(space, &name, 0, Groups::new(Some(job)));
+            self.add_worker(job, id, launch);
         }
         Ok(job)
     }
@@ -236,14 +196,13 @@ impl ControlState {
     fn check_names_are_free(&self, spec: &JobSpec) -> Result<(), Refusal> {
         let space = &spec.space;
         let conflict = iterate_members(&spec.groups)
-            .find_map(|(name, _)| Some((self.find_process_id(space, &name)?, name)));
+            .find_map(|(name, _)| Some((self.find_stream(space, &name, 0)?, name)));
         let Some((id, name)) = conflict else { return Ok(()) };
-        let job = self.get_process(id).and_then(|process| process.job);
-        let remedy = match job.and_then(|id| Some((id, self.tables.jobs.get(id).ok()?))) {
-            Some((id, job)) if job.is_active() => {
-                format!("follow its job with `tuplelog job attach {id}`, ")
+        let remedy = match self.tables.logs.get(&id).and_then(|log| log.job) {
+            Some(job) if self.tables.jobs.records[&job].is_active() => {
+                format!("follow its job with `tuplelog job attach {job}`, ")
             }
-            Some((id, _)) => format!("continue its job with `tuplelog job resume {id}`, "),
+            Some(job) => format!("continue its job with `tuplelog job resume {job}`, "),
             None => String::new(),
         };
         Err(Refusal::Invalid(format!(
@@ -252,68 +211,24 @@ impl ControlState {
         )))
     }
 
-    /// Creates the job of the children of `parent`, which joins it, but is never started by it.
+    /// Creates the job of the children of the external process `parent`, which joins it, but is never
+    /// started by it.
     pub(super) fn create_implicit_job(&mut self, space: SpaceId, parent: ProcessId) -> JobId {
-        let ancestor_jobs = (self.format >= 5).then(BTreeSet::new);
-        let job = self.tables.jobs.insert(Job { ancestor_jobs, ..Job::new(space) });
-        self.add_to_job(job, parent, None);
+        let job = self.tables.jobs.insert(Job::new(space));
+        self.add_to_job(job, parent);
         job
     }
 
-    /// Records that `parent` has spawned a process in its job, if it is a handle of a worker of another job.
-    pub(super) fn record_ancestor_jobs(&mut self, parent: ProcessId) {
-        let Some(job) = self.get_process(parent).and_then(|it| it.job) else { return };
-        let Some(owner) = self.summarize_owner(parent).filter(|it| it.job != job) else { return };
-        let records = &self.tables.jobs.records;
-        let inherited = records.get(&owner.job).and_then(|it| it.ancestor_jobs.clone());
-        let mut ancestors = inherited.unwrap_or_default();
-        ancestors.retain(|id| records.get(id).is_some_and(|it| it.state != JobState::Finished));
-        ancestors.insert(owner.job);
-        if let Some(known) = self.tables.jobs.get_mut(job).and_then(|it| it.ancestor_jobs.as_mut())
-        {
-            known.extend(ancestors);
-        }
-    }
-
-    /// Passes the outcome of each job in `space`, which is about to be deleted, to its ancestors. They keep its
-    /// descendants only if it has succeeded: otherwise those may wait for it for ever.
-    pub(super) fn transfer_jobs_to_ancestors(&mut self, space: &Space) {
-        let (jobs, finished) = (&mut self.tables.jobs, &self.tables.finished);
-        let ids = jobs.records.iter().filter(|(_, job)| job.space == space.id).map(|(id, _)| *id);
-        for id in Vec::from_iter(ids) {
-            let (job, ancestors) = (&jobs.records[&id], jobs.collect_ancestors(id));
-            let has_succeeded = job.state == JobState::Finished
-                && iterate_ids(&job.process_ids, ProcessId(0))
-                    .all(|id| finished.get(id).is_none_or(|it| it.late_failure.is_none()));
-            let mut orphans = BTreeSet::from_iter(jobs.records.keys().copied());
-            orphans.retain(|&other| !has_succeeded && jobs.collect_ancestors(other).contains(&id));
-            for (other_id, other) in &mut jobs.records {
-                if !has_succeeded && ancestors.contains(other_id) {
-                    other.deleted_child.get_or_insert_with(|| (id, space.name.clone()));
-                }
-                let Some(known) = &mut other.ancestor_jobs else { continue };
-                if orphans.contains(other_id) {
-                    known.retain(|ancestor| !ancestors.contains(ancestor));
-                } else if known.contains(&id) {
-                    known.extend(ancestors.iter().filter(|&ancestor| ancestor != other_id));
-                }
-            }
-        }
-    }
-
-    pub(super) fn add_to_job(&mut self, job: JobId, id: ProcessId, launch: Option<LaunchSource>) {
-        let Some(record) = self.tables.jobs.get_mut(job) else { return };
-        let Some(process) = self.tables.processes.get_mut(&id) else { return };
+    pub(super) fn add_to_job(&mut self, job: JobId, id: ProcessId) {
+        self.get_log_mut(id).job = Some(job);
+        let record = self.get_job_mut(job);
         record.process_ids.insert(get_id_range(id));
         record.remaining.insert(id);
         record.process_count += 1;
-        process.job = Some(job);
-        process.launch = launch;
-        self.requeue_process(id);
     }
 
     pub(super) fn remove_from_job(&mut self, job: JobId, process: ProcessId) {
-        let Some(record) = self.tables.jobs.get_mut(job) else { return };
+        let record = self.get_job_mut(job);
         record.remaining.remove(&process);
         if record.remaining.is_empty() && record.state != JobState::Cancelled {
             self.set_job_state(job, JobState::Finished);
@@ -326,53 +241,83 @@ impl ControlState {
         revision: u64,
         change: JobChange,
     ) -> Result<(), Refusal> {
-        use JobState::{Cancelled, Failed, Finished, Running, Suspended, Suspending};
         let record = self.tables.jobs.get(job)?;
+        let has_changed = match change {
+            JobChange::Suspend { timeout, requester } => {
+                self.request_suspension(job, revision, timeout, requester)
+            }
+            _ if record.revision != revision => false,
+            JobChange::Cancel if record.has_ended() => false,
+            JobChange::Cancel => {
+                self.cancel_job(job);
+                true
+            }
+            JobChange::Resume => self.resume_job(job)?,
+            JobChange::ResumeAcceptingDivergence => {
+                self.resume_job(job)?;
+                self.accept_divergence(job);
+                self.record_event(job, JobEventKind::DivergenceAccepted);
+                true
+            }
+        };
+        self.get_job_mut(job).revision += u64::from(has_changed);
+        Ok(())
+    }
+
+    /// Returns whether the job needs a new revision.
+    fn request_suspension(
+        &mut self,
+        job: JobId,
+        revision: u64,
+        timeout: Duration,
+        requester: SuspensionRequester,
+    ) -> bool {
+        let record = self.get_job_mut(job);
+        if record.state == JobState::Running && record.revision == revision {
+            record.suspension_requester = Some(requester);
+            self.begin_suspension(job, timeout);
+            return true;
+        }
         // The sender may not have seen the start of this suspension.
-        if let (JobChange::Suspend { timeout, .. }, Suspending, 4..) =
-            (change, record.state, self.format)
-            && record.revision <= revision.saturating_add(1)
-        {
-            self.lower_suspension_timeout(job, timeout);
-            return Ok(());
+        let is_current = record.revision <= revision.saturating_add(1);
+        if !is_current || !matches!(record.state, JobState::Suspending | JobState::Suspended) {
+            return false;
         }
-        if record.revision != revision {
-            return Ok(());
-        }
-        let accepts_divergence = change == JobChange::ResumeAcceptingDivergence;
-        let is_resume =
-            accepts_divergence || matches!(change, JobChange::Resume | JobChange::UnverifiedResume);
-        match (change, record.state) {
-            (_, state @ (Finished | Cancelled)) if is_resume => {
-                let state = if state == Finished { "has finished" } else { "was cancelled" };
+        let replaces_requester = requester == SuspensionRequester::Operator
+            && record.suspension_requester.replace(requester) != Some(requester);
+        // The new revision refuses the resume of an allocation that has read the old requester. Workers
+        // would take one during the suspension for another suspension.
+        let needs_revision = replaces_requester && record.state == JobState::Suspended;
+        self.lower_suspension_timeout(job, timeout);
+        needs_revision
+    }
+
+    /// Returns `false` if the job was running.
+    fn resume_job(&mut self, job: JobId) -> Result<bool, Refusal> {
+        let state = self.tables.jobs.records[&job].state;
+        match state {
+            JobState::Running => return Ok(false),
+            JobState::Finished | JobState::Cancelled => {
+                let state =
+                    if state == JobState::Finished { "has finished" } else { "was cancelled" };
                 return Err(Refusal::Invalid(format!("cannot resume job {job}: it {state}")));
             }
-            (_, Suspending) if is_resume => self.resume_suspending_job(job),
-            (_, Suspended | Failed) if is_resume => {
-                self.resume_job(job, self.tables.jobs.list_remaining(job));
-                match (change, self.format) {
-                    (JobChange::UnverifiedResume, _) => {}
-                    _ => {
-                        self.revert_unfinished_hold(job);
-                        self.retain_reopened_handles(job);
-                        self.void_peer_checkpoints(job);
-                        self.begin_verification(job);
-                    }
-                }
+            // The other workers have not stopped, so the program stays the same.
+            JobState::Suspending => {}
+            JobState::Suspended | JobState::Failed => {
+                // An external process may have been opened while the job was stopped.
+                self.void_peer_checkpoints(job);
+                self.close_job_barrier(job);
             }
-            (JobChange::Suspend { timeout, .. }, Running) => self.begin_suspension(job, timeout),
-            (JobChange::Cancel, Running | Suspending | Suspended | Failed) => self.cancel_job(job),
-            (_, Running) if accepts_divergence => {}
-            _ => return Ok(()),
         }
-        if accepts_divergence {
-            self.accept_divergence(job);
-            self.record_event(job, JobEventKind::DivergenceAccepted);
+        self.set_job_state(job, JobState::Running);
+        self.get_job_mut(job).resume_count += 1;
+        let stopped = [WorkerState::Stopped, WorkerState::Suspended, WorkerState::Failed];
+        for id in self.list_workers_in(job, &stopped) {
+            self.get_worker_mut(id).failures.reset_weight();
+            self.requeue_worker(id);
         }
-        if let Some(record) = self.tables.jobs.get_mut(job) {
-            record.revision += 1;
-        }
-        Ok(())
+        Ok(true)
     }
 
     /// A running job is refused, because a recovery would then mix two programs without R26.
@@ -382,41 +327,37 @@ impl ControlState {
         revision: u64,
         spec: JobSpec,
     ) -> Result<(), Refusal> {
-        if self.tables.jobs.get(id)?.revision != revision {
+        let job = self.tables.jobs.get(id)?;
+        if job.revision != revision {
             return Ok(());
         }
-        let job = self.tables.jobs.get_mut(id).expect("the job was found");
-        let get_size = |group: &ProcessGroup| (group.name.clone(), group.count);
-        let cause = match job.state {
+        let conflict = match job.state {
             JobState::Running | JobState::Suspending => {
-                format!("it is running; stop it with `tuplelog job suspend {id}`")
+                Some(format!("it is running; stop it with `tuplelog job suspend {id}`"))
             }
-            JobState::Finished | JobState::Cancelled => "it has ended".into(),
-            _ if !job.groups.iter().map(get_size).eq(spec.groups.iter().map(get_size)) => {
-                "the names and sizes of its groups are fixed".into()
-            }
-            JobState::Suspended | JobState::Failed => {
-                if self.format >= 4 {
-                    job.output_directory = spec.output_directory;
-                    job.started_groups.clear();
-                    let commands = job.list_commands();
-                    job.logged_commands.get_or_insert(commands);
-                }
-                job.groups = spec.groups.into();
-                job.max_failure_count = spec.max_failure_count;
-                job.progress_timeout = spec.progress_timeout;
-                job.uses_standbys = spec.uses_standbys;
-                job.revision += 1;
-                self.record_event(id, JobEventKind::Updated);
-                return Ok(());
-            }
+            JobState::Finished | JobState::Cancelled => Some("it has ended".into()),
+            JobState::Suspended | JobState::Failed => job.find_update_conflict(&spec.groups),
         };
-        Err(Refusal::Invalid(format!("cannot update job {id}: {cause}")))
+        if let Some(cause) = conflict {
+            return Err(Refusal::Invalid(format!("cannot update job {id}: {cause}")));
+        }
+        let job = self.get_job_mut(id);
+        job.groups = spec.groups.into();
+        job.output_directory = spec.output_directory;
+        job.max_failure_count = spec.max_failure_count;
+        job.progress_timeout = spec.progress_timeout;
+        job.uses_standbys = spec.uses_standbys;
+        job.started_groups.clear();
+        job.revision += 1;
+        self.record_event(id, JobEventKind::Updated);
+        Ok(())
     }
 
     pub(super) fn set_job_state(&mut self, job: JobId, state: JobState) {
-        if let Some(record) = self.tables.jobs.get_mut(job) {
-            record.state = state;
+        let record = self.get_job_mut(job);
+        record.state = state;
+        if !matches!(state, JobState::Suspending | JobState::Suspended) {
+            record.suspension_requester = None;
         }
         self.record_event(job, JobEventKind::StateChanged(state));
         if self.tables.jobs.suspensions.remove(&job).is_some() {
@@ -424,64 +365,34 @@ impl ControlState {
         }
     }
 
-    /// Takes the unfinished processes from their agents, which kill the workers. The worker of a
-    /// finished process may be writing its results, and would never be started again, so it stays.
+    /// Takes the workers from their agents, which kill them.
     pub(super) fn stop_job(&mut self, job: JobId, state: JobState) {
         self.set_job_state(job, state);
-        if let Some(record) = self.tables.jobs.get_mut(job) {
-            record.logged_commands.take_if(|_| record.verification.is_complete());
-        }
+        self.void_peer_checkpoints(job);
+        self.get_job_mut(job).slot_lenders = Table::default();
         for id in self.tables.jobs.list_remaining(job) {
-            if let Some(process) = self.tables.processes.get_mut(&id) {
-                process.stopped_incarnation = process.incarnation;
-                process.is_interrupted = false;
+            let Some(worker) = self.tables.workers.get_mut(&id) else { continue };
+            (worker.is_interrupted, worker.complete_checkpoint) = (false, None);
+            if worker.state != WorkerState::Failed {
+                self.unassign_worker(id, WorkerState::Stopped);
             }
-            self.requeue_process(id);
         }
     }
 
-    /// Covers what `stop_job` does not: children, and opens by hand while the job was stopped (R19).
+    /// Another program may resume the job, and could not read them (R19). That covers the checkpoints
+    /// of the replays behind a barrier that never opens.
     fn void_peer_checkpoints(&mut self, job: JobId) {
-        for id in self.list_handles(job) {
-            let process = self.tables.processes.get_mut(&id).expect("a listed process exists");
-            process.stopped_incarnation = process.incarnation;
-        }
-    }
-
-    /// The other processes have not stopped, so there is nothing to hold back.
-    pub(super) fn resume_suspending_job(&mut self, job: JobId) {
-        let states = [ProcessState::Failed, ProcessState::Suspended];
-        let mut stopped = self.list_processes_in(job, &states);
-        stopped.retain(|id| self.tables.processes[id].agent.is_none());
-        self.resume_job(job, stopped);
-    }
-
-    fn resume_job(&mut self, job: JobId, stopped_processes: Vec<ProcessId>) {
-        self.set_job_state(job, JobState::Running);
-        self.tables.jobs.get_mut(job).expect("a resumed job exists").resume_count += 1;
-        for id in stopped_processes {
-            if let Some(process) = self.tables.processes.get_mut(&id) {
-                process.failures.reset_weight();
-            }
-            self.requeue_process(id);
+        for id in self.list_logs_of_job(job) {
+            let log = self.get_log_mut(id);
+            log.stopped_incarnation = log.incarnation;
         }
     }
 
     fn cancel_job(&mut self, job: JobId) {
         self.set_job_state(job, JobState::Cancelled);
-        self.finish_handles_of_job(job);
+        self.get_job_mut(job).slot_lenders = Table::default();
         for id in self.tables.jobs.list_remaining(job) {
             self.finish_process(id);
-            self.retire_process(id, None);
-        }
-    }
-
-    /// Stops the job of process `id`, which has failed too often.
-    pub(super) fn fail_job(&mut self, id: ProcessId) {
-        let Some(job) = self.get_process(id).and_then(|process| process.job) else { return };
-        self.stop_job(job, JobState::Failed);
-        if let Some(process) = self.tables.processes.get_mut(&id) {
-            process.state = ProcessState::Failed;
         }
     }
 }

@@ -1,12 +1,15 @@
 //! The state machine of the control shard: servers, placement, spaces, processes, jobs and agents.
 //!
 //! Everything that depends on time (leases, repair delays, timeouts) or on policy (scheduling,
-//! blame, when a job fails) is decided by the leader and arrives here as a command.
+//! suspicion, when a job fails) is decided by the leader and arrives here as a command.
 //! Commands name the version, incarnation or epoch that they were
 //! decided for, so one that is overtaken by another has no effect.
 
 mod agents;
+mod assignments;
+mod barrier;
 mod branches;
+mod checkpoints;
 mod cluster;
 mod command;
 mod conversion;
@@ -15,82 +18,63 @@ mod exits;
 mod failures;
 mod feed;
 mod finished;
+mod finishes;
 mod groups;
-mod handles;
-mod hold_bypass;
-mod hold_slots;
-mod interim;
 mod invariants;
 mod jobs;
-mod late_exits;
+mod logs;
 mod machine;
+mod opens;
 mod processes;
 mod recoveries;
 mod reports;
-mod retained_handles;
+mod slot_loans;
 mod spaces;
-mod standby_handles;
 mod standbys;
-mod supervision;
 mod suspensions;
 pub mod table;
 #[cfg(test)]
 mod tests;
-mod verification;
+mod workers;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::{ControlResponse, FeedUpdate};
-use tuplelog_protocol::event::InterruptionCause;
-use tuplelog_protocol::format::AddedIn;
-use tuplelog_protocol::ids::{FeedVersion, GroupId, ProcessId, SpaceId};
+use tuplelog_protocol::ids::{FeedVersion, GroupId, ProcessId};
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{Refusal, Response};
-use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 
 use self::agents::Agents;
 pub use self::agents::{Agent, SlotKind};
+use self::assignments::AssignmentRecord;
+pub use self::checkpoints::CommitKind;
 pub use self::cluster::{Cluster, PlacementRecord, Server};
 pub use self::command::{
     ClusterCommand, ControlCommand, ControlEvent, ControlOutput, FailureAction, LeaseExpiry,
-    PlacementChange, ProcessPlacement, Relocation, SilenceCause,
+    PlacementChange, ProcessPlacement,
 };
 pub use self::exits::FailureHistory;
 pub use self::failures::FailureCount;
 use self::feed::Feed;
-use self::finished::FinishedTable;
+use self::finished::FinishedProcess;
 pub use self::groups::{GroupLookup, GroupScope};
 use self::jobs::Jobs;
+use self::logs::Log;
 pub use self::machine::{ControlEntry, ControlMachine, EntryOutcome, StateVersion, WorkingCopy};
 pub use self::processes::Process;
 use self::spaces::Spaces;
-pub use self::standby_handles::StandbyRecord;
-use self::table::Diff;
+use self::standbys::Standby;
+use self::table::{Diff, Table};
+use self::workers::Worker;
 
 /// The state of the control shard.
-#[derive(Clone, Debug, Serialize, Deserialize, Diff)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Diff)]
 pub struct ControlState {
     tables: Tables,
-    /// Every process of each space by name. It is derived from `tables`.
-    process_ids: BTreeMap<SpaceId, BTreeMap<Arc<str>, ProcessId>>,
-    /// The format of the command that is being applied, or else of the last one. See [`formats`].
-    format: u8,
     /// The time of the leader, during a command.
     #[serde(skip)]
     unix_time: Duration,
-}
-
-impl Default for ControlState {
-    fn default() -> Self {
-        Self {
-            tables: Tables::default(),
-            process_ids: BTreeMap::new(),
-            format: CONTROL_FORMAT_VERSION,
-            unix_time: Duration::ZERO,
-        }
-    }
 }
 
 /// What a snapshot holds.
@@ -99,31 +83,23 @@ struct Tables {
     cluster: Cluster,
     spaces: Spaces,
     last_process: ProcessId,
-    #[serde(with = "AddedIn::<4>")]
     last_group: GroupId,
-    /// The processes that have not finished, or whose worker has not yet exited.
-    processes: table::Table<ProcessId, Process>,
-    finished: FinishedTable,
+    /// The unfinished streams and external processes.
+    logs: Table<ProcessId, Log>,
+    /// The unfinished workers. The next two tables have the same keys.
+    workers: Table<ProcessId, Worker>,
+    assignments: Table<ProcessId, AssignmentRecord>,
+    standbys: Table<ProcessId, Standby>,
+    finished: Table<ProcessId, FinishedProcess>,
     jobs: Jobs,
     agents: Agents,
     feed: Feed,
-    /// Whether a command of format 4 or later has been applied. See [`formats`].
-    #[serde(with = "AddedIn::<4>")]
-    has_entered_format_4: bool,
-    /// The last rows of those in `finished` whose logs are kept. See [`retained_handles`].
-    #[serde(with = "AddedIn::<5>")]
-    retained_handles: table::Table<ProcessId, Process>,
 }
 
 impl ControlState {
     /// Returns the servers and the placement of the shards.
     pub fn cluster(&self) -> &Cluster {
         &self.tables.cluster
-    }
-
-    /// Returns a process, unless it has finished and is no longer assigned.
-    pub fn get_process(&self, process: ProcessId) -> Option<&Process> {
-        self.tables.processes.get(&process)
     }
 
     /// Returns the newest version of the control feed.
@@ -140,14 +116,8 @@ impl ControlState {
         use ControlCommand as Command;
         let response = match command {
             Command::Open(open, guard) => self.open_guarded_process(open, guard)?,
-            Command::Promote(promotion) => self.promote_standby(promotion)?,
-            Command::OpenForStandby { standby, space, name, token } => {
-                self.open_for_standby(standby, &space, &name, token)?
-            }
-            Command::ChangeStandbys { ended, started } => {
-                self.change_standbys(&ended, &started);
-                return Ok(Response::Done);
-            }
+            Command::OpenStream(open) => self.open_stream(open)?,
+            Command::Promote(promotion, silence) => self.promote_standby(promotion, silence)?,
             Command::ReportExit(report, action) => {
                 ControlResponse::Restart(self.report_exit(report, action))
             }
@@ -167,140 +137,76 @@ impl ControlState {
                 self.update_job(job, revision, spec)?;
                 ControlResponse::JobSpec(self.get_job_spec(job)?)
             }
-            Command::CreateSpace { name, version, .. }
-                if self.tables.spaces.may_have_deleted(&name, version) =>
-            {
-                ControlResponse::SpacesChanged(self.tables.spaces.get_version())
+            Command::CreateSpace { name, settings, version } => {
+                self.create_space(name, settings, version)?
             }
-            Command::CreateSpace { name, settings, .. } => {
-                let space = self.get_or_create_space(name, settings)?;
-                ControlResponse::Spaces(vec![self.tables.spaces.get(space)?.space.clone()])
-            }
-            Command::Cluster(command) => {
-                return respond_with_done(self.tables.cluster.apply(command));
-            }
-            Command::ReportRecovery { process, incarnation, progress } => {
-                return respond_with_done(self.report_recovery(process, incarnation, progress));
-            }
-            Command::CommitCheckpoint { process, manifest } => {
-                return respond_with_done(self.commit_checkpoint(process, manifest));
-            }
-            Command::CommitDeferredCheckpoint { process, manifest } => {
-                return respond_with_done(self.replace_checkpoint(process, manifest).map(drop));
-            }
-            Command::CommitFinalCheckpoint { process, manifest } => {
-                return respond_with_done(self.suspend_process(process, manifest));
-            }
-            Command::FormGroup(formation) => {
-                self.form_group(formation);
-                return Ok(Response::Done);
-            }
-            Command::EndHoldAtDeadline(job) => {
-                self.end_hold_at_deadline(job);
-                return Ok(Response::Done);
-            }
-            Command::FailBlockedReplay(child) => {
-                self.fail_blocked_replay(child);
-                return Ok(Response::Done);
-            }
-            Command::HoldSilentJob(job, cause) => {
-                self.hold_silent_job(job, cause);
-                return Ok(Response::Done);
-            }
-            Command::ReportSurvivor(process, incarnation) => {
-                self.report_survivor(process, incarnation);
-                return Ok(Response::Done);
-            }
-            Command::ExpireVerification(job) => {
-                self.expire_verification(job);
-                return Ok(Response::Done);
-            }
-            Command::Spawn { header, name, command } => {
-                self.check_opener(header.process)?;
-                self.spawn_process(header, &name, command)?;
-                self.record_ancestor_jobs(header.process);
-                return Ok(Response::Done);
-            }
-            Command::Finish { process, incarnation } => {
-                return respond_with_done(self.finish_for_worker(process, incarnation, Vec::new()));
-            }
-            Command::FinishAfterPolls { process, incarnation, missed_polls } => {
-                return respond_with_done(self.finish_for_worker(
-                    process,
-                    incarnation,
-                    missed_polls,
-                ));
-            }
-            Command::FinishAfterCloses { process, incarnation, closed_handles } => {
-                self.check_finish(process, incarnation)?;
-                self.check_closed_handles(process, &closed_handles)?;
-                return respond_with_done(self.finish_for_worker(process, incarnation, Vec::new()));
-            }
-            Command::RepeatFinish { standby, process } => {
-                return respond_with_done(
-                    self.update_standby_record(standby, |it| it.record_finish(process)),
-                );
-            }
-            Command::StoreStandbyRecord(standby, record) => {
-                return respond_with_done(self.update_standby_record(standby, |it| *it = record));
-            }
-            Command::UnguardedFinish { process, incarnation } => {
-                self.check_finishing_incarnation(process, incarnation)?;
-                self.release_handle(process);
-                self.finish_opened_process(process);
-                return Ok(Response::Done);
-            }
-            Command::SetSpaceLimits { space, limits } => {
-                return respond_with_done(self.tables.spaces.set_limits(space, limits));
-            }
-            Command::DeleteSpace { space } => {
-                self.release_handles_in(space);
-                return respond_with_done(self.delete_space(space));
-            }
-            Command::EndSuspension { job, revision } => {
-                self.end_suspension(job, revision);
-                return Ok(Response::Done);
-            }
-            Command::RegisterAgent(descriptor) => {
-                self.register_agent(descriptor);
-                return Ok(Response::Done);
-            }
-            Command::ChangeAgent { agent, change } => {
-                return respond_with_done(self.tables.agents.change_agent(agent, change));
-            }
-            Command::RestartProcess { process, epoch } => {
-                if self.get_assigned_agent(process, epoch).is_some() {
-                    self.record_interruption(process, InterruptionCause::Restart);
-                }
-                self.restart_process(process, epoch);
-                return Ok(Response::Done);
-            }
-            Command::HandleFailures { process, epoch, action } => {
-                self.handle_failures(process, epoch, action);
-                return Ok(Response::Done);
-            }
-            Command::AssignProcesses(placements, token) => {
-                placements.into_iter().for_each(|placement| self.place_process(placement, token));
-                return Ok(Response::Done);
-            }
-            Command::ObsoleteMoveProcesses(relocation) => {
-                self.move_processes(relocation);
-                return Ok(Response::Done);
-            }
-            Command::ObsoleteReleaseAgent(..) | Command::ObsoleteResetQuarantineCount(_) => {
-                return Ok(Response::Done);
-            }
-            Command::ExpireLeases(expiry) => {
-                self.expire_leases(expiry);
-                return Ok(Response::Done);
-            }
+            command => return self.execute_without_response(command).map(|()| Response::Done),
         };
         Ok(response.into())
     }
-}
 
-fn respond_with_done(result: Result<(), Refusal>) -> Result<Response, Refusal> {
-    result.map(|()| Response::Done)
+    fn execute_without_response(&mut self, command: ControlCommand) -> Result<(), Refusal> {
+        use ControlCommand as Command;
+        match command {
+            Command::ReportRecovery { process, incarnation, progress } => {
+                self.report_recovery(process, incarnation, progress)?;
+            }
+            Command::CommitCheckpoint { process, manifests, kind } => {
+                self.commit_checkpoint(process, &manifests, kind)?;
+            }
+            Command::CompleteCheckpoint(worker, checkpoint) => {
+                self.record_complete_checkpoint(worker, checkpoint)?;
+            }
+            Command::Spawn { header, name, command, stream_count } => {
+                self.spawn_worker(header, &name, command, stream_count)?;
+            }
+            Command::FormGroup(formation) => self.form_group(formation),
+            Command::Finish { process, incarnation } => self.apply_finish(process, incarnation)?,
+            Command::ForceFinish { process, incarnation } => {
+                self.force_finish(process, incarnation)?
+            }
+            Command::SkipVerification { process, incarnation } => {
+                self.skip_verification(process, incarnation)?;
+            }
+            Command::DeleteJob { job } => self.delete_job(job)?,
+            Command::EndSuspension { job, revision } => self.end_suspension(job, revision),
+            Command::SetSpaceLimits { space, limits } => {
+                self.tables.spaces.set_limits(space, limits)?
+            }
+            Command::DeleteSpace { space } => self.delete_space(space)?,
+            Command::DeleteIdleSpace { space } => {
+                self.check_space_is_idle(space)?;
+                self.delete_space(space)?;
+            }
+            Command::RegisterAgent(descriptor) => self.register_agent(descriptor),
+            Command::ChangeAgent { agent, change } => {
+                self.tables.agents.change_agent(agent, change)?
+            }
+            Command::ExpireLeases(expiry) => self.expire_leases(expiry),
+            Command::AssignProcesses(placements, token) => {
+                placements.into_iter().for_each(|placement| self.place_worker(placement, token));
+            }
+            Command::LendSlots(job) => self.lend_slots(job),
+            Command::ChangeStandbys { ended, started } => self.change_standbys(&ended, &started),
+            Command::HandleFailures { process, epoch, action } => {
+                self.handle_failures(process, epoch, action);
+            }
+            Command::RestartProcess { process, epoch } => {
+                self.restart_assignment(AssignmentId { process, epoch });
+            }
+            Command::Cluster(command) => self.tables.cluster.apply(command)?,
+            Command::Open(..)
+            | Command::OpenStream(_)
+            | Command::Promote(..)
+            | Command::ReportExit(..)
+            | Command::SubmitJob { .. }
+            | Command::ChangeJob { .. }
+            | Command::BranchJob(_)
+            | Command::UpdateJob { .. }
+            | Command::CreateSpace { .. } => unreachable!("{command:?} has a response"),
+        }
+        Ok(())
+    }
 }
 
 impl ControlState {
@@ -322,8 +228,7 @@ impl ControlState {
     fn estimate_memory_bytes(&self) -> u64 {
         const PROCESS_BYTES: usize = 900;
         const FINISHED_PROCESS_BYTES: usize = 180;
-        let Tables { processes, finished, retained_handles, .. } = &self.tables;
-        let row_count = processes.len() + retained_handles.len();
-        (row_count * PROCESS_BYTES + finished.len() * FINISHED_PROCESS_BYTES) as u64
+        let Tables { logs, finished, .. } = &self.tables;
+        (logs.len() * PROCESS_BYTES + finished.len() * FINISHED_PROCESS_BYTES) as u64
     }
 }

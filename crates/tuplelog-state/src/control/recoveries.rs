@@ -1,45 +1,17 @@
-//! What a recovery of a process starts from, and how far it has got: checkpoints, reports and accepted
-//! divergences.
+//! How far the recovery of a process has got, and the divergences that an operator has accepted.
 
-use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::RecoveryProgress;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId, Sequence};
-use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::message::Refusal;
 
-use super::{ControlState, Process};
-
-impl Process {
-    fn mark_live(&mut self) {
-        if self.state == ProcessState::Recovering {
-            self.state = ProcessState::Running;
-        }
-    }
-
-    /// A first incarnation reports nothing, and has the frontier 0.
-    fn get_reported_frontier(&self) -> Sequence {
-        match self.replay {
-            Some(RecoveryProgress::Replaying { frontier, .. }) => frontier,
-            _ => Sequence(0),
-        }
-    }
-}
+use super::ControlState;
+use super::logs::LogState;
 
 impl ControlState {
-    /// Applies to the processes of `job`, and to those that its workers have opened.
     pub(super) fn accept_divergence(&mut self, job: JobId) {
-        let mut handles = match self.format {
-            ..4 => unreachable!(),
-            4.. => self.list_handles(job),
-        };
-        handles.extend(self.iter_members(job).flat_map(|member| &member.retention.handles));
-        for id in handles {
-            let process = self.get_process_row_mut(id).expect("a listed process exists");
-            let replaced = process.accepted_incarnation.replace(process.incarnation);
-            let verification = self.get_verification_mut(job);
-            if !verification.is_complete() {
-                verification.replaced_acceptances.entry(id).or_insert(replaced);
-            }
+        for id in self.list_logs_of_job(job) {
+            let log = self.get_log_mut(id);
+            log.provisionally_accepted_incarnation = Some(log.incarnation);
         }
     }
 
@@ -47,123 +19,46 @@ impl ControlState {
         &mut self,
         id: ProcessId,
         incarnation: Incarnation,
-        mut progress: RecoveryProgress,
+        progress: RecoveryProgress,
     ) -> Result<(), Refusal> {
-        let format = self.format;
-        let process = self.get_incarnation(id, incarnation)?;
+        self.check_incarnation(id, incarnation)?;
+        let log = self.get_log_mut(id);
+        // A report that arrives after the end of its assignment says nothing about the exit, nor about
+        // the program that runs now.
+        let is_current = log.state != LogState::Closed;
+        let worker = log.worker.filter(|_| is_current);
         match progress {
+            RecoveryProgress::Cooperative => log.asking_incarnation = incarnation,
             RecoveryProgress::Live | RecoveryProgress::Verified => {
-                process.mark_live();
-                self.record_recovery(id);
-            }
-            RecoveryProgress::Waiting => {}
-            RecoveryProgress::Cooperative => process.asking_incarnation = incarnation,
-            RecoveryProgress::Replaying {
-                frontier,
-                restore_point,
-                restored,
-                trailing_miss_count,
-                ..
-            } => {
-                process.lineage.record_frontier(frontier, restore_point);
-                process.last_format_2_call.get_or_insert(frontier);
-                // A report that arrives after the exit says nothing about that exit.
-                let is_new = process.replay.replace(progress).is_none() && process.is_open();
-                if is_new && format >= 4 && process.failures.has_restored(restored) {
-                    process.lineage.remove_repeated_replay();
+                log.mark_live();
+                let Some(worker) = worker else { return Ok(()) };
+                self.record_recovery(worker);
+                if progress == RecoveryProgress::Verified {
+                    self.record_verification(worker, &[id]);
                 }
-                // A handle that only polls advances in every worker, wherever that crashes. The calls before
-                // a checkpoint are unknown, so they count as work.
-                let first_miss = Sequence(frontier.0.saturating_sub(trailing_miss_count)).next();
-                let has_only_missed = trailing_miss_count > 0
-                    && first_miss <= process.failures.frontier.next()
-                    && !process.failures.is_new_state(restored);
-                if is_new
-                    && process.failures.record_frontier(frontier, restored, format)
-                    && !has_only_missed
-                {
-                    self.credit_owner_with_progress(id);
+            }
+            RecoveryProgress::Replaying { frontier, restore_point, restored, .. } => {
+                log.lineage.record_frontier(frontier, restore_point);
+                log.last_format_2_call.get_or_insert(frontier);
+                log.last_format_7_call.get_or_insert(frontier);
+                if log.replay.replace(progress).is_some() || !is_current {
+                    return Ok(());
+                }
+                if restored.is_some() && restored == log.restored {
+                    log.lineage.remove_repeated_replay();
+                }
+                log.restored = log.restored.max(restored);
+                let Some(worker) = worker.map(|id| self.get_worker_mut(id)) else { return Ok(()) };
+                if worker.streams.len() == 1 {
+                    worker.failures.record_frontier(frontier, restored);
+                }
+                // Every program reproduces an empty history.
+                if frontier == Sequence(0) && restored.is_none() {
+                    let job = worker.job;
+                    self.exempt_from_job_barrier(job, &[id]);
                 }
             }
         }
-        // A repeated `finish` may follow the checkpoint, and never waits, so a hold cannot await a call.
-        if let RecoveryProgress::Replaying { restored, .. } = &mut progress
-            && self.tables.processes[&id].retention.finish_version.is_some()
-        {
-            *restored = None;
-        }
-        match self.format {
-            ..4 => unreachable!(),
-            4.. => self.advance_verification(id, progress),
-        }
         Ok(())
-    }
-
-    pub(super) fn commit_checkpoint(
-        &mut self,
-        id: ProcessId,
-        manifest: CheckpointManifest,
-    ) -> Result<(), Refusal> {
-        if self.replace_checkpoint(id, manifest)? && !self.is_expected_to_suspend(id) {
-            self.stop_awaiting_checkpoint(self.get_supervising_job(id), id);
-        }
-        Ok(())
-    }
-
-    /// A suspension keeps waiting for the exit of the worker, which may be closing its files.
-    pub(super) fn suspend_process(
-        &mut self,
-        id: ProcessId,
-        manifest: CheckpointManifest,
-    ) -> Result<(), Refusal> {
-        if self.replace_checkpoint(id, manifest)? && self.tables.processes[&id].is_open() {
-            self.end_standby(id);
-            let version = self.feed_version();
-            let process = self.get_unfinished(id)?;
-            process.retention.suspend_version = version;
-            (process.state, process.is_cooperative) = (ProcessState::Suspended, true);
-        }
-        Ok(())
-    }
-
-    /// Returns whether `manifest` is new. Shards trim up to a committed checkpoint, so it is never
-    /// replaced by an older one (R3).
-    pub(super) fn replace_checkpoint(
-        &mut self,
-        id: ProcessId,
-        manifest: CheckpointManifest,
-    ) -> Result<bool, Refusal> {
-        self.check_no_standby_is_promoted(id)?;
-        let mark = manifest.mark;
-        let process = self.get_incarnation(id, mark.id.incarnation)?;
-        if let Some(current) = process.checkpoint {
-            if current == manifest {
-                return Ok(false);
-            }
-            if mark.id <= current.mark.id || mark.sequence < current.mark.sequence {
-                return Err(Refusal::StaleSequence { current: current.mark.sequence });
-            }
-        }
-        process.checkpoint = Some(manifest);
-        // A restored checkpoint, or one of the replay, leaves calls of earlier incarnations in the log.
-        if mark.sequence >= process.get_reported_frontier() {
-            process.accepted_incarnation.take_if(|accepted| *accepted < mark.id.incarnation);
-        }
-        process.mark_live();
-        if process.failures.record_progress(mark.sequence) {
-            self.credit_owner_with_progress(id);
-        }
-        self.tables.feed.publish_checkpoint(id, mark);
-        self.record_commit(id);
-        Ok(true)
-    }
-
-    /// Refuses a checkpoint of process `id` if a standby has replaced the worker that opened it. Another
-    /// handle has then promoted that standby, and this one may still need the log (R22).
-    fn check_no_standby_is_promoted(&self, id: ProcessId) -> Result<(), Refusal> {
-        let opener = self.get_process(id).and_then(Process::get_opener);
-        let owner = opener.and_then(|opener| self.get_process(opener.process));
-        let is_promoted = owner.is_some_and(Process::has_promoted_worker);
-        if self.format >= 5 && is_promoted { self.check_opener(id) } else { Ok(()) }
     }
 }

@@ -1,6 +1,5 @@
 //! Read-only views of the state.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -17,7 +16,8 @@ use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::Space;
 
 use super::spaces::iterate_ids;
-use super::{Agent, ControlState, Process, SlotKind};
+use super::table::Table;
+use super::{Agent, ControlState, SlotKind};
 
 /// The most processes in one page. Each may carry 4 KiB of output.
 const PROCESS_PAGE_LENGTH: usize = 1024;
@@ -35,7 +35,7 @@ fn take_page<T: Serialize>(rows: impl Iterator<Item = T>) -> Vec<T> {
 
 impl ControlState {
     /// Returns the registered agents.
-    pub fn agents(&self) -> &BTreeMap<AgentId, Agent> {
+    pub fn agents(&self) -> &Table<AgentId, Agent> {
         &self.tables.agents.records
     }
 
@@ -57,10 +57,7 @@ impl ControlState {
     /// Iterates over the waiting processes of `job` for which `kind` is the last usable kind of slot.
     pub fn waiting_processes(&self, job: JobId, kind: SlotKind) -> impl Iterator<Item = ProcessId> {
         let range = (kind, job, ProcessId(0))..(kind, job.next(), ProcessId(0));
-        let is_held = self.get_held_revision(job).is_some();
-        (self.tables.agents.queue.range(range).map(|(.., process)| *process)).filter(move |id| {
-            !is_held || !self.tables.processes[id].has_exited_in_hold || self.has_awaited_logs(*id)
-        })
+        self.tables.agents.queue.range(range).map(|(.., process)| *process)
     }
 
     /// Returns everything that is assigned to `agent`.
@@ -68,8 +65,7 @@ impl ControlState {
         let assignments = agent.processes().filter_map(|id| self.build_assignment(id));
         let standbys = agent.standbys().filter_map(|id| self.build_standby_assignment(id));
         let assignments = assignments.chain(standbys).collect();
-        let finishing_workers = self.list_finishing_workers(agent.descriptor.id);
-        AssignmentList { version: agent.list_version, assignments, finishing_workers }
+        AssignmentList { version: agent.list_version, assignments }
     }
 
     /// Returns the current cluster map.
@@ -93,38 +89,28 @@ impl ControlState {
         })
     }
 
-    /// Iterates over the assigned and unfinished processes whose job has a `progress_timeout`, each
-    /// with its agent and that timeout.
+    /// Iterates over the assigned workers whose job has a `progress_timeout`, each with its agent and
+    /// that timeout. A worker that has marked every stream makes no further call, and is exempt.
     pub fn progress_timeouts(&self) -> impl Iterator<Item = (ProcessId, AgentId, Duration)> {
         let jobs = self.tables.jobs.records.values();
         let jobs = jobs.filter_map(|job| Some((&job.remaining, job.progress_timeout?)));
         jobs.flat_map(move |(processes, timeout)| {
             processes.iter().filter_map(move |&id| {
-                Some((id, self.get_process(id).filter(|row| !row.is_finished())?.agent?, timeout))
+                let process = self.get_process(id).filter(|process| !process.is_finishing())?;
+                Some((id, process.agent()?, timeout))
             })
         })
     }
 
-    /// Iterates over the processes of `job` that occupy a slot.
+    /// Iterates over the workers of `job` that occupy a slot.
     pub fn assigned_processes(&self, job: JobId) -> impl Iterator<Item = ProcessId> {
-        let processes = self.tables.jobs.get(job).into_iter().flat_map(|job| &job.remaining);
-        processes.copied().filter(|&id| self.get_process(id).is_some_and(|row| row.agent.is_some()))
+        let processes = self.tables.jobs.get(job).into_iter().flat_map(|job| job.remaining.iter());
+        processes.copied().filter(|id| self.tables.assignments.contains_key(id))
     }
 
     /// Returns the state of `job`, if it exists.
     pub fn get_job_state(&self, job: JobId) -> Option<JobState> {
         self.tables.jobs.get(job).ok().map(|job| job.state)
-    }
-
-    /// Returns the processes for whose checkpoints the suspension of `job` waits.
-    pub fn get_awaited_processes(&self, job: JobId) -> Option<&BTreeSet<ProcessId>> {
-        Some(&self.tables.jobs.suspensions.get(&job)?.awaited)
-    }
-
-    /// Iterates over the processes that have not finished.
-    pub fn unfinished_processes(&self) -> impl Iterator<Item = (ProcessId, &Process)> {
-        let processes = self.tables.processes.iter().map(|(id, process)| (*id, process));
-        processes.filter(|(_, process)| !process.is_finished())
     }
 
     /// Returns every space.
@@ -165,28 +151,27 @@ impl ControlState {
 
     pub(super) fn summarize_job(&self, id: JobId) -> Result<JobSummary, Refusal> {
         let job = self.tables.jobs.get(id)?;
-        let unverified = job.verification.iter_awaited().filter(|_| job.is_active());
-        let unverified = unverified.filter_map(|id| self.get_logged_process(id));
+        let unverified = self.collect_unverified_streams(id);
+        let format_name = |&id| {
+            let process = self.get_process(id).expect("an awaited stream is unfinished");
+            process.get_stream().format_name(&process.log.name)
+        };
         Ok(JobSummary {
             id,
             revision: job.revision,
             space: self.tables.spaces.get(job.space)?.space.name.clone(),
             state: job.state,
+            suspension_requester: job.suspension_requester,
             output_directory: job.output_directory.clone(),
             process_count: job.process_count,
-            finished_count: job.finished_count,
-            finishing_count: job.remaining.len() as u64 + job.finished_count - job.process_count,
-            has_blocked_open: false,
+            finished_count: job.process_count - job.remaining.len() as u64,
             pending_count: job.pending_count,
             restart_count: job.restart_count,
             event_count: job.events.count_events(),
-            unverified_count: unverified.clone().count() as u64,
-            unverified_names: (unverified.take(MAX_NAMED_PROCESS_COUNT))
-                .map(|process| process.name.to_string())
+            unverified_count: unverified.len() as u64,
+            unverified_names: (unverified.iter().take(MAX_NAMED_PROCESS_COUNT))
+                .map(format_name)
                 .collect(),
-            ancestor_jobs: job.ancestor_jobs.clone().map(Vec::from_iter),
-            deleted_child: job.deleted_child.clone(),
-            suspension_requester: None,
         })
     }
 
@@ -204,18 +189,14 @@ impl ControlState {
                     .ok_or_else(|| Refusal::NotFound(format!("no space is named {name:?}")))?;
                 &self.tables.spaces.get(space)?.process_ids
             }
-            &ProcessFilter::FurtherHandles(owner) => {
-                let finished = self.get_process(owner).map(|_| self.list_replayed_handles(owner));
-                let mut ids = Vec::from_iter(finished.into_iter().flatten().map(|(id, _)| id));
-                ids.extend(self.iter_further_handles(owner).map(|(id, _)| id));
+            &ProcessFilter::Streams(worker) => {
+                let mut ids = self.list_streams(worker);
                 ids.sort_unstable();
                 return Ok(self.summarize_page(ids.into_iter().filter(|&id| id > after)));
             }
-            ProcessFilter::Streams(id) => return Ok(self.summarize_page([*id].into_iter())),
             ProcessFilter::Unfinished => {
-                let rows = self.tables.processes.range((Bound::Excluded(after), Bound::Unbounded));
-                let unfinished = rows.filter(|(_, process)| !process.is_finished());
-                return Ok(self.summarize_page(unfinished.map(|(id, _)| *id)));
+                let rows = self.tables.logs.range((Bound::Excluded(after), Bound::Unbounded));
+                return Ok(self.summarize_page(rows.map(|(id, _)| *id)));
             }
         };
         Ok(self.summarize_page(iterate_ids(ids, after)))
@@ -229,41 +210,39 @@ impl ControlState {
 
     fn summarize_process(&self, id: ProcessId) -> Option<ProcessSummary> {
         let process = self.get_process(id)?;
-        let last_failure = process.failures.last_failure.as_deref();
-        let get_launch_group = |it: &Process| it.job.zip(it.launch.as_ref()?.get_group_index());
+        let (log, stream, worker) = (process.log, process.get_stream(), process.get_worker());
+        let failures = self.tables.workers.get(&id).map(|worker| &worker.failures);
         Some(ProcessSummary {
             id,
-            space: self.tables.spaces.get(process.space).ok()?.space.name.clone(),
-            name: process.name.to_string(),
-            job: process.job,
-            origin_job: process.groups.job,
-            owner: self.summarize_owner(id),
-            group_position: self.get_group_position(id),
-            launch_group: self.get_process(process.worker.unwrap_or(id)).and_then(get_launch_group),
-            state: process.state,
-            incarnation: process.incarnation,
-            agent: process.agent,
-            standby_agent: process.standby_agent,
-            epoch: process.epoch,
-            checkpoint: process.checkpoint,
+            space: self.tables.spaces.get(log.space).ok()?.space.name.clone(),
+            name: log.name.to_string(),
+            stream,
+            is_unverified: self.is_unverified(id),
+            job: log.job,
+            group_position: self.get_group_position(stream.worker),
+            launch_group: log.job.zip(worker.and_then(|worker| worker.launch.get_group_index())),
+            state: process.summarize_state(),
+            incarnation: log.incarnation,
+            agent: process.agent(),
+            standby_agent: process.get_standby().map(|(agent, _)| agent),
+            epoch: process.epoch(),
+            checkpoint: log.checkpoint,
             held_checkpoint: None,
-            replay: process.replay,
-            last_failure: last_failure.filter(|_| !process.is_finished()).cloned(),
+            replay: log.replay,
+            last_failure: failures.and_then(|failures| failures.last_failure.as_deref()).cloned(),
             activity: None,
-            is_unverified: false,
-            stream: tuplelog_protocol::job::StreamPosition::single(id),
         })
     }
 
     fn summarize_finished(&self, id: ProcessId) -> Option<ProcessSummary> {
-        let process = self.tables.finished.get(id)?;
+        let process = self.tables.finished.get(&id)?;
         Some(ProcessSummary {
             id,
             space: self.tables.spaces.get(process.space).ok()?.space.name.clone(),
             name: process.name.to_string(),
+            stream: process.stream,
+            is_unverified: false,
             job: process.job,
-            origin_job: None,
-            owner: self.summarize_owner(id),
             group_position: None,
             launch_group: None,
             state: ProcessState::Finished,
@@ -271,13 +250,11 @@ impl ControlState {
             agent: None,
             standby_agent: None,
             epoch: AssignmentEpoch::default(),
-            checkpoint: None,
+            checkpoint: process.checkpoint.as_deref().copied(),
             held_checkpoint: None,
             replay: None,
-            last_failure: process.late_failure.as_deref().cloned(),
+            last_failure: None,
             activity: None,
-            is_unverified: false,
-            stream: tuplelog_protocol::job::StreamPosition::single(id),
         })
     }
 }

@@ -1,38 +1,34 @@
 //! Spaces.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::control::SpaceTableVersion;
-use tuplelog_protocol::format::AddedIn;
+use tuplelog_protocol::control::{ControlResponse, SpaceTableVersion};
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
 use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::space::{Space, SpaceLimits, SpaceSettings};
 
 use super::ControlState;
+use super::table::{Diff, IdRanges, Table};
+use super::workers::WorkerState;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Diff)]
 pub(super) struct Spaces {
     pub(super) last_id: SpaceId,
-    pub(super) records: BTreeMap<SpaceId, SpaceRecord>,
-    pub(super) ids: BTreeMap<String, SpaceId>,
+    pub(super) records: Table<SpaceId, SpaceRecord>,
+    pub(super) ids: Table<String, SpaceId>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Diff)]
 pub(super) struct SpaceRecord {
     pub space: Space,
-    pub process_ids: RangeSet<u64>,
+    pub process_ids: IdRanges,
     /// False for a space that format 1 or 2 created.
-    #[serde(with = "AddedIn::<3>")]
     pub is_of_format_3: bool,
     /// Whether it is the target of a branch that has no job yet. Nothing else may use it until then.
-    #[serde(with = "AddedIn::<4>")]
     pub is_reserved: bool,
-    /// For each name of a group that has formed outside a job, or that belongs to the space, the newest
-    /// process at that time.
-    #[serde(with = "AddedIn::<5>")]
-    pub formed_groups: BTreeMap<String, ProcessId>,
+    /// Every process, by name and stream index.
+    pub names: Table<(Arc<str>, u32), ProcessId>,
 }
 
 impl Spaces {
@@ -93,10 +89,7 @@ fn choose_tag_spread(tuple_shard_count: u32) -> u32 {
 }
 
 /// Iterates over the ids in `ranges` that are higher than `after`.
-pub(super) fn iterate_ids(
-    ranges: &RangeSet<u64>,
-    after: ProcessId,
-) -> impl Iterator<Item = ProcessId> {
+pub(super) fn iterate_ids(ranges: &IdRanges, after: ProcessId) -> impl Iterator<Item = ProcessId> {
     let first = after.0.saturating_add(1);
     ranges.iter().flat_map(move |range| range.start.max(first)..range.end).map(ProcessId)
 }
@@ -123,19 +116,44 @@ impl ControlState {
             chunk_shard_count: cluster_settings.chunk_shard_count,
             tag_spread: choose_tag_spread(cluster_settings.tuple_shard_count),
             settings,
-            ignores_vector_order: self.format >= 4,
-            has_atomic_long_batches: self.format >= 5,
+            ignores_vector_order: true,
+            has_atomic_long_batches: true,
         };
-        let process_ids = RangeSet::new();
+        let process_ids = IdRanges::default();
         let record = SpaceRecord {
             space,
             process_ids,
             is_of_format_3: true,
             is_reserved: false,
-            formed_groups: BTreeMap::new(),
+            names: Table::default(),
         };
         spaces.records.insert(id, record);
         Ok(id)
+    }
+
+    pub(super) fn create_space(
+        &mut self,
+        name: String,
+        settings: SpaceSettings,
+        version: SpaceTableVersion,
+    ) -> Result<ControlResponse, Refusal> {
+        if self.tables.spaces.may_have_deleted(&name, version) {
+            return Ok(ControlResponse::SpacesChanged(self.tables.spaces.get_version()));
+        }
+        let space = self.get_or_create_space(name, settings)?;
+        Ok(ControlResponse::Spaces(vec![self.tables.spaces.records[&space].space.clone()]))
+    }
+
+    /// Refuses the deletion of a space with a job that has not ended.
+    pub(super) fn check_space_is_idle(&self, space: SpaceId) -> Result<(), Refusal> {
+        let mut jobs = self.tables.jobs.records.iter();
+        match jobs.find(|(_, job)| job.space == space && !job.has_ended()) {
+            Some((job, _)) => Err(Refusal::Invalid(format!(
+                "job {job} in space {:?} is running or can be resumed; cancel it, or pass --force",
+                self.tables.spaces.records[&space].space.name
+            ))),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn delete_space(&mut self, space: SpaceId) -> Result<(), Refusal> {
@@ -145,24 +163,19 @@ impl ControlState {
             return if was_deleted { Ok(()) } else { Err(build_not_found(space)) };
         };
         spaces.ids.remove(&record.space.name);
-        if self.format >= 7 {
-            self.transfer_jobs_to_ancestors(&record.space);
-        }
-        let mut unfinished = Vec::new();
         for id in iterate_ids(&record.process_ids, ProcessId(0)) {
-            self.unassign_process(id);
-            if self.tables.processes.remove(&id).is_some_and(|process| !process.is_finished()) {
-                unfinished.push(id);
+            if self.tables.workers.contains_key(&id) {
+                self.unassign_worker(id, WorkerState::Stopped);
+                self.tables.workers.remove(&id);
             }
         }
-        self.tables.finished.remove_space(space);
-        self.process_ids.remove(&space);
+        for id in iterate_ids(&record.process_ids, ProcessId(0)) {
+            self.tables.logs.remove(&id);
+            self.tables.finished.remove(&id);
+        }
         self.tables.jobs.delete_jobs_of(space);
         self.tables.cluster.advance_map_version();
-        self.tables.feed.publish_deletion(
-            space,
-            &unfinished.into_iter().map(super::feed::get_id_range).collect(),
-        );
+        self.tables.feed.publish_deletion(space, &record.process_ids);
         Ok(())
     }
 }

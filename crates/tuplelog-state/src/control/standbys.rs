@@ -1,57 +1,46 @@
-//! Standbys: second assignments, whose workers replay without a fence until they are promoted.
+//! Standbys: second executions of workers, which replay without a fence until they are promoted.
 //!
 //! A standby has an epoch of its own, and ends whenever the assignment or the incarnation of its
-//! process changes, or the process finishes. So a standby that still exists proves that none of these
-//! has happened since it started (R22).
+//! worker changes, or the worker calls `finish` or `suspend`. So a standby that still exists proves that
+//! none of these has happened since it started (R22).
 
-use tuplelog_protocol::control::{ControlResponse, FinishState, Promotion, Takeover};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tuplelog_protocol::control::{ControlResponse, Promotion};
 use tuplelog_protocol::event::InterruptionCause;
-use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId};
-use tuplelog_protocol::inspect::ProcessState;
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{Assignment, AssignmentId};
 use tuplelog_protocol::message::Refusal;
 
-use super::{Agent, ControlState, Process, ProcessPlacement};
+use super::{Agent, ControlState, ProcessPlacement, SlotKind};
 
-impl Process {
-    /// Returns the agent and the epoch of the standby, if the process has one.
-    pub fn get_standby(&self) -> Option<(AgentId, AssignmentEpoch)> {
-        Some((self.standby_agent?, self.standby_epoch))
-    }
-
-    /// Returns whether its current worker is a promoted standby.
-    pub fn has_promoted_worker(&self) -> bool {
-        // The start of the next standby changes `standby_epoch`.
-        self.agent.is_some()
-            && (self.epoch == self.standby_epoch
-                || self.retention.standby_handles.has_epoch(self.epoch))
-    }
-
-    /// Returns the lowest epoch that no assignment or standby has had.
-    pub(super) fn get_next_epoch(&self) -> AssignmentEpoch {
-        self.epoch.max(self.standby_epoch).next()
-    }
+/// Where the standby of a worker runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Standby {
+    pub agent: AgentId,
+    pub epoch: AssignmentEpoch,
 }
 
 impl ControlState {
-    /// Returns whether process `id` is open under an assignment, in a job that uses standbys. Exactly
-    /// the workers of such processes send heartbeats.
+    /// Returns whether process `id` is the only stream of a worker, and open, in a job that uses
+    /// standbys. Exactly the workers of such processes send heartbeats.
     pub fn is_eligible_for_standby(&self, id: ProcessId) -> bool {
-        self.get_process(id).is_some_and(|process| {
-            process.is_open()
-                && process.agent.is_some()
-                && self.get_job_of(process).is_some_and(|job| job.uses_standbys)
+        self.tables.workers.get(&id).is_some_and(|worker| {
+            self.tables.jobs.records[&worker.job].uses_standbys
+                && self.count_declared_streams(worker) == 1
+                && self.get_process(id).is_some_and(|process| process.is_open())
         })
     }
 
     /// Returns the agent of `standby`, unless that has ended or been promoted.
     pub fn get_standby_agent(&self, standby: AssignmentId) -> Option<AgentId> {
-        let (agent, epoch) = self.get_process(standby.process)?.get_standby()?;
-        (epoch == standby.epoch).then_some(agent)
+        let record = self.tables.standbys.get(&standby.process)?;
+        (record.epoch == standby.epoch).then_some(record.agent)
     }
 
     pub(super) fn build_standby_assignment(&self, id: ProcessId) -> Option<Assignment> {
-        let (_, epoch) = self.get_process(id)?.get_standby()?;
+        let epoch = self.tables.standbys.get(&id)?.epoch;
         Some(Assignment { epoch, is_standby: true, ..self.build_next_assignment(id)? })
     }
 
@@ -68,130 +57,57 @@ impl ControlState {
         let ProcessPlacement { process: id, epoch, agent, assignment_bytes, .. } = placement;
         if self.is_eligible_for_standby(id)
             && self.agents().get(&agent).is_some_and(Agent::has_free_slot)
-            && let Some(process) = self.tables.processes.get_mut(&id)
-            && process.standby_agent.is_none()
-            && process.agent != Some(agent)
-            && process.get_next_epoch() == epoch
+            && !self.tables.standbys.contains_key(&id)
+            && self.tables.assignments[&id].agent != agent
+            && self.tables.workers[&id].last_epoch.next() == epoch
         {
-            (process.standby_agent, process.standby_epoch) = (Some(agent), epoch);
+            let epoch = self.allocate_epoch(id);
+            self.tables.standbys.insert(id, Standby { agent, epoch });
             self.tables.agents.add_standby(agent, id, assignment_bytes);
         }
     }
 
-    /// Takes the standby of process `id`, if it has one, from its agent, which kills the worker.
+    /// Takes the standby of the worker `id`, if it has one, from its agent, which kills it.
     pub(super) fn end_standby(&mut self, id: ProcessId) {
-        let process = self.tables.processes.get_mut(&id);
-        if let Some(agent) = process.and_then(|process| process.standby_agent.take()) {
-            self.tables.agents.remove_process(agent, id);
+        if let Some(standby) = self.tables.standbys.remove(&id) {
+            self.tables.agents.remove_process(standby.agent, id);
         }
     }
 
-    /// Refuses a standby that has ended, or that was promoted and then replaced.
-    pub(super) fn check_standby(&self, standby: AssignmentId) -> Result<(), Refusal> {
-        let process = self.get_process(standby.process).ok_or(Refusal::Finished)?;
-        let is_promoted = process.epoch == standby.epoch && process.agent.is_some();
-        if is_promoted || self.get_standby_agent(standby).is_some() {
-            Ok(())
-        } else {
-            Err(Refusal::Fenced { current: process.incarnation })
-        }
-    }
-
-    /// Describes the process `name` in `space` to the worker of `standby`, until that is promoted.
-    pub fn describe_for_standby(
-        &self,
-        standby: AssignmentId,
-        space: &str,
-        name: &str,
-    ) -> Result<ControlResponse, Refusal> {
-        self.check_standby(standby)?;
-        if self.get_standby_agent(standby).is_none() {
+    /// Describes its process to `standby`, until that is promoted.
+    pub fn describe_standby(&self, standby: AssignmentId) -> Result<ControlResponse, Refusal> {
+        let log = self.tables.logs.get(&standby.process).ok_or(Refusal::Finished)?;
+        if self.get_assignment(standby).is_some() {
             return Ok(ControlResponse::Promoted);
         }
-        match self.find_process_id(space, name) {
-            Some(id) => {
-                self.get_replayable_process(id, standby)?;
-                let mut opened = self.describe_process_id(id)?;
-                // A hold learns only from the `finish` that the log was checked.
-                if opened.finish_state == FinishState::Retained
-                    && self.is_finish_awaited(id, opened.job)
-                {
-                    opened.finish_state = FinishState::Reopened;
-                }
-                Ok(ControlResponse::Opened(opened))
-            }
-            None => Ok(ControlResponse::IncarnationChanged(Incarnation(0))),
-        }
-    }
-
-    fn is_finish_awaited(&self, id: ProcessId, job: Option<JobId>) -> bool {
-        let job = job.and_then(|job| self.tables.jobs.records.get(&job));
-        job.is_some_and(|job| job.verification.iter_awaited().any(|awaited| awaited == id))
-    }
-
-    fn get_replayable_process(
-        &self,
-        id: ProcessId,
-        standby: AssignmentId,
-    ) -> Result<&Process, Refusal> {
-        let is_open_to_standby = |process: &&Process| {
-            !process.is_finished()
-                && (process.retention.finish_version.is_none()
-                    || process.worker.or(process.abandoning_worker) == Some(standby.process))
-        };
-        let process = self.get_process(id).filter(is_open_to_standby);
-        process.or_else(|| self.get_reopenable_handle(id, standby)).ok_or(Refusal::Finished)
+        self.get_standby_agent(standby).ok_or_else(|| log.build_fenced_refusal())?;
+        self.describe_process_id(standby.process).map(ControlResponse::Opened)
     }
 
     /// Checks every condition before it changes anything (R22). The response has the durable
     /// checkpoint and the row of this shard at the time of the commit (R23).
     pub(super) fn promote_standby(
         &mut self,
-        Promotion { standby, takeover }: Promotion,
+        Promotion { standby, incarnation, token, position }: Promotion,
+        silence: Duration,
     ) -> Result<ControlResponse, Refusal> {
-        self.check_standby(standby)?;
-        let Some(Takeover { process: id, incarnation, token, position }) = takeover else {
-            if self.get_standby_agent(standby).is_some() {
-                self.stop_awaiting_standby_logs(standby.process, None);
-            }
-            self.transfer_assignment(standby);
-            return Ok(ControlResponse::Promoted);
-        };
-        let process = self.get_replayable_process(id, standby)?;
-        if process.open_token != Some(token) {
+        let id = standby.process;
+        let log = self.tables.logs.get(&id).ok_or(Refusal::Finished)?;
+        let is_retry = self.get_assignment(standby).is_some() && log.open_token == Some(token);
+        if !is_retry {
             let is_trimmed =
-                process.checkpoint.is_some_and(|manifest| manifest.mark.sequence > position);
-            if process.incarnation.next() != incarnation || is_trimmed {
-                return Err(Refusal::Fenced { current: process.incarnation });
-            }
-            self.restore_retained_handle(id);
-            if self.get_standby_agent(standby).is_some() {
-                self.stop_awaiting_standby_logs(standby.process, Some(id));
-            }
-            self.transfer_assignment(standby);
-            if id != standby.process {
-                self.unassign_process(id);
-            }
-            self.start_incarnation(id, token)?;
-            if self.format >= 4 && self.tables.processes[&id].worker.is_some() {
-                self.set_worker(id, Some(standby.process), Some(standby.epoch));
-            }
+                log.checkpoint.is_some_and(|manifest| manifest.mark.sequence > position);
+            let agent = (self.get_standby_agent(standby))
+                .filter(|_| log.incarnation.next() == incarnation && !is_trimmed)
+                .ok_or_else(|| log.build_fenced_refusal())?;
+            let assignment_bytes = self.agents()[&agent].standbys[&id];
+            let placement_token = self.tables.assignments[&id].placement_token;
+            self.record_silent_interruption(id, InterruptionCause::Promotion, silence);
+            self.get_worker_mut(id).slot_kind = SlotKind::Spare;
+            self.assign_worker(id, agent, standby.epoch, placement_token, assignment_bytes);
+            self.start_incarnation(id);
+            self.get_log_mut(id).open(token);
         }
         self.describe_process_id(id).map(ControlResponse::Opened)
-    }
-
-    fn transfer_assignment(&mut self, standby: AssignmentId) {
-        let Some(agent) = self.get_standby_agent(standby) else { return };
-        let id = standby.process;
-        let assignment_bytes = self.agents()[&agent].standbys[&id];
-        self.record_interruption(id, InterruptionCause::Promotion);
-        self.pin_retained_handles(id);
-        self.unassign_process(id);
-        let process = self.tables.processes.get_mut(&id).expect("a standby has a process");
-        assert!(standby.epoch > process.epoch, "a new assignment ends the standby");
-        (process.agent, process.epoch) = (Some(agent), standby.epoch);
-        process.state = ProcessState::Starting;
-        process.is_displaced = true;
-        self.tables.agents.add_process(agent, id, assignment_bytes);
     }
 }

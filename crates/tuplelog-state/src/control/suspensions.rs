@@ -1,190 +1,126 @@
 //! The wait for checkpoints before a job is suspended, or fails.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
-use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::JobState;
 
 use super::ControlState;
-use super::jobs::{Job, Suspension};
+use super::logs::LogState;
+use super::table::{Diff, Set};
+use super::workers::WorkerState;
+
+/// The progress of a job in the state `Suspending`.
+#[derive(Clone, Debug, Serialize, Deserialize, Diff)]
+pub(super) struct Suspension {
+    pub timeout: Duration,
+    /// The workers and external processes that have not committed a checkpoint since the suspension began.
+    pub awaited: Set<ProcessId>,
+}
 
 impl ControlState {
     pub(super) fn begin_suspension(&mut self, job: JobId, timeout: Duration) {
-        let mut awaited = self.tables.jobs.list_remaining(job);
-        let handles = self.unfinished_processes().map(|(id, _)| id);
-        awaited.extend(handles.filter(|&id| self.get_supervising_job(id) == Some(job)));
         // A job that fails needs only the flushes of its survivors.
-        let awaits_restarts =
-            self.format >= 4 && self.list_processes_in(job, &[ProcessState::Failed]).is_empty();
-        awaited.retain(|id| {
-            let process = &self.tables.processes[id];
-            let is_restarting = process.incarnation > Incarnation(0) && self.will_run(job, *id);
-            process.is_open() || (awaits_restarts && is_restarting)
-        });
-        // Until the verification has ended, no process has saved a checkpoint or extended its log.
-        let Job { verification, format_3_hold, .. } = &self.tables.jobs.records[&job];
-        let is_unchanged =
-            !verification.is_complete() && (verification.is_after_resume || !awaits_restarts);
-        if awaited.is_empty() || is_unchanged || !format_3_hold.is_empty() {
-            awaited = self.list_unstoppable_handles(job);
-        }
-        if awaited.is_empty() {
+        let awaits_restarts = !self.is_failing(job);
+        let is_awaited = |id: &ProcessId| {
+            let log = &self.tables.logs[id];
+            let state = self.tables.workers.get(id).map(|worker| worker.state);
+            let is_restarting = log.incarnation > Incarnation(0)
+                && matches!(state, Some(WorkerState::Queued | WorkerState::Assigned));
+            matches!(log.state, LogState::Recovering | LogState::Live | LogState::Marked)
+                || (awaits_restarts && is_restarting)
+        };
+        let remaining = self.tables.jobs.records[&job].remaining.iter().copied();
+        let awaited: Set<_> = remaining.filter(is_awaited).collect();
+        // Until the barrier opens, no worker has saved a checkpoint or extended its log.
+        if awaited.is_empty() || self.is_job_barrier_closed(job) {
             return self.complete_suspension(job);
         }
         self.set_job_state(job, JobState::Suspending);
-        let suspension = Suspension { timeout, awaited: awaited.into_iter().collect() };
-        self.tables.jobs.suspensions.insert(job, suspension);
+        self.tables.jobs.suspensions.insert(job, Suspension { timeout, awaited });
         self.tables.cluster.advance_map_version();
-    }
-
-    /// Returns whether a suspension waits for the `suspend` of process `id`, and for no other checkpoint.
-    pub(super) fn is_expected_to_suspend(&self, id: ProcessId) -> bool {
-        let process = &self.tables.processes[&id];
-        match self.format {
-            ..7 => process.has_asked_for_suspension(),
-            7.. => process.asking_incarnation > Incarnation(0),
-        }
-    }
-
-    /// Stops expecting a `suspend` of the processes that `job` awaits and that have not asked
-    /// `is_suspend_requested` since its resume. Their program may have changed.
-    fn reset_asking_incarnations(&mut self, job: JobId) {
-        for id in self.get_awaited_processes(job).cloned().unwrap_or_default() {
-            if let Some(process) = self.tables.processes.get_mut(&id)
-                && !process.has_asked_for_suspension()
-            {
-                process.asking_incarnation = Incarnation(0);
-            }
-        }
     }
 
     /// Shortens the suspension of `job`, if that has a longer timeout.
     pub(super) fn lower_suspension_timeout(&mut self, job: JobId, timeout: Duration) {
-        let suspension = self.tables.jobs.suspensions.entry(job);
-        suspension.and_modify(|it| it.timeout = it.timeout.min(timeout));
-    }
-
-    /// Makes a suspension wait for process `id`, which a worker has opened since it began.
-    pub(super) fn await_checkpoint(&mut self, id: ProcessId) {
-        if let Some(job) = self.get_supervising_job(id) {
-            self.tables.jobs.suspensions.entry(job).and_modify(|it| _ = it.awaited.insert(id));
+        if let Some(suspension) = self.tables.jobs.suspensions.get_mut(&job) {
+            suspension.timeout = suspension.timeout.min(timeout);
         }
     }
 
-    pub(super) fn stop_awaiting_checkpoint(&mut self, job: Option<JobId>, process: ProcessId) {
-        let Some(job) = job else { return };
+    pub(super) fn stop_awaiting_checkpoint(&mut self, job: JobId, process: ProcessId) {
         let Some(suspension) = self.tables.jobs.suspensions.get_mut(&job) else { return };
         suspension.awaited.remove(&process);
-        if !suspension.awaited.is_empty() {
-            return;
+        if suspension.awaited.is_empty() {
+            self.complete_suspension(job);
         }
-        let handles = self.list_unstoppable_handles(job);
-        if handles.is_empty() {
-            return self.complete_suspension(job);
-        }
-        self.tables.jobs.suspensions.entry(job).and_modify(|it| it.awaited.extend(handles));
     }
 
-    /// Lists the handles that must finish before `job` is suspended. A job that fails waits for none.
-    pub fn list_unstoppable_handles(&self, job: JobId) -> Vec<ProcessId> {
-        if self.format < 5 || !self.list_processes_in(job, &[ProcessState::Failed]).is_empty() {
-            return Vec::new();
-        }
-        let is_unstoppable = |&id: &ProcessId| {
-            self.is_handle_of_finished_owner(id) && self.get_supervising_job(id) == Some(job)
-        };
-        self.unfinished_processes().map(|(id, _)| id).filter(is_unstoppable).collect()
-    }
-
-    /// Returns whether the worker of process `id` has called `suspend`, and its job is suspending.
+    /// Returns whether the worker `id` has called `suspend`, and its job is suspending.
     pub(super) fn is_stopping(&self, id: ProcessId) -> bool {
-        let job = self.tables.processes[&id].job;
-        job.is_some_and(|job| self.tables.jobs.suspensions.contains_key(&job))
-            && self.has_suspended(id)
+        self.tables.jobs.suspensions.contains_key(&self.tables.workers[&id].job)
+            && self.tables.logs[&id].state == LogState::Suspended
     }
 
-    /// Ends the assignment of a process for the rest of a suspension, if it has called `suspend`.
+    /// Ends the assignment of a worker for the rest of a suspension, if it has called `suspend`.
     /// Returns whether it did.
-    pub(super) fn stop_suspended_process(&mut self, id: ProcessId) -> bool {
-        let is_stopped = self.is_stopping(id);
-        if is_stopped {
-            let process = self.tables.processes.get_mut(&id).expect("a stopping process exists");
-            process.state = ProcessState::Suspended;
-            let job = process.job;
-            self.unassign_process(id);
-            self.stop_awaiting_verification(id);
-            self.stop_awaiting_checkpoint(job, id);
-            job.into_iter().for_each(|job| self.stop_awaiting_handles_of(job, id));
+    pub(super) fn stop_suspended_worker(&mut self, id: ProcessId) -> bool {
+        let is_stopping = self.is_stopping(id);
+        if is_stopping {
+            self.unassign_worker(id, WorkerState::Suspended);
+            self.stop_awaiting_checkpoint(self.tables.workers[&id].job, id);
         }
-        is_stopped
-    }
-
-    /// Ends the wait for the further handles of `owner`, which gets no other worker in this suspension.
-    pub(super) fn stop_awaiting_handles_of(&mut self, job: JobId, owner: ProcessId) {
-        let awaited = self.get_awaited_processes(job).into_iter().flatten().copied();
-        let is_handle = |id: &ProcessId| {
-            self.get_process(*id).is_some_and(|it| it.job != Some(job) && it.worker == Some(owner))
-        };
-        for id in Vec::from_iter(awaited.filter(is_handle)) {
-            self.stop_awaiting_checkpoint(Some(job), id);
-        }
+        is_stopping
     }
 
     pub(super) fn end_suspension(&mut self, job: JobId, revision: u64) {
-        let is_due = |job: &Job| job.state == JobState::Suspending && job.revision == revision;
-        if !self.tables.jobs.get(job).is_ok_and(is_due) {
+        let Some(suspension) = self.tables.jobs.suspensions.get(&job).cloned() else { return };
+        if self.tables.jobs.records[&job].revision != revision {
             return;
         }
-        if self.list_unstoppable_handles(job).is_empty() {
-            let suspension = self.tables.jobs.suspensions.get(&job);
-            if self.format >= 7 && suspension.is_some_and(|it| !it.timeout.is_zero()) {
-                self.reset_asking_incarnations(job);
+        // A program that has not asked `is_suspend_requested` since its resume may have changed, so the
+        // next suspension expects no `suspend` of it.
+        for &id in suspension.awaited.iter().filter(|_| !suspension.timeout.is_zero()) {
+            let log = self.get_log_mut(id);
+            if !log.has_asked_for_suspension() {
+                log.asking_incarnation = Incarnation(0);
             }
-            return self.complete_suspension(job);
         }
-        // Stopping such a handle would lose its work, so the job runs on.
-        self.resume_suspending_job(job);
-        self.tables.jobs.get_mut(job).expect("the job is due").revision += 1;
+        self.complete_suspension(job);
+    }
+
+    fn is_failing(&self, job: JobId) -> bool {
+        !self.list_workers_in(job, &[WorkerState::Failed]).is_empty()
     }
 
     fn complete_suspension(&mut self, job: JobId) {
-        match self.list_processes_in(job, &[ProcessState::Failed]).first() {
-            Some(&id) => self.fail_job(id),
-            None => self.stop_job(job, JobState::Suspended),
-        }
+        let state = if self.is_failing(job) { JobState::Failed } else { JobState::Suspended };
+        self.stop_job(job, state);
     }
 
-    pub(super) fn list_processes_in(&self, job: JobId, states: &[ProcessState]) -> Vec<ProcessId> {
-        let mut processes = self.tables.jobs.list_remaining(job);
-        processes.retain(|&id| self.get_process(id).is_some_and(|row| states.contains(&row.state)));
-        processes
+    /// Returns the processes for whose checkpoints the suspension of `job` waits.
+    pub fn get_awaited_processes(&self, job: JobId) -> Option<&Set<ProcessId>> {
+        Some(&self.tables.jobs.suspensions.get(&job)?.awaited)
     }
 
     /// Returns the processes that `job` still waits for, if it fails when its suspension ends.
-    pub fn get_awaited_survivors(&self, job: JobId) -> Option<&BTreeSet<ProcessId>> {
-        let suspension = self.tables.jobs.suspensions.get(&job)?;
-        (!self.list_processes_in(job, &[ProcessState::Failed]).is_empty())
-            .then_some(&suspension.awaited)
+    pub fn get_awaited_survivors(&self, job: JobId) -> Option<&Set<ProcessId>> {
+        self.get_awaited_processes(job).filter(|_| self.is_failing(job))
     }
 
-    /// Stops process `id`, which has failed too often, and suspends the others. A resumed job uses no
-    /// peer checkpoint, so they flush theirs first (R19).
+    /// Stops the failed worker `id`, and suspends the others. A resumed job uses no peer checkpoint, so
+    /// they flush theirs first (R19).
     pub(super) fn suspend_failing_job(&mut self, id: ProcessId, timeout: Duration) {
-        let Some(job) = self.get_process(id).and_then(|process| process.job) else { return };
-        self.unassign_process(id);
-        if let Some(process) = self.tables.processes.get_mut(&id) {
-            process.state = ProcessState::Failed;
-        }
+        let job = self.tables.workers[&id].job;
+        assert!(self.tables.jobs.records[&job].is_active(), "job {job} fails while it is stopped");
+        self.unassign_worker(id, WorkerState::Failed);
         if self.tables.jobs.suspensions.contains_key(&job) {
-            self.stop_awaiting_handles_of(job, id);
-            return self.stop_awaiting_checkpoint(Some(job), id);
+            return self.stop_awaiting_checkpoint(job, id);
         }
         self.begin_suspension(job, timeout);
         // Workers tell suspensions apart by the revision.
-        if let Some(record) = self.tables.jobs.get_mut(job).filter(|record| record.is_active()) {
-            record.revision += 1;
-        }
+        let record = self.get_job_mut(job);
+        record.revision += u64::from(record.is_active());
     }
 }

@@ -148,16 +148,12 @@ fn answer_open(open: Open) -> ControlResponse {
         job: Some(JobId(1)),
         job_revision: 0,
         resume_count: None,
-        is_held: false,
-        finish_state: tuplelog_protocol::control::FinishState::Unfinished,
-        missed_polls: None,
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
         memberships: None,
         group_origin: Default::default(),
         uses_standbys: false,
         lease: Duration::from_secs(10),
-        void_replay_incarnation: Default::default(),
         min_peer_checkpoint: Default::default(),
         lineage: Default::default(),
         checkpoint: None,
@@ -166,5 +162,7 @@ fn answer_open(open: Open) -> ControlResponse {
         stream: tuplelog_protocol::job::StreamPosition::single(tuplelog_protocol::ids::ProcessId(
             1,
         )),
+        complete_checkpoint: None,
+        last_format_7_call: Some(tuplelog_protocol::ids::Sequence(0)),
     })
 }

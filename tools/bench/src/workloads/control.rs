@@ -18,11 +18,10 @@ use tokio::time::{sleep, timeout};
 use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, Open, OpenGuard};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, OpenStream};
 use tuplelog_protocol::ids::{AgentId, CheckpointId, Digest, JobId, Sequence};
 use tuplelog_protocol::job::{AgentDescriptor, Assignment, Launch, ProcessGroup};
 use tuplelog_protocol::message::ServerRequest;
-use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer};
 
 use crate::driver::Bench;
@@ -231,19 +230,13 @@ async fn run_process(
     assignment: Assignment,
     seen: Arc<Observations>,
 ) -> Result<()> {
-    let open = Open {
-        space: assignment.space,
-        space_settings: SpaceSettings::default(),
-        name: assignment.name,
-        expected_incarnation: assignment.incarnation,
-        worker: None,
-        worker_epoch: None,
-        token: fastrand::u64(..),
-        assignment: Some(assignment.epoch),
+    let open = OpenStream {
+        assignment: assignment.get_id(),
         stream_index: 0,
+        expected_incarnation: assignment.incarnation,
+        token: fastrand::u64(..),
     };
-    let guard = OpenGuard::Process(assignment.process);
-    let response = client.request_control(ControlRequest::Open(open, guard)).await?;
+    let response = client.request_control(ControlRequest::OpenStream(open)).await?;
     let Some(ControlResponse::Opened(opened)) = response else {
         bail!("the response to an open is {response:?}");
     };

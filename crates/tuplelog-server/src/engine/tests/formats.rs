@@ -12,10 +12,10 @@ use tuplelog_protocol::call::*;
 use tuplelog_protocol::chunk::*;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor, ServerHeartbeat};
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, Open, OpenGuard};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, OpenStream};
 use tuplelog_protocol::ids::*;
 use tuplelog_protocol::inspect::{Inspection, ProcessFilter, ProcessState, Report};
-use tuplelog_protocol::job::{AgentDescriptor, JobSpec, Launch, ProcessGroup};
+use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, JobSpec, Launch, ProcessGroup};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_protocol::tuple::{ANY, Tuple};
@@ -197,8 +197,8 @@ impl TestStore {
         self.poll_assignments(run);
         let (space, space_settings) = (run.get_space_name(), SpaceSettings::default());
         let spec = JobSpec {
-            space: space.clone(),
-            space_settings: space_settings.clone(),
+            space,
+            space_settings,
             groups: vec![ProcessGroup {
                 name: "worker".into(),
                 count: 2,
@@ -212,18 +212,12 @@ impl TestStore {
             uses_standbys: false,
         };
         self.query_control(ControlRequest::SubmitJob { token: run.0, spec });
-        let open = Open {
-            space,
-            space_settings,
-            name: "worker-0".into(),
-            expected_incarnation: Incarnation(0),
-            worker: None,
-            worker_epoch: None,
-            token: run.0,
-            assignment: Some(AssignmentEpoch(1)),
+        self.query_control(ControlRequest::OpenStream(OpenStream {
+            assignment: AssignmentId { process: run.get_process(), epoch: AssignmentEpoch(1) },
             stream_index: 0,
-        };
-        self.query_control(ControlRequest::Open(open, OpenGuard::Process(run.get_process())));
+            expected_incarnation: Incarnation(0),
+            token: run.0,
+        }));
     }
 
     fn write_run(&mut self, run: Run) {

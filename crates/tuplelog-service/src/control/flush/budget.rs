@@ -184,29 +184,6 @@ impl Budget {
         )
     }
 
-    pub fn reserve_room(
-        &mut self,
-        process: ProcessId,
-        length: u64,
-        spare_bytes: u64,
-        reserved_bytes: u64,
-        now: Uptime,
-    ) -> Result<bool, Refusal> {
-        // A new leader has no report of any server yet.
-        if self.capacity.room.checkpoint_bytes == 0 {
-            return Err(Refusal::Busy(BusyCause::Overloaded));
-        }
-        // A repeated request has its grant already.
-        let length =
-            length.saturating_sub(self.grants.get(&(process, None)).map_or(0, |it| it.length));
-        let needed_bytes = length.saturating_add(self.granted_bytes + reserved_bytes);
-        let has_room = needed_bytes.saturating_add(spare_bytes) < self.capacity.room.normal_bytes;
-        if has_room {
-            self.add_grant(process, None, length, now);
-        }
-        Ok(has_room)
-    }
-
     fn has_overdue_room(&mut self, length: u64, reserved_bytes: u64, now: Uptime) -> bool {
         let Capacity { room, max_checkpoint_bytes, .. } = self.capacity;
         let slack_bytes = room.durable_bytes.saturating_sub(max_checkpoint_bytes + reserved_bytes);

@@ -150,17 +150,6 @@ impl FlushAdmission {
         self.budget.check_put_quota(length, pinned_bytes)
     }
 
-    /// Reserves room for a flush of `length` bytes, unless `spare_bytes` more would cause disk pressure.
-    pub fn reserve_room(
-        &mut self,
-        process: ProcessId,
-        length: u64,
-        spare_bytes: u64,
-        now: Uptime,
-    ) -> Result<bool, Refusal> {
-        self.budget.reserve_room(process, length, spare_bytes, self.reserved_bytes, now)
-    }
-
     /// Returns the next admission or refusal.
     pub fn poll_reply(&mut self, now: Uptime) -> Option<(Origin, Result<(), Refusal>)> {
         if self.replies.is_empty()

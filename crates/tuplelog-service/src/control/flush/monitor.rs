@@ -121,6 +121,6 @@ impl FlushMonitor {
     }
 }
 
-fn get_newest_length(holders: &Holders, id: ProcessId, process: &Process) -> u64 {
+fn get_newest_length(holders: &Holders, id: ProcessId, process: Process<'_>) -> u64 {
     holders.get_newest_length(id).unwrap_or(process.get_checkpoint_length())
 }

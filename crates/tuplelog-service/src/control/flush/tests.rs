@@ -269,23 +269,6 @@ fn put_does_not_wait_for_a_small_server_that_its_shards_can_do_without() {
 }
 
 #[test]
-fn reservations_for_finishing_handles_together_cause_no_pressure() {
-    let (mut admission, mut capacity) = (FlushAdmission::default(), create_capacity(1, 200 * MIB));
-    capacity.room.normal_bytes = 40 * MIB;
-    assert!(matches!(
-        admission.reserve_room(ProcessId(1), MIB, 0, Uptime::ZERO),
-        Err(Refusal::Busy(_))
-    ));
-    admission.set_capacity(capacity);
-    assert_eq!(admission.reserve_room(ProcessId(1), MIB, 40 * MIB, Uptime::ZERO), Ok(false));
-
-    let results = [1, 2, 3, 2]
-        .map(|id| admission.reserve_room(ProcessId(id), 15 * MIB, 0, Uptime::ZERO).unwrap());
-
-    assert_eq!(results, [true, true, false, true]);
-}
-
-#[test]
 fn put_fails_only_without_room_and_if_its_process_pins_the_quota() {
     for (room_bytes, total_quota_bytes, pinned_bytes, is_refused) in [
         (0, Some(512 * MIB), 224 * MIB, false),

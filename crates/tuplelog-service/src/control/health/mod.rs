@@ -133,7 +133,7 @@ impl HealthTable {
         let stores = state.cluster().servers().keys().copied();
         // The workers of a lost agent may still run, and report their links.
         let agents = (state.agents().iter())
-            .filter(|(_, agent)| !agent.is_lost || agent.processes().len() > 0)
+            .filter(|(_, agent)| !agent.is_lost || agent.count_processes() > 0)
             .map(|(&id, agent)| {
                 let has_workers = agent.count_used_slots() > 0;
                 (id, WorkerMachine { rack: &agent.descriptor.rack, has_workers })

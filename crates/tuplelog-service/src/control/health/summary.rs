@@ -37,7 +37,7 @@ impl HealthTable {
         let summarize = |(&id, agent): (&AgentId, &Agent)| AgentSummary {
             descriptor: agent.descriptor.clone(),
             is_up: !agent.is_lost && self.evidence.agents.measure_silence(id, now) < lease,
-            process_count: agent.processes().len() as u32,
+            process_count: agent.count_processes() as u32,
             is_draining: agent.is_draining,
             is_blamed: self.is_agent_blamed(id),
             quarantine_reason: self.describe_penalty(id, now),

@@ -102,9 +102,8 @@ impl Holders {
         }
         let mut current_holders: BTreeMap<_, _> = report.holders.iter().cloned().collect();
         let failed_holders = BTreeSet::from_iter(report.failed_holders.iter().copied());
-        let is_unassigned = |id: &ProcessId| {
-            state.get_process(*id).is_some_and(|row| row.agent().is_none() && !row.is_finished())
-        };
+        let is_unassigned =
+            |id: &ProcessId| state.get_process(*id).is_some_and(|row| row.agent().is_none());
         let opened_processes = report.local_processes.iter().copied().filter(is_unassigned);
         for process in BTreeSet::from_iter(agent.processes().chain(opened_processes)) {
             let current = current_holders.remove(&process).unwrap_or_default();
@@ -137,7 +136,7 @@ impl Holders {
     }
 
     /// Returns the agent with the newest checked copy of a process that recovers. It gets no checkpoint
-    /// of the replay, which may diverge (R8) or be void after a failure in the hold (R26).
+    /// of the replay, which may diverge (R8).
     fn find_fallback_holder(
         &self,
         state: &ControlState,
@@ -145,7 +144,7 @@ impl Holders {
         owner: AgentId,
     ) -> Option<AgentId> {
         let row = state.get_process(process).filter(|row| row.agent().is_some())?;
-        if row.is_live() && row.job().and_then(|job| state.get_held_revision(job)).is_none() {
+        if row.is_live() && !state.is_barrier_closed(process) {
             return None;
         }
         let copies = self.iterate_copies(process).filter(|(agent, header)| {
@@ -242,7 +241,7 @@ impl Holders {
         now: Uptime,
     ) -> bool {
         let is_flushed = |&id: &ProcessId| {
-            let owner = state.get_process(state.get_owner(id).unwrap_or(id));
+            let owner = state.get_process(id);
             let Some((process, agent)) = state.get_process(id).zip(owner.and_then(|it| it.agent()))
             else {
                 return true;
@@ -306,8 +305,7 @@ impl Holders {
 fn is_usable(state: &ControlState, header: &CopyHeader) -> bool {
     let CheckpointLabel { id, open_token, last_call, .. } = header.label;
     state.get_process(header.label.process).is_some_and(|process| {
-        !process.is_finished()
-            && id >= process.get_min_peer_checkpoint()
+        id >= process.get_min_peer_checkpoint()
             && process.lineage().contains(open_token, last_call.sequence)
     })
 }

@@ -97,7 +97,7 @@ impl Holders {
     fn rank_candidate(&self, state: &ControlState, agent: AgentId, rack: &str) -> (i64, u32) {
         let free_slot_count = state.agents().get(&agent).map_or(0, |agent| {
             i64::from(agent.descriptor.slot_count) + i64::from(agent.descriptor.spare_slot_count)
-                - agent.processes().len() as i64
+                - agent.count_processes() as i64
         });
         let counts = self.loads.get(&agent).map(|load| &load.process_counts);
         let rack_load = counts.and_then(|counts| counts.get(rack)).copied().unwrap_or(0);

@@ -52,7 +52,6 @@ impl Holders {
             state.get_process(id).is_some_and(|process| {
                 let durable_id = process.get_min_peer_checkpoint();
                 process.is_open()
-                    && !process.is_finished()
                     && (durable_id.incarnation == process.incarnation() && durable_id.counter > 0)
                     && !report.local_processes.contains(&id)
             })

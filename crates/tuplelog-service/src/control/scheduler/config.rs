@@ -9,8 +9,6 @@ pub(super) struct SchedulerConfig {
     pub move_kill_count: u64,
     /// A failure that has repeated on this many agents, or on all, is a failure of the program.
     pub max_suspect_count: usize,
-    /// How long a failing job waits for its processes to flush their peer checkpoints.
-    pub failure_flush_timeout: Duration,
     /// How long a failing process is retried for an agent that is lost, and that it has not tried.
     pub agent_return_timeout: Duration,
     /// The most placements in one command, which bounds the time to plan and apply it.
@@ -24,7 +22,6 @@ impl Default for SchedulerConfig {
         Self {
             move_kill_count: 5,
             max_suspect_count: 8,
-            failure_flush_timeout: Duration::from_mins(1),
             agent_return_timeout: Duration::from_mins(2),
             max_plan_length: 8192,
             max_list_bytes: MAX_FRAME_BYTES / 4 * 3,

@@ -109,8 +109,8 @@ impl ControlService {
                 && !health.is_agent_cut_off(id)
                 && (may_try_any || !health.get_penalty(Machine::Agent(id)).is_active(now))
         });
-        // The lost agents of a held job are those of its last allocation, and its program may have changed.
-        let may_await_agents = suspects.len() < 2 || state.get_held_revision(history.job).is_none();
+        // The lost agents of a resumed job are those of its last allocation, and its program may have changed.
+        let may_await_agents = suspects.len() < 2 || !state.is_job_barrier_closed(history.job);
         let may_get_slot = untried_agents.any(|(&id, other)| match other.is_lost {
             true => {
                 may_await_agents
@@ -122,7 +122,7 @@ impl ControlService {
             let FailureHistory { name, job, last_cause, .. } = history;
             FailureAction::Move(format!("{name} of job {job} failed there: {last_cause}"))
         } else if is_at_limit && !may_get_slot {
-            FailureAction::FlushAndFailJob(config.failure_flush_timeout)
+            FailureAction::FailJob
         } else {
             FailureAction::Restart
         }

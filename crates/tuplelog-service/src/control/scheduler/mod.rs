@@ -1,11 +1,10 @@
-//! Decides which agent runs each process, and what follows a failure. Only the decisions are logged,
-//! so the policy can change without changing the stored format.
+//! Decides which agent runs each process, and what follows a failure.
 
 mod config;
 mod failures;
 mod placement;
 
-use tuplelog_protocol::job::{ExitCause, ExitReport};
+use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
 use tuplelog_state::control::{
     ControlCommand, ControlEvent, ControlOutput, ControlState, LeaseExpiry, ProcessPlacement,
 };
@@ -38,6 +37,21 @@ impl ControlService {
         self.standbys.record_exit(state, &report);
         let action = self.choose_exit_action(state, &report);
         ControlCommand::ReportExit(report, action)
+    }
+
+    /// Fails the worker of `assignment` for a second open of one of its streams, unless that has ended.
+    pub(super) fn fail_reopened_stream(
+        &mut self,
+        leader: &mut impl Leader<Self>,
+        AssignmentId { process, epoch }: AssignmentId,
+        stream_index: u32,
+    ) {
+        if leader.state().get_assigned_agent(process, epoch).is_some() {
+            let cause =
+                ExitCause::StreamFailed { stream_index, reason: "it was opened twice".into() };
+            let report = ExitReport { process, epoch, cause, output_tail: String::new() };
+            leader.propose(self.classify_exit(leader.state(), report), None);
+        }
     }
 
     pub(super) fn schedule_after_commit(
@@ -80,7 +94,8 @@ impl ControlService {
         for ProcessPlacement { process, previous_agent, .. } in &mut placements {
             if let Some(epoch) = self.expired_processes.get_expired_epoch(leader.state(), *process)
             {
-                expiry.lost_assignments.push((*process, epoch));
+                let silence = self.measure_agent_silence(leader.state(), *process);
+                expiry.lost_assignments.push((AssignmentId { process: *process, epoch }, silence));
                 *previous_agent = None;
             }
         }
@@ -91,7 +106,15 @@ impl ControlService {
         if self.scheduler.is_plan_unapplied {
             // Restored servers repeat ids and epochs, but not the time.
             let token = leader.get_unix_time().as_nanos() as u64;
-            leader.propose(ControlCommand::AssignProcesses(placements, token), None);
+            return leader.propose(ControlCommand::AssignProcesses(placements, token), None);
+        }
+        // No slot is free for any waiting worker.
+        let state = leader.state();
+        let borrowing_job =
+            state.waiting_jobs().find(|&job| !state.plan_slot_loans(job).is_empty());
+        if let Some(job) = borrowing_job {
+            self.scheduler.is_plan_unapplied = true;
+            leader.propose(ControlCommand::LendSlots(job), None);
         }
     }
 }

@@ -59,13 +59,13 @@ impl<'a> Planner<'a> {
         let (state, health) = (self.state, &self.service.health);
         self.place_waiting_jobs();
         let now = self.service.clock.now();
-        let mut stalled = health.list_stalled_processes(state, now);
-        stalled.retain(|&id| !self.service.progress.has_active_handle(state, id, now));
+        // A worker that has marked its streams is about to exit, and so frees its slot sooner than a move.
+        let is_finishing = |id| state.get_process(id).is_some_and(|process| process.is_finishing());
         let processes: BTreeSet<_> = (state.agents().values())
             .filter(|agent| agent.is_draining)
             .flat_map(|agent| agent.processes())
-            .chain(stalled)
-            .filter(|&id| state.get_process(id).is_some_and(|process| !process.is_finished()))
+            .filter(|&id| !is_finishing(id))
+            .chain(health.list_stalled_processes(state, now))
             .filter(|&id| self.service.expired_processes.get_expired_epoch(state, id).is_none())
             .collect();
         if !processes.is_empty() {

@@ -49,8 +49,7 @@ fn admission_ends_with_commit_disconnect_new_incarnation_or_timeout() {
     harness.service.handle_disconnect(requests[1].1.connection);
     harness.run_for_seconds(0.1);
     assert_eq!(count_admissions(&harness), 18);
-    let open =
-        Open { expected_incarnation: Incarnation(1), token: 2, ..build_open(&first_name, None) };
+    let open = Open { expected_incarnation: Incarnation(1), token: 2, ..build_open(&first_name) };
     harness.call_control(ControlRequest::Open(open, GUARD));
     harness.run_for_seconds(9.0);
     assert_eq!(count_admissions(&harness), 19);

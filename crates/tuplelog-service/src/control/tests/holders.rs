@@ -220,7 +220,7 @@ fn r19_copy_from_before_the_job_stopped_is_obsolete() {
         harness.send_report(report).unwrap().obsolete_copies,
         [(ProcessId(1), header.label.id)]
     );
-    let opened = harness.leader.state.describe_process(SPACE, "worker-0").unwrap();
+    let opened = harness.leader.state.describe_process(SPACE, "worker-0", 0).unwrap();
     assert!(opened.min_peer_checkpoint > header.label.id);
 }
 

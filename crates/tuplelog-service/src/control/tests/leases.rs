@@ -1,6 +1,6 @@
-use tuplelog_protocol::control::{JobChange, RecoveryProgress};
+use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::health::{LinkReport, Reporter};
-use tuplelog_protocol::job::{AssignmentId, JobState, OpenRecord};
+use tuplelog_protocol::job::{AssignmentId, JobState};
 
 use super::*;
 
@@ -281,99 +281,6 @@ fn closed_worker_of_a_dead_agent_stays_while_its_shim_renews() {
     harness.run_for_seconds(60.0);
 
     assert_eq!(harness.leader.state.get_assigned_agent(process, epoch), Some(AgentId(0)));
-}
-
-/// Cuts off the only machine of a job of 8 for `seconds`, and then starts an agent with one slot.
-/// Returns once the successor in that slot has replayed its log, and waits for the hold.
-fn start_hold_with_one_slot(seconds: f64) -> Harness {
-    let mut harness = start_job(1);
-    kill_machine(&mut harness, 0);
-    harness.run_for_seconds(seconds);
-    let agent = AgentDescriptor { slot_count: 1, spare_slot_count: 0, ..build_agent(1) };
-    harness.call_control(ControlRequest::PollAssignments { agent, known_version: None });
-    harness.live_holders.insert(LeaseHolder::Agent(AgentId(1)));
-    harness.run_for_seconds(22.0);
-    let Assignment { process, epoch, name, job, .. } = harness.list_assignments(1).remove(0);
-    let (expected_incarnation, incarnation) = (Incarnation(1), Incarnation(2));
-    let open = build_open(&name, Some(epoch));
-    let open = Open { expected_incarnation, worker: Some(process), token: 2, ..open };
-    harness.call_control(ControlRequest::Open(open, GUARD));
-    let progress = RecoveryProgress::Live;
-    harness.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
-    harness.send(ControlRequest::AwaitVerification(process, incarnation));
-    assert!(harness.leader.state.get_held_revision(job).is_some());
-    harness
-}
-
-#[test]
-fn open_by_a_worker_that_has_closed_its_process_neither_begins_nor_awaits_a_hold() {
-    type Event = fn(&mut Harness, Open);
-    let events: [Event; 3] = [
-        |_, _| {},
-        |harness, _| harness.change_leader(),
-        // The first open of another worker begins a hold.
-        |harness, open| _ = harness.call_control(ControlRequest::Open(open, GUARD)),
-    ];
-    // An agent that has lost the record of a worker starts another one under the same epoch.
-    for (event, is_same_worker) in events.into_iter().flat_map(|it| [(it, true), (it, false)]) {
-        let mut harness = Harness::start(1);
-        harness.start_agent(0);
-        harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(2) });
-        let workers = harness.list_assignments(0);
-        let [own_open, other_open] = [0, 1].map(|rank| {
-            let Assignment { process, epoch, ref name, .. } = workers[rank];
-            Open {
-                worker: Some(process),
-                worker_epoch: Some(epoch),
-                ..build_open(name, Some(epoch))
-            }
-        });
-        harness.call_control(ControlRequest::Open(own_open.clone(), GUARD));
-        harness.run_for_seconds(60.0);
-        event(&mut harness, other_open);
-        let last_open = OpenRecord {
-            process: workers[0].process,
-            incarnation: Incarnation(1),
-            space: SpaceId(1),
-            name_hash: OpenRecord::hash_name(SPACE, &own_open.name),
-            is_finished: false,
-            has_opened_own_process: is_same_worker,
-        };
-
-        let open = Open { name: "marker".into(), assignment: None, ..own_open };
-        harness.call_control(ControlRequest::OpenAfter(last_open, open, GUARD));
-
-        harness.run_for_seconds(0.2);
-        assert_eq!(harness.leader.state.get_held_revision(JobId(1)).is_none(), is_same_worker);
-    }
-}
-
-#[test]
-fn hold_ends_no_assignment_whose_successor_has_no_slot() {
-    let mut harness = start_hold_with_one_slot(1.0);
-    harness.run_for_seconds(60.0);
-
-    assert_eq!(harness.list_assignments(0).len(), 7);
-    harness.live_holders.extend(
-        (harness.list_assignments(0).iter())
-            .map(|it| LeaseHolder::Process(it.process, Incarnation(1))),
-    );
-    harness.start_agent(0);
-    harness.run_for_seconds(30.0);
-    assert_eq!(count_moved_processes(&harness), 1);
-    assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
-}
-
-#[test]
-fn hold_after_an_outage_lends_its_slot_to_a_process_of_a_lost_agent() {
-    let mut harness = start_hold_with_one_slot(60.0);
-    let lender = harness.list_assignments(1)[0].process;
-    harness.run_for_seconds(31.0);
-
-    harness.leader.state.assert_invariants();
-    assert_eq!(harness.list_assignments(0).len(), 6);
-    assert_ne!(harness.list_assignments(1)[0].process, lender);
-    assert!(harness.leader.state.get_held_revision(JobId(1)).is_some());
 }
 
 #[test]

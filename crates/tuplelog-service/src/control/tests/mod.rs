@@ -2,7 +2,6 @@
 
 mod flushes;
 mod formations;
-mod handles;
 mod health;
 mod holders;
 mod leases;
@@ -16,15 +15,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{
     ClusterSettings, LeadershipStatus, Pressure, ReplicaStatus, ServerDescriptor, ShardRoute,
+    WorkerActivity,
 };
-use tuplelog_protocol::control::{Open, OpenGuard, Opened, SpaceTableVersion};
+use tuplelog_protocol::control::{
+    AgentChange, JobChange, Open, OpenGuard, OpenStream, Opened, SpaceTableVersion,
+    SuspensionRequester,
+};
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, MapVersion, PayloadId, ReplicaId, ShardId,
     StoreId, Term,
 };
 use tuplelog_protocol::job::{
-    Assignment, ExitReport, JobSpec, Launch, ProcessGroup, WorkerHistory,
+    Assignment, AssignmentId, ExitReport, JobSpec, Launch, ProcessGroup, WorkerHistory,
 };
 use tuplelog_protocol::message::RequestId;
 use tuplelog_protocol::space::SpaceSettings;
@@ -134,18 +137,38 @@ fn build_job(count: u32) -> JobSpec {
 const GUARD: OpenGuard =
     OpenGuard::Spaces(SpaceTableVersion { last_space: SpaceId(0), deletion_count: 0 });
 
-fn build_open(name: &str, assignment: Option<AssignmentEpoch>) -> Open {
+fn build_open(name: &str) -> Open {
     Open {
         space: SPACE.into(),
         space_settings: SpaceSettings::default(),
         name: name.into(),
         expected_incarnation: Incarnation(0),
-        worker: None,
-        worker_epoch: None,
         token: 1,
-        assignment,
         stream_index: 0,
     }
+}
+
+fn build_activity(seconds: u64) -> WorkerActivity {
+    WorkerActivity {
+        time_since_call: Duration::from_secs(seconds),
+        location: Default::default(),
+        time_in_call: Duration::ZERO,
+        is_opening: false,
+        is_stoppable: false,
+        uses_checkpoints: true,
+        time_usage: Default::default(),
+    }
+}
+
+fn report_activity(harness: &mut Harness, holder: LeaseHolder, activity: WorkerActivity) {
+    let heartbeat = harness.build_heartbeat(harness.live_servers.values().next().unwrap().clone());
+    let heartbeat = ServerHeartbeat { renewals: vec![(holder, Some(activity))], ..heartbeat };
+    harness.call_control(ControlRequest::ServerHeartbeat(heartbeat));
+}
+
+fn build_stream_open(assignment: AssignmentId, stream_index: u32, token: u64) -> ControlRequest {
+    let expected_incarnation = Incarnation(0);
+    ControlRequest::OpenStream(OpenStream { assignment, stream_index, expected_incarnation, token })
 }
 
 impl Harness {
@@ -209,8 +232,7 @@ impl Harness {
     fn report_exit(&mut self, report: ExitReport) {
         let assignment = self.leader.state.build_next_assignment(report.process);
         let placement_token = assignment.map_or(0, |assignment| assignment.placement_token);
-        let history =
-            WorkerHistory { placement_token, last_open: None, agent_epoch: Default::default() };
+        let history = WorkerHistory { placement_token, agent_epoch: Default::default() };
         self.call_control(ControlRequest::ReportExit(report, history));
     }
 
@@ -237,10 +259,31 @@ impl Harness {
         self.leader.replies.contains_key(&origin)
     }
 
-    fn open_process(&mut self, name: &str, assignment: Option<AssignmentEpoch>) -> Opened {
-        match self.call_control(ControlRequest::Open(build_open(name, assignment), GUARD)) {
+    /// Opens the worker `name` under the assignment `epoch`, or else an external process.
+    fn open_process(&mut self, name: &str, epoch: Option<AssignmentEpoch>) -> Opened {
+        let request = match epoch {
+            Some(epoch) => {
+                let process = self.leader.state.find_stream(SPACE, name, 0).unwrap();
+                build_stream_open(AssignmentId { process, epoch }, 0, 1)
+            }
+            None => ControlRequest::Open(build_open(name), GUARD),
+        };
+        match self.call_control(request) {
             ControlResponse::Opened(opened) => opened,
             other => panic!("expected `Opened`, got {other:?}"),
+        }
+    }
+
+    fn stop_and_resume_job(&mut self) {
+        let (timeout, requester) = (Duration::ZERO, SuspensionRequester::Operator);
+        for change in [JobChange::Suspend { timeout, requester }, JobChange::Resume] {
+            let job = self.leader.state.list_jobs().remove(0);
+            self.call_control(ControlRequest::ChangeJob {
+                job: job.id,
+                revision: job.revision,
+                change,
+            });
+            self.run_for_seconds(0.2);
         }
     }
 

@@ -1,6 +1,6 @@
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::inspect::ProcessFilter;
-use tuplelog_protocol::job::{ExitCause, ExitReport, OpenRecord};
+use tuplelog_protocol::job::{ExitCause, ExitReport};
 
 use super::*;
 
@@ -62,50 +62,6 @@ fn long_output_is_cut_at_character_boundary() {
     assert_eq!(processes.unwrap().remove(0).last_failure.unwrap().1, "€".repeat(1_365));
 }
 
-#[test]
-fn exit_code_0_finishes_a_process_only_if_the_servers_have_the_history_of_its_worker() {
-    let build_open = |process, name| OpenRecord {
-        process: ProcessId(process),
-        incarnation: Incarnation(1),
-        space: SpaceId(1),
-        name_hash: OpenRecord::hash_name(&build_job(1).space, name),
-        is_finished: false,
-        has_opened_own_process: false,
-    };
-    // Process 1 is the worker's own, 2 has been opened, and 3 does not exist.
-    for (token_offset, last_open, expected_epochs) in [
-        (0, None, vec![]),
-        (0, Some(build_open(2, "other")), vec![]),
-        (0, Some(build_open(2, "lost")), vec![AssignmentEpoch(2)]),
-        (
-            0,
-            Some(OpenRecord { is_finished: true, ..build_open(2, "other") }),
-            vec![AssignmentEpoch(2)],
-        ),
-        (0, Some(build_open(1, "worker-0")), vec![AssignmentEpoch(2)]),
-        (0, Some(build_open(3, "lost")), vec![AssignmentEpoch(2)]),
-        (1, None, vec![AssignmentEpoch(1)]),
-    ] {
-        let mut harness = Harness::start(1);
-        harness.start_agent(0);
-        harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(1) });
-        assert_eq!(harness.open_process("other", None).process, ProcessId(2));
-        let Assignment { process, epoch, placement_token, .. } = harness.list_assignments(0)[0];
-        let report =
-            ExitReport { process, epoch, cause: ExitCause::Code(0), output_tail: "".into() };
-        let history = WorkerHistory {
-            placement_token: placement_token + token_offset,
-            last_open,
-            agent_epoch: Default::default(),
-        };
-
-        harness.call_control(ControlRequest::ReportExit(report, history));
-
-        let epochs = Vec::from_iter(harness.list_assignments(0).iter().map(|it| it.epoch));
-        assert_eq!(epochs, expected_epochs, "{history:?}");
-    }
-}
-
 /// It is expected to fail; see journal/bugs/event-time-after-outage.md.
 #[test]
 #[should_panic(expected = "the event has the time of the restart")]
@@ -126,12 +82,7 @@ fn session_is_not_described_as_the_finished_process_that_has_reused_its_id() {
     harness.call(ControlRequest::Finish { process, incarnation }).unwrap();
     let describe = |harness: &mut Harness, space, name: &str| {
         harness
-            .call(ControlRequest::DescribeById {
-                process,
-                space,
-                name: name.into(),
-                last_open: None,
-            })
+            .call(ControlRequest::DescribeById { process, space, name: name.into() })
             .unwrap_err()
     };
 

@@ -32,7 +32,7 @@ impl Harness {
     }
 
     fn count_assignments(&self) -> Vec<usize> {
-        self.leader.state.agents().values().map(|agent| agent.processes().len()).collect()
+        self.leader.state.agents().values().map(|agent| agent.count_processes()).collect()
     }
 
     fn list_workers(&self) -> Vec<(u64, Assignment)> {
@@ -59,18 +59,10 @@ impl Harness {
     /// Opens the next incarnation of the first assigned process, which reports `frontier`.
     fn recover_worker(&mut self, frontier: Option<u64>) -> Assignment {
         let (_, worker) = self.list_workers().remove(0);
-        let open = Open {
-            expected_incarnation: worker.incarnation,
-            token: worker.epoch.0,
-            worker: Some(worker.process),
-            worker_epoch: Some(worker.epoch),
-            ..build_open(&worker.name, Some(worker.epoch))
-        };
-        self.call_control(ControlRequest::Open(open, GUARD));
+        self.call_control(build_stream_open(worker.get_id(), 0, worker.epoch.0));
         if let Some(frontier) = frontier.map(Sequence) {
             let (process, incarnation) = (worker.process, worker.incarnation.next());
             let progress = RecoveryProgress::Replaying {
-                trailing_miss_count: 0,
                 frontier,
                 replay_bytes: 0,
                 restore_point: Default::default(),
@@ -345,15 +337,16 @@ fn job_does_not_fail_on_its_only_usable_agent_while_another_may_return() {
 }
 
 #[test]
-fn held_job_that_fails_on_its_new_agents_does_not_wait_for_the_old_ones() {
+fn resumed_job_that_fails_on_its_new_agents_does_not_wait_for_the_old_ones() {
     let mut harness = start_job(1, 1);
     harness.recover_worker(Some(1));
     harness.live_holders.clear();
     harness.run_for_seconds(25.0);
     (1..3).for_each(|agent| harness.start_agent(agent));
     harness.run_for_seconds(12.0);
+    harness.stop_and_resume_job();
     harness.recover_worker(None);
-    assert!(harness.leader.state.get_held_revision(harness.get_job().id).is_some());
+    assert!(harness.leader.state.is_job_barrier_closed(harness.get_job().id));
     for _ in 0..20 {
         harness.list_workers().iter().for_each(|(_, worker)| harness.exit_worker(worker, CRASH));
     }
@@ -388,17 +381,15 @@ fn process_leaves_a_blamed_agent_even_for_one_on_which_it_has_failed() {
 }
 
 #[test]
-fn agent_that_cannot_reach_the_leader_loses_only_its_finished_processes() {
-    let mut harness = Harness::start_with_network(3, 1, 2);
+fn marked_worker_leaves_an_agent_that_cannot_report_its_exit() {
+    let mut harness = Harness::start_with_network(3, 2, 1);
+    let (agent, _) = harness.list_workers()[0];
     let Assignment { process, incarnation, .. } = harness.recover_worker(None);
     harness.call(ControlRequest::Finish { process, incarnation: incarnation.next() }).unwrap();
-    let survivor = harness.list_workers().remove(1);
-    harness.break_links(0, 0..2);
-    harness.run_for_seconds(24.0);
-    assert_eq!(harness.list_workers().len(), 2);
-    harness.run_for_seconds(2.0);
-    assert_eq!(harness.list_workers(), [survivor]);
-    assert!(harness.get_status().agents[0].is_up);
+    harness.break_links(agent, 0..2);
+    harness.run_for_seconds(26.0);
+    assert_ne!(harness.list_workers()[0].0, agent);
+    assert_eq!(harness.get_job().finished_count, 0);
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn cluster_adopts_settings_of_bootstrap_server_and_initializes_without_timer() {
     harness.start_server(1, 1);
     harness.settings = ClusterSettings::new(3);
     harness.start_server(0, 0);
-    let open = ControlRequest::Open(build_open("a", None), GUARD);
+    let open = ControlRequest::Open(build_open("a"), GUARD);
     assert_eq!(harness.call(open), Err(Refusal::Busy(BusyCause::Initializing)));
     assert_eq!(harness.get_status().shards.len(), 1);
 

@@ -1,12 +1,14 @@
-use tuplelog_protocol::call::CheckpointMark;
-use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::LivenessReport;
-use tuplelog_protocol::control::{Promotion, RecoveryProgress, Takeover};
-use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
-use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
+use tuplelog_protocol::control::Promotion;
+use tuplelog_protocol::ids::Sequence;
+use tuplelog_protocol::job::ExitCause;
 
-use super::handles::{build_activity, report_activity};
 use super::*;
+
+fn build_promotion(standby: AssignmentId) -> ControlRequest {
+    let (incarnation, position) = (Incarnation(2), Sequence(0));
+    ControlRequest::Promote(Promotion { standby, incarnation, token: 2, position })
+}
 
 /// Returns a cluster whose agents each run `process_count` open processes of a job with standbys.
 fn start_job(agent_count: u64, process_count: u32) -> Harness {
@@ -184,11 +186,7 @@ fn promoted_standby_that_is_cut_off_moves_despite_a_progress_timeout() {
     let (process, incarnation) = (assignment.process, Incarnation(2));
     let holder = LeaseHolder::Process(process, incarnation);
     report_activity(&mut harness, holder, build_activity(0));
-    let takeover = Some(Takeover { process, incarnation, token: 2, position: Sequence(0) });
-    harness.call_control(ControlRequest::Promote(Promotion {
-        standby: assignment.get_id(),
-        takeover,
-    }));
+    harness.call_control(build_promotion(assignment.get_id()));
     report_activity(&mut harness, holder, build_activity(0));
 
     harness.break_links(host, 1..3);
@@ -226,13 +224,11 @@ fn worker_that_opens_before_its_machine_is_reported_again_gets_no_standby() {
     let mut harness = start_job(3, 1);
     harness.disconnect_machine(0);
     harness.run_with_reports(0.1);
-    let Assignment { process, epoch, name, .. } = harness.list_assignments(0).remove(0);
+    let Assignment { process, epoch, .. } = harness.list_assignments(0).remove(0);
 
     let report = ExitReport { process, epoch, cause: ExitCause::Code(1), output_tail: "".into() };
     harness.report_exit(report);
-    let open = build_open(&name, Some(harness.list_assignments(0)[0].epoch));
-    let open = Open { expected_incarnation: Incarnation(1), token: 2, ..open };
-    harness.call_control(ControlRequest::Open(open, GUARD));
+    harness.call_control(build_stream_open(harness.list_assignments(0)[0].get_id(), 0, 2));
 
     harness.run_with_reports(0.9);
     assert_eq!(harness.list_standbys(), []);
@@ -246,7 +242,7 @@ fn standby_is_promoted_only_while_the_leader_knows_its_original_to_be_silent() {
     harness.disconnect_machine(0);
     harness.run_with_reports(1.5);
     let standby = harness.list_standbys()[0].1.get_id();
-    let request = ControlRequest::Promote(Promotion { standby, takeover: None });
+    let request = build_promotion(standby);
     let refusal = Err(Refusal::Busy(BusyCause::OriginalAlive));
 
     harness.change_leader();
@@ -256,7 +252,7 @@ fn standby_is_promoted_only_while_the_leader_knows_its_original_to_be_silent() {
     assert_eq!(harness.call(request.clone()), refusal);
     harness.run_with_reports(1.0);
     for _ in 0..2 {
-        assert_eq!(harness.call_control(request.clone()), ControlResponse::Promoted);
+        assert!(matches!(harness.call_control(request.clone()), ControlResponse::Opened(_)));
     }
 }
 
@@ -268,7 +264,7 @@ fn standby_is_not_promoted_while_a_deposed_leader_may_receive_the_heartbeats() {
     let standby = harness.list_standbys()[0].1.get_id();
     harness.change_leader();
     harness.run_with_reports(1.3);
-    let request = ControlRequest::Promote(Promotion { standby, takeover: None });
+    let request = build_promotion(standby);
     assert_eq!(harness.call(request), Err(Refusal::Busy(BusyCause::OriginalAlive)));
 }
 
@@ -296,15 +292,14 @@ fn reboot_machine_of(mut harness: Harness) -> (Harness, AssignmentId, ControlReq
     harness.start_agent(0);
     harness.run_with_reports(0.5);
     let report = ExitReport { process, epoch, cause: ExitCause::Unknown, output_tail: "".into() };
-    let history =
-        WorkerHistory { placement_token, last_open: None, agent_epoch: Default::default() };
+    let history = WorkerHistory { placement_token, agent_epoch: Default::default() };
     (harness, standby, ControlRequest::ReportExit(report, history))
 }
 
 #[test]
 fn standby_outlasts_the_return_of_a_machine_without_its_worker() {
     let (mut harness, standby, report) = reboot_machine();
-    let promotion = ControlRequest::Promote(Promotion { standby, takeover: None });
+    let promotion = build_promotion(standby);
     assert_eq!(harness.call(promotion.clone()), Err(Refusal::Busy(BusyCause::OriginalAlive)));
     for _ in 0..2 {
         harness.change_leader();
@@ -312,7 +307,7 @@ fn standby_outlasts_the_return_of_a_machine_without_its_worker() {
         assert_eq!(harness.call(report.clone()), Err(Refusal::Busy(BusyCause::StandbyReplaying)));
         harness.run_with_reports(20.0);
     }
-    assert_eq!(harness.call_control(promotion), ControlResponse::Promoted);
+    assert!(matches!(harness.call_control(promotion), ControlResponse::Opened(_)));
     assert_eq!(harness.call_control(report), ControlResponse::Restart(None));
     assert_eq!(harness.leader.state.get_process(standby.process).unwrap().epoch(), standby.epoch);
 }
@@ -346,141 +341,4 @@ fn standby_ends_if_the_returned_agent_reports_no_exit() {
     let (mut harness, ..) = reboot_machine();
     harness.run_with_reports(2.0);
     assert_eq!(harness.list_standbys(), []);
-}
-
-#[test]
-fn promotion_holds_a_job_whose_workers_have_all_died_in_a_reboot() {
-    let (mut harness, standby, report) = reboot_machine();
-    for agent in 1..3 {
-        let Assignment { process, epoch, .. } =
-            harness.list_assignments(agent).into_iter().find(|it| !it.is_standby).unwrap();
-        let cause = ExitCause::Unknown;
-        harness.report_exit(ExitReport { process, epoch, cause, output_tail: "".into() });
-    }
-    harness.call(report).unwrap_err();
-    harness.call_control(ControlRequest::Promote(Promotion { standby, takeover: None }));
-    assert!(harness.leader.state.get_held_revision(JobId(1)).is_some());
-}
-
-#[test]
-fn checkpoint_of_an_otherwise_silent_original_with_two_handles_ends_its_standby() {
-    let mut harness = start_job(3, 1);
-    let Assignment { process, epoch, .. } = harness.list_assignments(0).remove(0);
-    let open =
-        Open { worker: Some(process), worker_epoch: Some(epoch), ..build_open("tile", None) };
-    harness.call_control(ControlRequest::Open(open, GUARD));
-    harness.disconnect_machine(0);
-    harness.run_with_reports(1.5);
-    let standby = harness.list_standbys()[0].1.get_id();
-    let id = CheckpointId { incarnation: Incarnation(1), counter: 1 };
-    let (mark, digest) = (CheckpointMark { id, sequence: Sequence(1) }, Digest([0; 16]));
-    let manifest = CheckpointManifest { mark, call_hash: Default::default(), length: 1, digest };
-    harness.call(ControlRequest::CommitCheckpoint { process, manifest }).unwrap();
-
-    let promotion = ControlRequest::Promote(Promotion { standby, takeover: None });
-    assert_eq!(harness.call(promotion), Err(Refusal::Busy(BusyCause::OriginalAlive)));
-    harness.run_with_reports(0.1);
-    assert_eq!(harness.list_standbys(), []);
-}
-
-#[test]
-fn second_handle_of_a_promoted_standby_starts_no_hold() {
-    let mut harness = start_job_with(3, build_job(1));
-    let agent = (0..3).find(|&agent| !harness.list_assignments(agent).is_empty()).unwrap();
-    harness.disconnect_machine(agent);
-    harness.run_with_reports(1.5);
-    let standby = harness.list_standbys()[0].1.get_id();
-
-    for _ in 0..2 {
-        harness.call_control(ControlRequest::Promote(Promotion { standby, takeover: None }));
-
-        assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
-    }
-}
-
-#[test]
-fn second_handle_of_a_promoted_standby_starts_no_hold_beside_the_next_standby() {
-    let mut harness = start_job_with(5, build_job(1));
-    let agent = (0..5).find(|&agent| !harness.list_assignments(agent).is_empty()).unwrap();
-    harness.disconnect_machine(agent);
-    harness.run_with_reports(1.5);
-    let (agent, assignment) = harness.list_standbys().remove(0);
-    let (standby, process) = (assignment.get_id(), assignment.process);
-    let takeover =
-        Some(Takeover { process, incarnation: Incarnation(2), token: 9, position: Sequence(0) });
-    harness.call_control(ControlRequest::Promote(Promotion { standby, takeover }));
-    let (incarnation, progress) = (Incarnation(2), RecoveryProgress::Live);
-    harness.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
-    harness.disconnect_machine(agent);
-    harness.run_with_reports(1.5);
-    assert_eq!(harness.list_standbys().len(), 1);
-    assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
-
-    harness.call_control(ControlRequest::Promote(Promotion { standby, takeover: None }));
-
-    assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
-}
-
-/// Starts a standby for a worker that has finished the further handle `tile`, and returns both.
-fn start_standby_with_finished_handle() -> (Harness, AssignmentId, ProcessId) {
-    let mut harness = start_job_with(3, build_job(1));
-    let agent = (0..3).find(|&agent| !harness.list_assignments(agent).is_empty()).unwrap();
-    let worker = harness.list_assignments(agent)[0].get_id();
-    open_tile(&mut harness, worker, 0).unwrap();
-    let process = worker.process.next();
-    harness.call(ControlRequest::Finish { process, incarnation: Incarnation(1) }).unwrap();
-    harness.disconnect_machine(agent);
-    harness.run_with_reports(1.5);
-    let standby = harness.list_standbys()[0].1.get_id();
-    (harness, standby, process)
-}
-
-fn open_tile(harness: &mut Harness, worker: AssignmentId, incarnation: u64) -> Result<(), Refusal> {
-    let JobSpec { space, space_settings, .. } = build_job(1);
-    let open = Open {
-        space,
-        space_settings,
-        name: "tile".into(),
-        expected_incarnation: Incarnation(incarnation),
-        token: 100 + incarnation,
-        assignment: None,
-        worker: Some(worker.process),
-        worker_epoch: Some(worker.epoch),
-        stream_index: 0,
-    };
-    harness.call(ControlRequest::Open(open, OpenGuard::Spaces(Default::default()))).map(drop)
-}
-
-#[test]
-fn finishes_and_refusals_of_a_standby_are_logged_only_with_its_promotion() {
-    let (mut harness, standby, process) = start_standby_with_finished_handle();
-    let describe_tile = |token| ControlRequest::DescribeForStandby {
-        standby,
-        space: build_job(1).space,
-        name: "tile".into(),
-        token,
-    };
-    let old_state = format!("{:?}", harness.leader.state);
-
-    harness.call(describe_tile(1)).unwrap();
-    harness.call(ControlRequest::RepeatFinish { standby, process }).unwrap();
-
-    assert_eq!(harness.call(describe_tile(2)), Err(Refusal::Finished));
-    assert_eq!(format!("{:?}", harness.leader.state), old_state);
-    harness.call_control(ControlRequest::Promote(Promotion { standby, takeover: None }));
-    harness.change_leader();
-    assert_eq!(open_tile(&mut harness, standby, 1), Err(Refusal::Finished));
-}
-
-#[test]
-fn new_leader_ends_a_standby_with_unknown_handles_and_moves_its_process_after_the_lease() {
-    let (mut harness, standby, _) = start_standby_with_finished_handle();
-
-    harness.change_leader();
-    harness.run_with_reports(2.0);
-
-    assert!(harness.list_standbys().is_empty());
-    assert!(harness.call(ControlRequest::Promote(Promotion { standby, takeover: None })).is_err());
-    harness.run_with_reports(10.0);
-    assert!(harness.leader.state.get_process(standby.process).unwrap().epoch() > standby.epoch);
 }

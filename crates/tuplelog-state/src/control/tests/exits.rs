@@ -1,60 +1,6 @@
 //! What the exit of a worker counts as, and what an agent finds when it returns.
 
-use tuplelog_protocol::job::{AssignmentList, JobState};
-
 use super::*;
-
-/// Returns a job of one process that has finished, and its worker, which still runs.
-fn finish_only_process() -> (ControlState, Assignment) {
-    let mut state = create_state();
-    state.add_agent(1, 1, 1);
-    state.submit_spec(1, build_job("worker", 1)).unwrap();
-    let worker = state.list_assignments(1).remove(0);
-    state.open_worker(&worker).unwrap();
-    state.request_finish(worker.process, 1).unwrap();
-    (state, worker)
-}
-
-fn get_late_cause(state: &ControlState, worker: &Assignment) -> Option<ExitCause> {
-    state.get_summary(worker.process).last_failure.map(|(cause, _)| cause)
-}
-
-fn build_list(state: &ControlState) -> AssignmentList {
-    state.build_assignment_list(&state.agents()[&AgentId(1)])
-}
-
-#[test]
-fn unknown_exit_after_finish_is_a_failure() {
-    let (mut state, worker) = finish_only_process();
-    assert_eq!(state.get_job().finishing_count, 1);
-
-    state.exit_worker(&worker, ExitCause::Unknown);
-
-    assert_eq!(get_late_cause(&state, &worker), Some(ExitCause::Unknown));
-    assert_eq!(state.get_job().finishing_count, 0);
-}
-
-#[test]
-fn finished_worker_of_a_lost_agent_has_an_unknown_outcome_until_the_agent_reports_it() {
-    for (cause, expected) in [(0, None), (1, Some(ExitCause::Code(1)))] {
-        let (mut state, worker) = finish_only_process();
-        state.lose_agent(1);
-        assert_eq!(state.get_job().state, JobState::Finished);
-        assert_eq!(get_late_cause(&state, &worker), Some(ExitCause::Unknown));
-        let expiry = LeaseExpiry { forgotten_agents: vec![AgentId(1)], ..LeaseExpiry::default() };
-        state.run_command(ControlCommand::ExpireLeases(expiry)).unwrap();
-
-        state.add_agent(1, 1, 1);
-        let list = build_list(&state);
-        assert_eq!(list.assignments, []);
-        assert_eq!(list.finishing_workers, [(worker.get_id(), worker.placement_token)]);
-        state.exit_worker(&worker, ExitCause::Code(cause));
-
-        assert_eq!(get_late_cause(&state, &worker), expected);
-        assert_eq!(build_list(&state).finishing_workers, []);
-        assert!(build_list(&state).version > list.version);
-    }
-}
 
 #[test]
 fn drained_agent_stays_drained_under_a_new_id() {
@@ -90,7 +36,7 @@ fn machine_fault_is_exempt_only_in_a_directory_in_which_a_worker_has_run() {
     assert!(is_fault_counted(&state, "loader-1"));
 
     let first = state.list_assignments(1).remove(0);
-    state.exit_worker(&first, ExitCause::Code(0));
+    state.open_worker(&first).unwrap();
 
     assert!(!is_fault_counted(&state, "loader-1"));
     assert!(is_fault_counted(&state, "model-0"));

@@ -34,7 +34,7 @@ impl Reader {
 #[test]
 fn pull_returns_only_changes_after_cursor() {
     let mut state = create_state();
-    let [first, second] = ["a", "b"].map(|name| state.open_next(name, None).unwrap().process);
+    let [first, second] = ["a", "b"].map(|name| state.open_next(name).unwrap().process);
     state.commit_manifest(first, build_manifest(1, 1, 1)).unwrap();
     let cursor = state.read_feed(FeedVersion(0)).to;
     state.commit_manifest(second, build_manifest(1, 1, 1)).unwrap();
@@ -54,7 +54,7 @@ fn every_cursor_reaches_same_state_after_deletion_and_compaction() {
     let (mut expected, mut current, mut readers) =
         (Reader::default(), Reader::default(), Vec::new());
     for index in 0..3 * RECENT_END_COUNT as u64 {
-        let opened = state.open_next(&format!("worker-{index}"), None).unwrap();
+        let opened = state.open_next(&format!("worker-{index}")).unwrap();
         let manifest = build_manifest(1, 1, index);
         state.commit_manifest(opened.process, manifest).unwrap();
         if index % 3 == 0 {

@@ -1,26 +1,7 @@
-use std::time::Duration;
-
 use tuplelog_protocol::control::Branch;
 use tuplelog_protocol::group::Formation;
-use tuplelog_protocol::inspect::ProcessState;
-use tuplelog_protocol::job::JobState;
 
 use super::*;
-
-const CRASH: ExitCause = ExitCause::Code(1);
-const SUSPEND: JobChange = JobChange::Suspend {
-    timeout: Duration::from_secs(60),
-    requester: tuplelog_protocol::control::SuspensionRequester::Operator,
-};
-
-/// Returns a job of `process_count` processes that all run on agent 1.
-fn start_job(process_count: u32) -> (ControlState, Vec<Assignment>) {
-    let mut state = create_state();
-    state.add_agent(1, 1, process_count);
-    state.submit_spec(1, build_job("worker", process_count)).unwrap();
-    let assignments = state.list_assignments(1);
-    (state, assignments)
-}
 
 #[test]
 fn repeated_submission_returns_same_job_and_reused_names_are_refused() {
@@ -59,33 +40,10 @@ fn stale_agent_can_neither_open_nor_finish_moved_process() {
 #[test]
 fn expiry_spares_process_whose_agent_has_returned() {
     let (mut state, workers) = start_job(1);
-    let lost_assignments = vec![(workers[0].process, workers[0].epoch)];
+    let lost_assignments = vec![(workers[0].get_id(), Duration::ZERO)];
     let expiry = LeaseExpiry { lost_assignments, ..LeaseExpiry::default() };
     state.run_command(ControlCommand::ExpireLeases(expiry)).unwrap();
     assert_eq!(state.list_assignments(1), workers);
-}
-
-#[test]
-fn open_without_assignment_detaches_process() {
-    let (mut state, workers) = start_job(1);
-    state.open_next(&workers[0].name, None).unwrap();
-    assert_eq!((state.list_assignments(1), state.get_job().pending_count), (Vec::new(), 0));
-    assert!(matches!(state.open_worker(&workers[0]), Err(Refusal::Fenced { .. })));
-}
-
-#[test]
-fn job_finishes_when_workers_have_exited_or_are_lost() {
-    let (mut state, workers) = start_job(3);
-    for worker in &workers {
-        state.open_worker(worker).unwrap();
-        state.request_finish(worker.process, 1).unwrap();
-    }
-    assert_eq!(state.exit_worker(&workers[0], ExitCause::Code(0)), None);
-    assert_eq!(state.exit_worker(&workers[1], CRASH), None);
-    assert_eq!(state.get_job().state, JobState::Running);
-    state.lose_agent(1);
-    assert_eq!(state.get_job().state, JobState::Finished);
-    assert_eq!(state.get_summary(workers[1].process).last_failure.unwrap().0, CRASH);
 }
 
 #[test]
@@ -210,30 +168,6 @@ fn target_of_a_branch_is_used_only_by_the_command_that_has_reserved_it() {
 }
 
 #[test]
-fn branch_keeps_the_owner_of_a_further_handle_and_that_it_cooperates() {
-    let (mut state, workers) = start_job(1);
-    let Assignment { process, epoch, .. } = workers[0];
-    state.open_worker(&workers[0]).unwrap();
-    let open =
-        Open { worker: Some(process), worker_epoch: Some(epoch), ..build_open("tile", 0, 1) };
-    state.run_command(build_first_open(open)).unwrap();
-    state.change_first_job(SUSPEND).unwrap();
-    let manifest = build_manifest(1, 1, 5);
-    state.run_command(ControlCommand::CommitFinalCheckpoint { process, manifest }).unwrap();
-    state.exit_worker(&workers[0], ExitCause::Code(0));
-    open_copy(&mut state, "tile", OpenGuard::NewSpace(SpaceTableVersion::default())).unwrap();
-
-    let branch =
-        Branch { token: 2, source: JOB, revision: 1, space: SpaceId(2), output_directory: None };
-    state.run_command(ControlCommand::BranchJob(branch)).unwrap();
-
-    let [tile, owner] = ["tile", "worker-0"].map(|it| state.find_process_id("copy", it).unwrap());
-    assert_eq!(state.get_member(tile), Some((owner, JobId(2))));
-    assert!(state.has_unfinished_handle(owner));
-    assert!(state.get_process(owner).unwrap().is_cooperative());
-}
-
-#[test]
 fn checkpoint_of_a_successor_does_not_end_the_wait_for_the_suspend_of_its_program() {
     let (mut state, workers) = start_job(1);
     let Opened { process, incarnation, .. } = state.open_worker(&workers[0]).unwrap();
@@ -261,7 +195,7 @@ fn resumed_program_is_awaited_for_its_suspend_until_a_suspension_times_out() {
         state.change_first_job(JobChange::Resume).unwrap();
         let worker = state.list_assignments(1).remove(0);
         let incarnation = state.open_worker(&worker).unwrap().incarnation;
-        let progress = RecoveryProgress::Live;
+        let progress = RecoveryProgress::Verified;
         state
             .run_command(ControlCommand::ReportRecovery { process, incarnation, progress })
             .unwrap();
@@ -291,6 +225,6 @@ fn branch_keeps_the_groups_of_its_source() {
     state.run_command(ControlCommand::BranchJob(branch)).unwrap();
 
     let [original, copy] = [SPACE, "copy"]
-        .map(|space| state.describe_process(space, "worker-1").unwrap().memberships.unwrap());
+        .map(|space| state.describe_process(space, "worker-1", 0).unwrap().memberships.unwrap());
     assert_eq!((original["ocean"].rank, &original), (1, &copy));
 }

@@ -3,28 +3,27 @@
 mod cluster;
 mod exits;
 mod feed;
-mod handles;
 mod jobs;
-mod lifecycles;
 mod lineages;
 mod processes;
-mod properties;
-mod retained_handles;
 mod spaces;
+
+use std::collections::BTreeMap;
 
 use tuplelog_protocol::call::{CallHeader, CheckpointMark};
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::control::{
-    JobChange, Open, OpenGuard, Opened, RecoveryProgress, SpaceTableVersion,
+    JobChange, Open, OpenGuard, OpenStream, Opened, RecoveryProgress, SpaceTableVersion,
+    SuspensionRequester,
 };
 use tuplelog_protocol::ids::{
-    AgentId, AssignmentEpoch, CallHash, CheckpointId, Digest, Incarnation, JobId, PlacementVersion,
-    Sequence, ShardId, StoreId,
+    AgentId, CallHash, CheckpointId, Digest, Incarnation, JobId, PlacementVersion, Sequence,
+    ShardId, SpaceId, StoreId,
 };
-use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessSummary};
+use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{
-    AgentDescriptor, Assignment, ExitCause, ExitReport, JobSpec, Launch, ProcessGroup,
+    AgentDescriptor, Assignment, ExitCause, ExitReport, JobSpec, JobState, Launch, ProcessGroup,
 };
 use tuplelog_protocol::space::SpaceSettings;
 
@@ -32,6 +31,12 @@ use super::*;
 
 const SPACE: &str = "ocean";
 const JOB: JobId = JobId(1);
+const CRASH: ExitCause = ExitCause::Code(1);
+const SUCCESS: ExitCause = ExitCause::Code(0);
+const SUSPEND: JobChange = JobChange::Suspend {
+    timeout: Duration::from_secs(60),
+    requester: SuspensionRequester::Operator,
+};
 
 fn build_server(store: u64) -> ServerDescriptor {
     let (name, rack) = (format!("server-{store}"), format!("rack-{store}"));
@@ -67,10 +72,7 @@ fn build_open(name: &str, expected_incarnation: u64, token: u64) -> Open {
         space_settings: SpaceSettings::default(),
         name: name.into(),
         expected_incarnation: Incarnation(expected_incarnation),
-        worker: None,
-        worker_epoch: None,
         token,
-        assignment: None,
         stream_index: 0,
     }
 }
@@ -117,7 +119,12 @@ fn build_spawn(process: ProcessId, incarnation: u64, sequence: u64, name: &str) 
         sequence: Sequence(sequence),
         call_hash: CallHash(Digest::compute(name.as_bytes()).0[..8].try_into().unwrap()),
     };
-    ControlCommand::Spawn { header, name: name.into(), command: vec!["child".into()] }
+    ControlCommand::Spawn {
+        header,
+        name: name.into(),
+        command: vec!["child".into()],
+        stream_count: 1,
+    }
 }
 
 /// Returns an initialized cluster of one server.
@@ -134,17 +141,57 @@ fn create_state() -> ControlState {
     state
 }
 
+/// Returns a job of `process_count` workers with `stream_count` streams, and an agent with `slot_count` slots.
+fn start_stream_job(process_count: u32, stream_count: u32, slot_count: u32) -> ControlState {
+    let (mut state, mut spec) = (create_state(), build_job("worker", process_count));
+    spec.groups[0].stream_count = stream_count;
+    state.add_agent(1, 1, slot_count);
+    state.submit_spec(1, spec).unwrap();
+    state
+}
+
+/// Returns a job of `process_count` workers that all run on agent 1.
+fn start_job(process_count: u32) -> (ControlState, Vec<Assignment>) {
+    let state = start_stream_job(process_count, 1, process_count);
+    let assignments = state.list_assignments(1);
+    (state, assignments)
+}
+
 impl ControlState {
     fn run_command(&mut self, command: ControlCommand) -> Result<Response, Refusal> {
         self.apply_and_schedule(command).result
     }
 
-    /// The scheduler of format 1 stands in for the leader.
     fn apply_and_schedule(&mut self, command: ControlCommand) -> ControlOutput {
-        let output = self.execute(command, std::time::Duration::ZERO);
-        self.assign_pending_processes();
-        self.execute(ControlCommand::AssignProcesses(Vec::new(), 0), std::time::Duration::ZERO);
+        let output = self.execute(command, Duration::ZERO);
+        while let Some(command) = self.plan_assignment() {
+            self.execute(command, Duration::ZERO);
+        }
         output
+    }
+
+    /// Stands in for the scheduler: ordinary slots and emptier agents first, and then loans.
+    fn plan_assignment(&self) -> Option<ControlCommand> {
+        let get_free_slot = |agent: &Agent| {
+            let count = agent.count_used_slots();
+            Some((agent.get_slot_kind(count)?, count, agent.index_in_rack, agent.descriptor.id))
+        };
+        let slot = self.agents().values().filter_map(get_free_slot).min();
+        let placement = slot.and_then(|(kind, .., agent)| {
+            let waiting = self.tables.agents.queue.iter().filter(|row| row.0 >= kind);
+            let &(.., process) = waiting.min_by_key(|row| row.1)?;
+            let epoch = self.build_next_assignment(process)?.epoch;
+            Some(ProcessPlacement {
+                process,
+                epoch,
+                agent,
+                assignment_bytes: 1,
+                previous_agent: None,
+            })
+        });
+        let job = || self.waiting_jobs().find(|&job| !self.plan_slot_loans(job).is_empty());
+        (placement.map(|placement| ControlCommand::AssignProcesses(vec![placement], 0)))
+            .or_else(|| job().map(ControlCommand::LendSlots))
     }
 
     fn send_request(&mut self, command: ControlCommand) -> Result<ControlResponse, Refusal> {
@@ -154,19 +201,45 @@ impl ControlState {
         }
     }
 
-    /// Opens the next incarnation of `name`.
-    fn open_next(&mut self, name: &str, epoch: Option<AssignmentEpoch>) -> Result<Opened, Refusal> {
-        let current = self.describe_process(SPACE, name).map_or(0, |opened| opened.incarnation.0);
-        let open = Open { assignment: epoch, ..build_open(name, current, current) };
-        let guard = OpenGuard::Spaces(self.tables.spaces.get_version());
-        match self.send_request(ControlCommand::Open(open, guard))? {
+    fn send_open(&mut self, command: ControlCommand) -> Result<Opened, Refusal> {
+        match self.send_request(command)? {
             ControlResponse::Opened(opened) => Ok(opened),
             other => panic!("expected `Opened`, got {other:?}"),
         }
     }
 
-    fn open_worker(&mut self, assignment: &Assignment) -> Result<Opened, Refusal> {
-        self.open_next(&assignment.name, Some(assignment.epoch))
+    /// Opens the next incarnation of the external process `name`.
+    fn open_next(&mut self, name: &str) -> Result<Opened, Refusal> {
+        let current =
+            self.describe_process(SPACE, name, 0).map_or(0, |opened| opened.incarnation.0);
+        let guard = OpenGuard::Spaces(self.tables.spaces.get_version());
+        self.send_open(ControlCommand::Open(build_open(name, current, current), guard))
+    }
+
+    /// Opens a stream with a token that no earlier open of it has had.
+    fn open_index(&mut self, worker: &Assignment, stream_index: u32) -> Result<Opened, Refusal> {
+        let current =
+            self.get_process(worker.process).map(Process::incarnation).unwrap_or_default();
+        self.send_open(ControlCommand::OpenStream(OpenStream {
+            assignment: worker.get_id(),
+            stream_index,
+            expected_incarnation: current,
+            token: current.0,
+        }))
+    }
+
+    fn open_worker(&mut self, worker: &Assignment) -> Result<Opened, Refusal> {
+        self.open_index(worker, 0)
+    }
+
+    fn open_streams(&mut self, worker: &Assignment) -> Vec<Opened> {
+        (0..worker.stream_count).map(|index| self.open_index(worker, index).unwrap()).collect()
+    }
+
+    fn report_progress(&mut self, opened: &Opened, progress: RecoveryProgress) {
+        let Opened { process, incarnation, .. } = *opened;
+        self.run_command(ControlCommand::ReportRecovery { process, incarnation, progress })
+            .unwrap();
     }
 
     fn commit_manifest(
@@ -174,7 +247,8 @@ impl ControlState {
         process: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<(), Refusal> {
-        self.run_command(ControlCommand::CommitCheckpoint { process, manifest }).map(drop)
+        let (manifests, kind) = (vec![manifest], CommitKind::Current);
+        self.run_command(ControlCommand::CommitCheckpoint { process, manifests, kind }).map(drop)
     }
 
     fn request_finish(&mut self, process: ProcessId, incarnation: u64) -> Result<(), Refusal> {
@@ -183,20 +257,13 @@ impl ControlState {
     }
 
     fn report_frontier(&mut self, opened: &Opened, frontier: u64) {
-        self.report_misses(opened, frontier, 0);
-    }
-
-    fn report_misses(&mut self, opened: &Opened, frontier: u64, trailing_miss_count: u64) {
-        let Opened { process, incarnation, .. } = *opened;
         let progress = RecoveryProgress::Replaying {
-            trailing_miss_count,
             frontier: Sequence(frontier),
             replay_bytes: 0,
             restore_point: Default::default(),
             restored: None,
         };
-        self.run_command(ControlCommand::ReportRecovery { process, incarnation, progress })
-            .unwrap();
+        self.report_progress(opened, progress);
     }
 
     fn add_agent(&mut self, id: u64, rack: u64, slot_count: u32) {
@@ -225,7 +292,10 @@ impl ControlState {
         let assignments = self.list_assignments(agent);
         let expiry = LeaseExpiry {
             lost_agents: vec![AgentId(agent)],
-            lost_assignments: assignments.iter().map(|row| (row.process, row.epoch)).collect(),
+            lost_assignments: assignments
+                .iter()
+                .map(|row| (row.get_id(), Duration::ZERO))
+                .collect(),
             forgotten_agents: Vec::new(),
         };
         self.run_command(ControlCommand::ExpireLeases(expiry)).unwrap();
@@ -246,20 +316,5 @@ impl ControlState {
 
     fn encode_snapshot(&self) -> bytes::Bytes {
         tuplelog_protocol::codec::encode(self)
-    }
-}
-
-impl ControlState {
-    /// Gives the free slots to the waiting processes, ordinary slots and emptier agents first.
-    fn assign_pending_processes(&mut self) {
-        let get_free_slot = |agent: &Agent| {
-            let count = agent.processes.len();
-            Some((agent.get_slot_kind(count)?, count, agent.index_in_rack, agent.descriptor.id))
-        };
-        while let Some((kind, .., agent)) = self.agents().values().filter_map(get_free_slot).min() {
-            let waiting = self.tables.agents.queue.iter().filter(|row| row.0 >= kind);
-            let Some(&(.., id)) = waiting.min_by_key(|row| row.1) else { return };
-            self.assign_process(id, agent, 1);
-        }
     }
 }

@@ -114,7 +114,6 @@ fn report_exit_cause(cluster: &mut Cluster, assignment: &Assignment, cause: Exit
     let (process, epoch, output_tail) = (assignment.process, assignment.epoch, String::new());
     let history = WorkerHistory {
         placement_token: assignment.placement_token,
-        last_open: None,
         agent_epoch: Default::default(),
     };
     cluster.send_control_request(ControlRequest::ReportExit(

@@ -284,8 +284,7 @@ fn r24_exit_of_a_standby_changes_nothing() {
         let Assignment { process, epoch, placement_token, .. } =
             list_assignments(&mut cluster, STANDBY_AGENT)[0];
 
-        let history =
-            WorkerHistory { placement_token, last_open: None, agent_epoch: Default::default() };
+        let history = WorkerHistory { placement_token, agent_epoch: Default::default() };
         let report = ExitReport { process, epoch, cause, output_tail: String::new() };
         cluster.send_control_request(ControlRequest::ReportExit(report, history));
         cluster.deliver_messages(&late_promotion);

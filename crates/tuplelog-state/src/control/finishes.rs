@@ -1,0 +1,106 @@
+//! The end of a process. A `finish` ends an external process at once. It only marks a stream, whose
+//! worker may still be writing its results: that is finished by its exit with code 0 (R10).
+
+use tuplelog_protocol::ids::{Incarnation, ProcessId};
+use tuplelog_protocol::job::StreamPosition;
+use tuplelog_protocol::message::Refusal;
+
+use super::ControlState;
+use super::assignments::AssignmentState;
+use super::finished::CheckpointDisposal;
+use super::logs::LogState;
+use super::workers::WorkerState;
+
+impl ControlState {
+    /// Applies the `finish` that a program has called.
+    pub(super) fn apply_finish(
+        &mut self,
+        id: ProcessId,
+        incarnation: Incarnation,
+    ) -> Result<(), Refusal> {
+        if !self.tables.logs.contains_key(&id) {
+            return self.check_repeated_finish(id, incarnation);
+        }
+        let Some(worker) = self.check_opener(id, incarnation)?.worker else {
+            self.finish_process(id);
+            return Ok(());
+        };
+        self.check_barrier_is_open(id)?;
+        self.get_log_mut(id).state = LogState::Marked;
+        // The report of the frontier call may still be on its way.
+        self.record_recovery(worker);
+        let is_marked = |stream| self.tables.logs[stream].state == LogState::Marked;
+        if self.tables.workers[&worker].streams.iter().all(is_marked) {
+            self.end_standby(worker);
+            self.set_assignment_state(worker, AssignmentState::Finishing);
+        }
+        Ok(())
+    }
+
+    /// Finishes an external process or a worker for an operator, unless an agent runs it.
+    pub(super) fn force_finish(
+        &mut self,
+        id: ProcessId,
+        incarnation: Incarnation,
+    ) -> Result<(), Refusal> {
+        let Some(log) = self.tables.logs.get(&id) else {
+            return self.check_repeated_finish(id, incarnation);
+        };
+        if log.incarnation != incarnation || incarnation == Incarnation(0) {
+            return Err(log.build_fenced_refusal());
+        }
+        let owner = log.worker.unwrap_or(id);
+        if self.tables.assignments.contains_key(&owner) {
+            let name = &log.name;
+            return Err(Refusal::Invalid(format!(
+                "an agent is running {name:?}; use `tuplelog job cancel`"
+            )));
+        }
+        self.finish_process(owner);
+        Ok(())
+    }
+
+    fn check_repeated_finish(
+        &self,
+        id: ProcessId,
+        incarnation: Incarnation,
+    ) -> Result<(), Refusal> {
+        let current = self.tables.finished.get(&id).ok_or(Refusal::Finished)?.incarnation;
+        if incarnation != current || current == Incarnation(0) {
+            return Err(Refusal::Fenced { current });
+        }
+        Ok(())
+    }
+
+    /// Ends a worker with all its streams, or an external process, and frees its checkpoint.
+    pub(super) fn finish_process(&mut self, id: ProcessId) {
+        self.retire_process(id, CheckpointDisposal::Free);
+    }
+
+    /// Ends a worker that has succeeded. Its checkpoint stays until its job is deleted, because it may be
+    /// the only record of the run.
+    pub(super) fn complete_worker(&mut self, id: ProcessId) {
+        self.retire_process(id, CheckpointDisposal::Retain);
+    }
+
+    fn retire_process(&mut self, id: ProcessId, disposal: CheckpointDisposal) {
+        let process = self.get_process(id).expect("an unfinished process has a log");
+        let (job, position, streams) = (process.job(), process.get_stream(), self.list_streams(id));
+        assert_eq!(position.worker, id, "a stream finishes only with its worker");
+        let mut was_awaited = false;
+        if self.tables.workers.contains_key(&id) {
+            self.unassign_worker(id, WorkerState::Stopped);
+            was_awaited = self.remove_from_job_barrier(id);
+            self.tables.workers.remove(&id);
+        }
+        for (index, stream) in (0..).zip(streams) {
+            self.retire_log(stream, StreamPosition { index, ..position }, disposal);
+        }
+        let Some(job) = job else { return };
+        self.remove_from_job(job, id);
+        self.stop_awaiting_checkpoint(job, id);
+        if was_awaited {
+            self.release_job_if_verified(job);
+        }
+    }
+}
