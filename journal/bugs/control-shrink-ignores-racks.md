@@ -16,3 +16,5 @@ balancer would have corrected that, but waits for the end of all drains.
 **What remains.** A full server gets no new replica, so the shard can leave a rack whose servers are all full: `shrinking_control_shard_keeps_a_rack_whose_servers_are_full` is expected to fail.
 
 **Test.** `control_shard_stays_in_three_racks_when_drains_shrink_it` and `control_shard_regains_its_third_rack_before_a_drain_ends`.
+
+**Closed** by [the rack invariant](../rack-majority.md).

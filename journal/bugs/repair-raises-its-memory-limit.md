@@ -20,3 +20,5 @@
 
 **Test.** `copies_of_a_repair_do_not_raise_its_memory_limit` and `repair_may_make_its_target_slightly_fuller_than_a_full_member`.
 `shard_that_has_filled_the_memory_of_its_members_is_repaired` had expected servers at 91% to receive the small shards too. Real servers at that fill are never targets, so it now expects that after the backlog.
+
+The second remaining case is closed by [the rack invariant](../rack-majority.md).

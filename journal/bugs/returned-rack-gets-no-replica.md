@@ -13,3 +13,5 @@
 **Still open.** A full server refuses copies, and such a move takes no disk past two thirds. The remaining shards stay in two racks until there is room. Moving the small shards first would help those, and was not tried.
 
 **Test.** `returned_rack_gets_its_replicas_at_high_pressure`. `returned_rack_gets_its_replicas_at_full_pressure` is expected to fail.
+
+**Closed** by [the rack invariant](../rack-majority.md): a lost rack of three keeps its replicas. The test is now `lost_rack_that_returns_full_still_has_its_replicas`.

@@ -22,7 +22,6 @@ SCRIPTS = [
     "throttled_worker_never_moves",
     "server_partition_keeps_stalled_worker",
     "slow_copy_repeats_data",
-    "status_denies_majority_in_joint_change",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
     "overwritten_markers_are_trusted",

@@ -32,5 +32,7 @@ pub fn create_shard(current_ids: &[u64]) -> ShardSummary {
         voters: members.map(|member| member.store).into(),
         current_voters: current_ids.iter().copied().map(StoreId).collect(),
         target_replica_count: 3,
+        joint_voters: None,
+        awaited_racks: Vec::new(),
     }
 }

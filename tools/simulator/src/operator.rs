@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
-use tuplelog_protocol::inspect::{ClusterStatus, Inspection, Report, ShardStatistics};
+use tuplelog_protocol::inspect::{
+    ClusterStatus, Inspection, Report, ServerState, ServerSummary, ShardStatistics,
+};
 use tuplelog_protocol::message::{Request, RequestId, Response};
 use tuplelog_router::{Completion, Router};
 
@@ -67,6 +69,25 @@ impl Operator {
                             .all(|member| is_intact(shard.placement.shard, *member))
                 })
         })
+    }
+
+    /// Drains each of `destroyed_stores` in whose rack a shard awaits a server, as `status` advises.
+    pub fn give_up_racks(&mut self, now: Instant, destroyed_stores: &[StoreId]) {
+        let Some((status, _)) = self.status.as_ref().filter(|_| self.next_poll_at <= now) else {
+            return;
+        };
+        let is_awaited = |server: &&ServerSummary| {
+            destroyed_stores.contains(&server.descriptor.store)
+                && server.state != ServerState::Draining
+                && status
+                    .shards
+                    .iter()
+                    .any(|shard| shard.awaited_racks.contains(&server.descriptor.rack))
+        };
+        let servers = Vec::from_iter(
+            status.servers.iter().filter(is_awaited).map(|server| server.descriptor.store),
+        );
+        servers.into_iter().for_each(|store| self.change_server(now, store, ServerChange::Drain));
     }
 
     /// Returns whether the last status has a member on `store`.

@@ -185,6 +185,9 @@ impl World {
                     self.replayer.handle_event(&mut self.environment, &self.job, event)?
                 }
                 (None, Node::Operator, event) => {
+                    let destroyed = self.servers.iter().filter(|server| server.is_destroyed);
+                    let stores = Vec::from_iter(destroyed.map(|server| server.disk.store));
+                    self.operator.give_up_racks(self.environment.now, &stores);
                     self.operator.handle_event(&mut self.environment, event)
                 }
             }

@@ -207,6 +207,7 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
     if let Some(names) = join_names(degraded) {
         problems.push(format!("replicas of {names} are missing or catching up"));
     }
+    problems.extend(super::racks::describe_awaited_racks(&cluster.shards));
     problems.extend(
         cluster
             .servers

@@ -66,9 +66,26 @@ fn count_free_slots(agent: &AgentSummary) -> u64 {
 
 /// Without a leader the voters are unknown, and the members stand for them.
 fn loses_majority(shard: &ShardSummary, survivors: &BTreeSet<StoreId>) -> bool {
-    let members = Vec::from_iter(shard.placement.members.iter().map(|member| member.store));
-    let stores = if shard.voters.is_empty() { &members } else { &shard.voters };
-    2 * stores.iter().filter(|store| survivors.contains(store)).count() <= stores.len()
+    if !shard.voters.is_empty() {
+        return !shard.is_quorum(|store| survivors.contains(store));
+    }
+    let members = &shard.placement.members;
+    2 * members.iter().filter(|member| survivors.contains(&member.store)).count() <= members.len()
+}
+
+/// Says why shards lack a replica although a server could take it.
+pub(super) fn describe_awaited_racks(shards: &[ShardSummary]) -> Option<String> {
+    let waiting = shards.iter().filter(|shard| !shard.awaited_racks.is_empty());
+    let racks = BTreeSet::from_iter(waiting.clone().flat_map(|shard| &shard.awaited_racks));
+    (!racks.is_empty()).then(|| {
+        format!(
+            "{} shards wait for a server with room in the racks {:?}, because no rack may have the \
+             majority of a shard; start or add a server there, or give up a rack with `tuplelog \
+             node drain --rack`",
+            waiting.count(),
+            Vec::from_iter(racks)
+        )
+    })
 }
 
 fn explain_lost_majority(cluster: &ClusterStatus, rack: &str) -> Option<String> {
@@ -115,5 +132,21 @@ mod tests {
         assert!(!loses_majority(&shard, &survivors));
         shard.voters = [1, 2, 4].map(StoreId).into();
         assert!(loses_majority(&shard, &survivors));
+    }
+
+    #[test]
+    fn joint_change_needs_a_majority_of_each_voter_set() {
+        for (new_ids, survivor_ids, expected) in [
+            ([2, 3, 4], &[2, 3][..], false),
+            ([1, 4, 5], &[1, 2, 3], true),
+            ([1, 4, 5], &[1, 4, 5], true),
+        ] {
+            let sets = [[1, 2, 3], new_ids].map(|ids| Vec::from(ids.map(StoreId)));
+            let mut shard = create_shard(&[]);
+            shard.voters = Vec::from_iter(BTreeSet::from_iter(sets.concat()));
+            shard.joint_voters = Some(Box::new(sets));
+            let survivors = survivor_ids.iter().copied().map(StoreId).collect();
+            assert_eq!(loses_majority(&shard, &survivors), expected, "{survivor_ids:?}");
+        }
     }
 }

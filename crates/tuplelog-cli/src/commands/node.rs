@@ -207,8 +207,8 @@ impl NodeReference {
         })
     }
 
-    /// Leaves out the servers that are removed or declared lost. The control shard checks each drain
-    /// by itself, so the whole is checked here, before any server has changed.
+    /// Leaves out the servers that are removed, and activates none that is declared lost. The control
+    /// shard checks each drain by itself, so the whole is checked here, before any server has changed.
     fn select_rack(
         &self,
         cluster: &ClusterStatus,
@@ -216,7 +216,7 @@ impl NodeReference {
         change: ServerChange,
     ) -> anyhow::Result<Selection> {
         let (selected, others): (Vec<_>, Vec<_>) = (cluster.servers.iter())
-            .filter(|row| row.state != ServerState::Lost)
+            .filter(|row| row.state != ServerState::Lost || change == ServerChange::Drain)
             .partition(|row| row.descriptor.rack == rack && !self.agent);
         let agents = cluster.agents.iter().map(|row| &row.descriptor);
         let agents: Vec<_> = agents.filter(|row| row.rack == rack).map(|row| row.id).collect();

@@ -170,3 +170,20 @@ fn rack_is_drained_and_activated_as_a_whole_or_not_at_all() {
     cluster.expect_exit("node activate --rack rack-0", 0);
     assert_eq!(count_draining_nodes(), 0);
 }
+
+#[test]
+fn lost_rack_of_three_is_awaited_until_it_is_drained() {
+    let options = LocalOptions { server_count: 4, rack_count: Some(3), ..Default::default() };
+    let cluster = TestCluster::start_with(options);
+    wait_for_replicas_on(&cluster, &["server-0", "server-1", "server-2", "server-3"]);
+
+    cluster.0.kill_node("server-2").unwrap();
+    cluster.expect_exit("node declare-lost server-2", 0);
+
+    wait_until("status names the rack", || {
+        let problems = cluster.get_json("status --timeout 60")["problems"].to_string();
+        problems.contains(r#"room in the racks [\"rack-2\"]"#).then_some(())
+    });
+    cluster.expect_exit("node drain --rack rack-2", 0);
+    wait_for_replicas_on(&cluster, &["server-0", "server-1", "server-3"]);
+}

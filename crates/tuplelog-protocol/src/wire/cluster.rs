@@ -68,8 +68,8 @@ pub struct LeadershipStatus {
     pub current_voters: Vec<StoreId>,
     /// The learners that are up to date, and so can replace a voter.
     pub current_learners: Vec<StoreId>,
-    /// Whether a commit needs a majority of the old voters and one of the new voters.
-    pub is_in_joint_change: bool,
+    /// The old and the new voters of a joint change, in which a commit needs a majority of each.
+    pub joint_voters: Option<Box<[Vec<StoreId>; 2]>>,
     /// The number of commands that the leader has proposed in this term.
     pub command_count: u64,
 }

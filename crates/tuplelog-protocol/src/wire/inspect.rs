@@ -94,10 +94,23 @@ pub struct ShardSummary {
     pub leader: Option<StoreId>,
     /// The voters that this leader knows. During a move they differ from the members of `placement`.
     pub voters: Vec<StoreId>,
+    /// During a joint change, the two sets of which `voters` is the union.
+    pub joint_voters: Option<Box<[Vec<StoreId>; 2]>>,
     /// The voters that respond and are up to date.
     pub current_voters: Vec<StoreId>,
     /// The number of voters that it should have.
     pub target_replica_count: u32,
+    /// The racks in which it awaits a server with room, because any other would get its majority.
+    pub awaited_racks: Vec<String>,
+}
+
+impl ShardSummary {
+    /// Returns whether the selected voters can elect a leader and commit.
+    pub fn is_quorum(&self, is_selected: impl Fn(&StoreId) -> bool) -> bool {
+        let sets =
+            self.joint_voters.as_deref().map_or(std::slice::from_ref(&self.voters), |sets| sets);
+        sets.iter().all(|set| 2 * set.iter().filter(|store| is_selected(store)).count() > set.len())
+    }
 }
 
 /// One job.

@@ -245,7 +245,12 @@ impl<M: StateMachine, T> Replica<M, T> {
                 },
                 current_voters: voters.filter(is_current).map(|voter| voter.store).collect(),
                 current_learners: current_learners.map(|learner| learner.store).collect(),
-                is_in_joint_change: self.membership.joint_change.is_some(),
+                joint_voters: self.membership.joint_change.as_ref().map(|change| {
+                    Box::new(
+                        [&change.old_voters, &change.new_voters]
+                            .map(|set| set.iter().map(|voter| voter.store).collect()),
+                    )
+                }),
                 command_count: leadership.proposals.command_count,
             }
         });

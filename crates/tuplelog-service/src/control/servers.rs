@@ -60,6 +60,8 @@ pub(super) struct ServerMonitor {
     shard_bytes: BTreeMap<ShardId, u64>,
     /// Since when each server has had more than its share of the bytes.
     uneven_starts: BTreeMap<StoreId, Uptime>,
+    /// As in [`planner::Outcome`].
+    awaited_racks: BTreeMap<ShardId, BTreeSet<String>>,
     full_servers: FullServers,
     replacements: ReplacementLimiter,
     loads: LoadMonitor,
@@ -83,7 +85,7 @@ struct ShardReport {
     current_voters: Vec<StoreId>,
     /// The voters, and the learners that are up to date.
     complete_stores: Vec<StoreId>,
-    is_in_joint_change: bool,
+    joint_voters: Option<Box<[Vec<StoreId>; 2]>>,
     memory_bytes: u64,
 }
 
@@ -167,7 +169,7 @@ impl ServerMonitor {
         if let Some(LeadershipStatus {
             current_voters,
             current_learners,
-            is_in_joint_change,
+            joint_voters,
             command_count,
             ..
         }) = &status.leadership
@@ -184,7 +186,7 @@ impl ServerMonitor {
                     route,
                     current_voters,
                     complete_stores,
-                    is_in_joint_change: *is_in_joint_change,
+                    joint_voters: joint_voters.clone(),
                     memory_bytes: status.memory_bytes,
                 },
             );
@@ -214,7 +216,7 @@ impl ServerMonitor {
             pressures.sort_unstable();
             // Any second voter may be needed for the old or for the new majority of a joint change.
             let voter_count = report.route.replicas.len();
-            let index = if report.is_in_joint_change {
+            let index = if report.joint_voters.is_some() {
                 voter_count.saturating_sub(2)
             } else {
                 voter_count / 2
@@ -286,8 +288,15 @@ impl ServerMonitor {
                 .map(|report| (&report.complete_stores[..], &report.current_voters[..])),
         };
         let loads = self.loads.get_loads();
-        let planner::Outcome { changes, uneven_stores } =
+        let planner::Outcome { changes, uneven_stores, awaited_racks } =
             planner::plan_placements(&self.config, cluster, &servers, loads, view_shard);
+        if awaited_racks.len() > self.awaited_racks.len() {
+            tracing::warn!(
+                shard_count = awaited_racks.len(),
+                "shards wait for room in another rack"
+            );
+        }
+        self.awaited_racks = awaited_racks;
         let get_start = |store| (store, self.uneven_starts.get(&store).copied().unwrap_or(now));
         self.uneven_starts = uneven_stores.into_iter().map(get_start).collect();
         if changes.is_empty() {
@@ -346,8 +355,9 @@ impl ServerMonitor {
                 .is_some_and(|start| now - *start >= self.config.min_imbalance_duration),
             is_lastingly_full: self.full_servers.is_lastingly_full(&self.config, *store),
             is_freeing_space: self.full_servers.is_freeing_space(&self.config, *store, now),
-            is_drained_as_full: server.state == ServerState::Active
-                && self.full_servers.is_unusable(*store),
+            is_leaving: server.state == ServerState::Draining
+                || cluster.is_drained(*store)
+                || is_replaced(cluster, health, &server.descriptor, now),
             failed_shards: Vec::new(),
         };
         cluster.servers().iter().map(view_server).collect()
@@ -484,6 +494,14 @@ impl ServerMonitor {
                 placement: record.placement.clone(),
                 leader: report.and_then(|report| report.route.leader),
                 voters: report.map(|it| it.route.replicas.clone()).unwrap_or_default(),
+                joint_voters: report.and_then(|report| report.joint_voters.clone()),
+                awaited_racks: self
+                    .awaited_racks
+                    .get(&shard)
+                    .into_iter()
+                    .flatten()
+                    .cloned()
+                    .collect(),
                 current_voters: report.map(|it| it.current_voters.clone()).unwrap_or_default(),
                 target_replica_count: planner::get_target_replica_count(cluster, &servers, record)
                     as u32,
@@ -565,7 +583,8 @@ mod tests {
         let report = ShardReport {
             received_at: Uptime::ZERO,
             complete_stores: replicas.clone(),
-            is_in_joint_change: voter_count > 3,
+            joint_voters: (voter_count > 3)
+                .then(|| Box::new([[1, 2, 3], [2, 4, 5]].map(|ids| ids.map(StoreId).into()))),
             memory_bytes: 0,
             route: ShardRoute { shard, term: Term(1), leader: Some(StoreId(2)), replicas },
             current_voters: (1..=current_count).map(StoreId).collect(),

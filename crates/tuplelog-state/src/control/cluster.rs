@@ -11,7 +11,7 @@ use tuplelog_protocol::ids::{MapVersion, PlacementVersion, ReplicaId, ShardId, S
 use tuplelog_protocol::inspect::ServerState;
 use tuplelog_protocol::message::Refusal;
 
-use super::table::{Diff, Table};
+use super::table::{Diff, Set, Table};
 use super::{ClusterCommand, PlacementChange};
 
 /// The servers and the placements.
@@ -28,6 +28,8 @@ pub struct Cluster {
     pub(super) history: ClusterHistory,
     /// With `replica_count` 1, the length of `history` that each store has synced.
     pub(super) history_lengths: Table<StoreId, u64>,
+    /// The stores that an operator has drained. Unlike `ServerState::Draining`, this outlasts their loss.
+    pub(super) drained_stores: Set<StoreId>,
 }
 
 /// A registered server.
@@ -82,6 +84,11 @@ impl Cluster {
     /// Iterates over the servers that an operator removed.
     pub fn removed_servers(&self) -> impl Iterator<Item = &ServerDescriptor> {
         self.removed_servers.values()
+    }
+
+    /// Returns whether an operator has drained `store`, before or after declaring it lost.
+    pub fn is_drained(&self, store: StoreId) -> bool {
+        self.drained_stores.contains(&store)
     }
 
     /// Returns the placement of every shard.
@@ -150,6 +157,7 @@ impl Cluster {
             ClusterCommand::ForgetServer(store) => {
                 if self.count_replicas(store) == 0 {
                     self.servers.remove(&store);
+                    self.drained_stores.remove(&store);
                 }
             }
             ClusterCommand::Place(changes) => {
@@ -211,6 +219,11 @@ impl Cluster {
             ServerChange::Remove => return self.remove_server(&server.descriptor),
         };
         self.servers.insert(store, server);
+        if change == ServerChange::Drain {
+            self.drained_stores.insert(store);
+        } else if change == ServerChange::Activate {
+            self.drained_stores.remove(&store);
+        }
         Ok(())
     }
 
@@ -237,6 +250,7 @@ impl Cluster {
             )));
         }
         self.servers.remove(&server.store);
+        self.drained_stores.remove(&server.store);
         self.removed_servers.insert(server.store, server.clone());
         Ok(())
     }

@@ -8,6 +8,7 @@ use super::ControlState;
 /// TODO: convert the other tables once their rows are final.
 pub(super) fn convert_state(state: &old::ControlState) -> ControlState {
     let (tables, mut state) = (state.copy_migrated_tables(), ControlState::default());
-    state.tables.cluster = codec::decode(&codec::encode(&tables.cluster)).expect("same encoding");
+    state.tables.cluster = codec::decode(&codec::encode(&(&tables.cluster, [(); 0].as_slice())))
+        .expect("the encoding has only gained `drained_stores`, which starts empty");
     state
 }

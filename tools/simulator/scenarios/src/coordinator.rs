@@ -121,7 +121,7 @@ impl Cluster {
                 map.placements.iter().find(|placement| placement.shard == route.shard)?;
             let leadership = LeadershipStatus {
                 current_learners: Vec::new(),
-                is_in_joint_change: false,
+                joint_voters: None,
                 command_count: 0,
                 converged_version: placement.version,
                 current_voters: vec![STORE],

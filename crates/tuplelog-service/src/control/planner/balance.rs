@@ -111,21 +111,14 @@ impl Plan<'_> {
         best.map(|(_, best)| best)
     }
 
-    /// A move that adds a missing rack may use as much memory as a repair.
     fn list_move_targets(&self, shard: &ShardPlan) -> impl Iterator<Item = ServerIndex> {
-        let lacks_racks = self.lacks_racks(shard, &shard.members);
         self.list_candidates(shard).filter(move |&target| {
             let server = &self.servers[target];
-            let (max_pressure, max_memory_fill) =
-                match lacks_racks && self.count_rack_peers(&shard.members, target) == 0 {
-                    true => (Pressure::High, self.compute_max_memory_fill(shard, &shard.members)),
-                    false => (Pressure::Normal, self.config.max_fill),
-                };
-            server.view.pressure <= max_pressure
+            server.view.pressure == Pressure::Normal
                 && !server.view.is_evicted
                 && server.joining_count < self.config.max_moves_per_server
                 && self.predict_fill(shard, target) <= self.config.high_fill
-                && self.has_memory_for(shard, target, max_memory_fill)
+                && self.has_memory_for(shard, target, self.config.max_fill)
         })
     }
 

@@ -2,12 +2,14 @@
 //! of what the servers report.
 //!
 //! Data moves only to restore a missing copy or to drain a server (`repair`), or to lower a bounded
-//! measure of imbalance (`balance`). An eviction moves leaders, and never data.
+//! measure of imbalance (`balance`). An eviction moves leaders, and never data. No change gives one
+//! rack a majority of a shard (`racks`).
 
 mod balance;
 mod config;
 mod leaders;
 mod loads;
+mod racks;
 mod repair;
 mod replicas;
 #[cfg(test)]
@@ -53,8 +55,8 @@ pub(super) struct ServerView {
     pub is_lastingly_full: bool,
     /// Whether it is full, and a replica has just left it.
     pub is_freeing_space: bool,
-    /// Whether it would be [`Health::Draining`] only because it is full, and not by an operator.
-    pub is_drained_as_full: bool,
+    /// Whether an operator has drained it, or another store has replaced it. It then adds no rack.
+    pub is_leaving: bool,
     /// The shards whose replica on this server has failed and is to be replaced.
     pub failed_shards: Vec<ShardId>,
 }
@@ -76,6 +78,8 @@ pub(super) struct Outcome {
     pub changes: Vec<PlacementChange>,
     /// The servers that have more than their share of the bytes after `changes`.
     pub uneven_stores: Vec<StoreId>,
+    /// The shards that the rack invariant keeps from a member, with the racks that could hold one.
+    pub awaited_racks: BTreeMap<ShardId, BTreeSet<String>>,
 }
 
 /// Returns the next changes.
@@ -105,14 +109,19 @@ pub(super) fn plan_placements<'a>(
             plan.balance_leaders(loads);
         }
     }
-    Outcome { changes: plan.list_changes(cluster), uneven_stores: plan.list_uneven_stores() }
+    let awaited_racks = plan.shards.iter().map(|shard| (shard.id, plan.list_awaited_racks(shard)));
+    Outcome {
+        changes: plan.list_changes(cluster),
+        uneven_stores: plan.list_uneven_stores(),
+        awaited_racks: awaited_racks.filter(|(_, racks)| !racks.is_empty()).collect(),
+    }
 }
 
 /// Returns how many members the shard of `record` should have.
 ///
 /// The control shard grows when enough servers are up and have room, and shrinks when too few are left that may
-/// return: three working members of three survive a further loss, and three of five do not. With three racks or
-/// more, it grows only if no rack needs a majority of its members.
+/// return: three working members of three survive a further loss, and three of five do not. With enough racks,
+/// it grows only if no rack needs a majority of its members. Two racks that remain of three keep two members each.
 pub(super) fn get_target_replica_count(
     cluster: &Cluster,
     servers: &[ServerView],
@@ -125,19 +134,18 @@ pub(super) fn get_target_replica_count(
     let is_extended = record.placement.members.len() >= CONTROL_REPLICA_COUNT;
     let worst_health = if is_extended { Health::Silent } else { Health::Up };
     let is_member = |server: &ServerView| record.stores().any(|id| id == server.descriptor.store);
-    // A store that is being replaced and its successor have one name, and count once.
-    let mut names_by_rack = BTreeMap::<&str, BTreeSet<&str>>::new();
-    for server in servers.iter().filter(|server| {
-        server.health <= Health::Silent && (server.pressure < Pressure::Full || is_member(server))
-    }) {
-        let names = names_by_rack.entry(&server.descriptor.rack).or_default();
-        names.extend((server.health <= worst_health).then_some(&*server.descriptor.name));
+    let usable = servers.iter().filter(|server| {
+        server.health <= worst_health && (server.pressure < Pressure::Full || is_member(server))
+    });
+    let has_enough_racks = racks::has_enough_racks(servers, replica_count);
+    let rack_limit = if has_enough_racks { CONTROL_REPLICA_COUNT / 2 } else { usize::MAX };
+    let (usable_count, rack_count) = racks::count_spread_servers(usable, rack_limit);
+    let awaits_rack = has_enough_racks && rack_count == 2 && record.placement.members.len() > 3;
+    if usable_count + usize::from(awaits_rack) >= CONTROL_REPLICA_COUNT {
+        CONTROL_REPLICA_COUNT
+    } else {
+        replica_count
     }
-    let tolerates_rack_loss = names_by_rack.len() >= 3 && replica_count < CONTROL_REPLICA_COUNT;
-    let max_rack_count = if tolerates_rack_loss { CONTROL_REPLICA_COUNT / 2 } else { usize::MAX };
-    let names = names_by_rack.values().flat_map(|names| names.iter().take(max_rack_count));
-    let usable_count = BTreeSet::from_iter(names).len();
-    if usable_count >= CONTROL_REPLICA_COUNT { CONTROL_REPLICA_COUNT } else { replica_count }
 }
 
 /// An index into [`Plan::servers`].
@@ -150,6 +158,8 @@ struct Plan<'a> {
     shards: Vec<ShardPlan>,
     /// The fill above which a server is uneven. No move changes it.
     uneven_fill: f64,
+    /// Whether the rack invariant applies.
+    has_enough_racks: bool,
 }
 
 struct ServerPlan<'a> {
@@ -187,6 +197,8 @@ struct ShardPlan {
     is_changeable: bool,
     /// Whether its members are converged, and unchanged in this plan.
     is_settled: bool,
+    /// Whether one rack had a majority of its members before this plan.
+    had_rack_majority: bool,
 }
 
 impl ServerPlan<'_> {
@@ -230,6 +242,7 @@ impl ShardPlan {
             leader: None,
             is_changeable: false,
             is_settled: false,
+            had_rack_majority: false,
         }
     }
 }
@@ -252,8 +265,13 @@ impl<'a> Plan<'a> {
             retiring_bytes: 0,
             memory_bytes: vec![0; view.memory_limits.len()],
         });
-        let mut plan =
-            Self { config, servers: servers.collect(), shards: Vec::new(), uneven_fill: 0.0 };
+        let mut plan = Self {
+            config,
+            servers: servers.collect(),
+            shards: Vec::new(),
+            uneven_fill: 0.0,
+            has_enough_racks: racks::has_enough_racks(views, cluster.replica_count()),
+        };
         let indexes = views.iter().zip(0..).map(|(view, index)| (view.descriptor.store, index));
         let indexes: BTreeMap<StoreId, ServerIndex> = indexes.collect();
         for (&id, record) in cluster.placements() {
@@ -293,6 +311,7 @@ impl<'a> Plan<'a> {
         let shard = ShardPlan {
             bytes: view.bytes,
             memory_bytes: view.memory_bytes,
+            had_rack_majority: self.has_rack_majority(&members),
             members,
             joining: record.stores().filter(is_joining).filter_map(find_index).collect(),
             current: current.filter_map(find_index).collect(),
@@ -330,6 +349,11 @@ impl<'a> Plan<'a> {
     fn list_changes(&self, cluster: &Cluster) -> Vec<PlacementChange> {
         let get_store = |index: ServerIndex| self.servers[index].view.descriptor.store;
         let build_change = |shard: &ShardPlan| {
+            assert!(
+                self.allows_members(shard, &shard.members),
+                "{} breaks the rack invariant",
+                shard.id
+            );
             let mut stores: Vec<_> = shard.members.iter().copied().map(get_store).collect();
             stores.sort_unstable();
             let preferred_leader = shard.leader.map(get_store);

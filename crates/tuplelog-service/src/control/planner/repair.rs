@@ -4,10 +4,7 @@
 //! whose server returns has a member too many, and drops the one that is unfinished. No leader of
 //! the control shard has to remember why a copy began.
 
-use std::collections::BTreeSet;
-
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::ShardId;
 
 use super::{Health, Plan, ServerIndex, ShardPlan};
 
@@ -39,8 +36,7 @@ impl Plan<'_> {
             && !shard.current.contains(&member);
         let is_being_replaced = view.pressure >= Pressure::Exhausted
             && shard.members.len() > shard.target_count
-            && !shard.joining.contains(&member)
-            && !self.is_needed_for_racks(shard, member);
+            && !shard.joining.contains(&member);
         match (is_stuck, is_being_replaced) {
             (true, _) => Health::Dead,
             (false, true) => view.health.max(Health::Draining),
@@ -48,23 +44,9 @@ impl Plan<'_> {
         }
     }
 
-    /// Returns whether `member` is the only one of its rack, and the others that stay are in too few racks.
-    fn is_needed_for_racks(&self, shard: &ShardPlan, member: ServerIndex) -> bool {
-        let mut others = shard.members.clone();
-        others.retain(|&other| other != member && self.get_health(other) <= Health::Silent);
-        self.count_rack_peers(&others, member) == 0 && self.lacks_racks(shard, &others)
-    }
-
-    fn list_members(&self, shard: &ShardPlan, worst_health: Health) -> Vec<ServerIndex> {
+    pub(super) fn list_members(&self, shard: &ShardPlan, worst_health: Health) -> Vec<ServerIndex> {
         let members = shard.members.iter().copied();
         members.filter(|&member| self.get_member_health(shard, member) <= worst_health).collect()
-    }
-
-    /// Returns whether `members` are in too few racks for `shard` to survive the loss of one.
-    pub(super) fn lacks_racks(&self, shard: &ShardPlan, members: &[ServerIndex]) -> bool {
-        let racks =
-            BTreeSet::from_iter(members.iter().map(|&member| self.servers[member].rack_index));
-        racks.len() < shard.target_count.min(3)
     }
 
     /// Keeps at least a majority of the target count, so that a fault which stops one replica after
@@ -73,7 +55,10 @@ impl Plan<'_> {
     fn remove_failed_members(&mut self, shard_index: usize) {
         for server in self.shards[shard_index].failed.clone() {
             let shard = &self.shards[shard_index];
-            if shard.members.contains(&server) && shard.members.len() - 1 > shard.target_count / 2 {
+            if shard.members.contains(&server)
+                && shard.members.len() - 1 > shard.target_count / 2
+                && self.allows_members(shard, &shard.list_other_members(server))
+            {
                 self.remove_member(shard_index, server);
             }
         }
@@ -83,11 +68,7 @@ impl Plan<'_> {
     /// backlog can keep `members` at their limit for ever, and the target has other shards too. Only
     /// a member that is full, or that `shard` alone takes past `max_fill`, adds `fill_tolerance`. Otherwise
     /// each copy would raise the result for the next.
-    pub(super) fn compute_max_memory_fill(
-        &self,
-        shard: &ShardPlan,
-        members: &[ServerIndex],
-    ) -> f64 {
+    fn compute_max_memory_fill(&self, shard: &ShardPlan, members: &[ServerIndex]) -> f64 {
         let limits = members.iter().filter_map(|&member| {
             let fill = self.predict_memory_fill(shard, member)?;
             let server = &self.servers[member];
@@ -106,11 +87,7 @@ impl Plan<'_> {
     fn choose_repair_target(&self, shard: &ShardPlan) -> Option<ServerIndex> {
         let staying = self.list_members(shard, Health::Silent);
         let working = self.list_members(shard, Health::Draining);
-        // A control shard that shrinks has enough members, but those may be in too few racks.
-        let has_enough_members = staying.len() >= shard.target_count;
-        if has_enough_members
-            && (shard.id != ShardId::CONTROL || !self.lacks_racks(shard, &staying))
-        {
+        if self.count_missing_members(shard, &staying) == 0 {
             return None;
         }
         let is_copy_missing = working.len() < shard.target_count;
@@ -120,34 +97,6 @@ impl Plan<'_> {
             false => self.config.high_fill,
         };
         let max_memory_fill = self.compute_max_memory_fill(shard, &working);
-        let does_replacement_lack_memory = |member| {
-            (0..self.servers.len()).any(|server| {
-                self.get_health(server) <= Health::Silent
-                    && !shard.members.contains(&server)
-                    && self.count_rack_peers(&staying, server)
-                        <= self.count_rack_peers(&staying, member)
-                    && self
-                        .predict_memory_fill(shard, server)
-                        .is_some_and(|fill| fill > max_memory_fill)
-            })
-        };
-        // Room is not worth a rack, except disk space in a drain that an operator has asked for.
-        let must_keep_rack = |member: ServerIndex| {
-            !is_copy_missing
-                && (self.servers[member].view.is_drained_as_full
-                    || does_replacement_lack_memory(member))
-        };
-        // The last replacement has the lowest limit.
-        let mut rack_peer_limits: Vec<_> =
-            (working.iter().filter(|member| !staying.contains(member)))
-                .map(|&member| match must_keep_rack(member) {
-                    true => self.count_rack_peers(&staying, member),
-                    false => usize::MAX,
-                })
-                .collect();
-        rack_peer_limits.sort_unstable();
-        let max_rack_peer_count = (shard.target_count.checked_sub(staying.len() + 1))
-            .and_then(|index| rack_peer_limits.get(index).copied());
         let is_candidate = |&server: &ServerIndex| {
             let view = self.servers[server].view;
             let has_room = view.pressure < Pressure::Full
@@ -156,9 +105,8 @@ impl Plan<'_> {
             (view.health == Health::Up || view.health == Health::Draining && is_copy_missing)
                 && (has_room || shard.current.contains(&server))
                 && shard.can_add_member(server)
-                && max_rack_peer_count
-                    .is_none_or(|max| self.count_rack_peers(&staying, server) <= max)
-                && (!has_enough_members || self.count_rack_peers(&staying, server) == 0)
+                && self.has_rack_room(shard, &staying, server)
+                && self.allows_members(shard, &[&shard.members[..], &[server]].concat())
         };
         (0..self.servers.len()).filter(is_candidate).min_by_key(|&server| {
             let (view, fill) = (self.servers[server].view, self.predict_fill(shard, server));
@@ -180,19 +128,22 @@ impl Plan<'_> {
             return None;
         }
         let up = self.list_members(shard, Health::Up);
-        let is_replacement_surplus = up.len() > shard.target_count;
-        let adds_rack = |member| {
-            let others = Vec::from_iter(up.iter().copied().filter(|&other| other != member));
-            shard.id == ShardId::CONTROL
-                && is_replacement_surplus
-                && up.contains(&member)
-                && self.count_rack_peers(&up, member) == 0
-                && self.lacks_racks(shard, &others)
+        let missing_count = self.count_missing_members(shard, &shard.members);
+        let is_dispensable = |&member: &ServerIndex| {
+            let others = shard.list_other_members(member);
+            self.count_missing_members(shard, &others) == missing_count
+                && self.allows_members(shard, &others)
         };
-        let worst = shard.members.iter().copied().max_by_key(|&member| {
-            let is_joining = shard.joining.contains(&member) && !adds_rack(member);
+        let is_cancelled = |member| {
+            let others = Vec::from_iter(up.iter().copied().filter(|&other| other != member));
+            up.len() > shard.target_count
+                && self.count_missing_members(shard, &others)
+                    == self.count_missing_members(shard, &up)
+        };
+        let worst = shard.members.iter().copied().filter(is_dispensable).max_by_key(|&member| {
+            let is_joining = shard.joining.contains(&member);
             (
-                is_joining && is_replacement_surplus,
+                is_joining && is_cancelled(member),
                 self.get_member_health(shard, member),
                 is_joining,
                 self.count_rack_peers(&shard.members, member),

@@ -12,7 +12,10 @@ impl Plan<'_> {
         // A server that was drained or has died since it registered is not waited for.
         if cluster.count_registered_names() < settings.initial_server_count as usize
             || self.servers.iter().any(|server| server.view.health == Health::Silent)
-            || self.list_up_servers().count() < settings.replica_count as usize
+            || self.count_missing_members(
+                &ShardPlan::new(ShardId::tuple(0), settings.replica_count as usize),
+                &Vec::from_iter(self.list_up_servers()),
+            ) > 0
         {
             return false;
         }
@@ -129,6 +132,10 @@ impl Plan<'_> {
 }
 
 impl ShardPlan {
+    pub(super) fn list_other_members(&self, member: ServerIndex) -> Vec<ServerIndex> {
+        self.members.iter().copied().filter(|&other| other != member).collect()
+    }
+
     pub(super) fn can_add_member(&self, server: ServerIndex) -> bool {
         !self.members.contains(&server) && !self.failed.contains(&server)
     }

@@ -51,9 +51,26 @@ impl Model {
             is_lastingly_uneven: true,
             is_lastingly_full: false,
             is_freeing_space: false,
-            is_drained_as_full: false,
+            is_leaving: false,
             failed_shards: Vec::new(),
         });
+    }
+
+    /// Drains a server as an operator does, unlike the drain of a full one.
+    fn drain_server(&mut self, index: usize) {
+        (self.servers[index].health, self.servers[index].is_leaving) = (Health::Draining, true);
+    }
+
+    fn has_rack_majority(&self, stores: impl Iterator<Item = StoreId>) -> bool {
+        let racks = Vec::from_iter(stores.map(|store| &self.get_server(store).descriptor.rack));
+        racks
+            .iter()
+            .any(|rack| 2 * racks.iter().filter(|&other| other == rack).count() > racks.len())
+    }
+
+    fn has_three_racks(&self) -> bool {
+        let remaining = self.servers.iter().filter(|server| !server.is_leaving);
+        self.count_racks(remaining.map(|server| server.descriptor.store)) >= 3
     }
 
     fn get_server(&self, store: StoreId) -> &ServerView {
@@ -61,12 +78,16 @@ impl Model {
     }
 
     fn plan_changes(&self) -> Vec<PlacementChange> {
+        self.plan_outcome().changes
+    }
+
+    fn plan_outcome(&self) -> Outcome {
         let view_shard = |shard| ShardView {
             bytes: self.shard_bytes.get(&shard).copied().unwrap_or(0),
             memory_bytes: self.memory_bytes.get(&shard).copied().unwrap_or(0),
             voters: self.voters.get(&shard).map(|voters| (&voters[..], &voters[..])),
         };
-        plan_placements(&CONFIG, &self.cluster, &self.servers, &self.loads, view_shard).changes
+        plan_placements(&CONFIG, &self.cluster, &self.servers, &self.loads, view_shard)
     }
 
     /// Gives the chunk shards equal sizes, with which the mean fill is `fill`.
@@ -95,6 +116,12 @@ impl Model {
         let (changes, mut copied_bytes) = (self.plan_changes(), 0);
         for change in &changes {
             let old = self.cluster.placements().get(&change.shard);
+            assert!(
+                !self.has_three_racks()
+                    || !self.has_rack_majority(change.stores.iter().copied())
+                    || old.is_some_and(|old| self.has_rack_majority(old.stores())),
+                "{change:?} gives a rack the majority"
+            );
             let is_new =
                 |store: &&StoreId| old.is_none_or(|old| old.stores().all(|s| s != **store));
             for server in change.stores.iter().filter(is_new).map(|&store| self.get_server(store)) {
@@ -306,9 +333,9 @@ proptest! {
             let index = number % model.servers.len();
             match kind {
                 0 => model.add_server(number % 5),
-                1 => model.servers[index].health = Health::Up,
+                1 => (model.servers[index].health, model.servers[index].is_leaving) = (Health::Up, false),
                 2 => model.servers[index].health = Health::Silent,
-                3 => model.servers[index].health = Health::Draining,
+                3 => model.drain_server(index),
                 4 => model.servers[index].health = Health::Dead,
                 5 => model.servers[index].pressure = Pressure::Full,
                 6 => model.servers[index].is_evicted = true,
@@ -322,6 +349,7 @@ proptest! {
             if index < 5 || server.health == Health::Silent {
                 server.health = Health::Up;
             }
+            server.is_leaving = server.health != Health::Up;
         }
         model.run_until_stable();
 
@@ -337,6 +365,43 @@ proptest! {
             prop_assert_eq!(model.count_racks(record.stores()), rack_count.min(target_count));
             let has_leader = record.placement.preferred_leader.is_some();
             prop_assert_eq!(has_leader, *shard != ShardId::CONTROL);
+        }
+    }
+}
+
+proptest! {
+    /// Servers 0 to 2 keep three racks in the cluster, so no placement may ever have a majority in one.
+    #[test]
+    fn no_history_gives_a_rack_the_majority_of_a_placement(
+        racks in prop::collection::vec(0..4usize, 0..7),
+        events in prop::collection::vec((0..14u8, 0..48usize), 0..60),
+    ) {
+        let mut model = Model::new([0, 1, 2].into_iter().chain(racks));
+        for (kind, number) in events {
+            let (index, shard) = (number % model.servers.len(), number as u32 % 12);
+            let server = &mut model.servers[index];
+            match kind {
+                0 => model.add_server(number % 4),
+                1 => (server.health, server.pressure, server.is_leaving) = (Health::Up, Pressure::Normal, false),
+                2 => server.health = Health::Silent,
+                3 => (server.health, server.is_leaving) = (Health::Draining, index > 2),
+                4 => server.health = Health::Dead,
+                5 => (server.pressure, server.is_lastingly_full) = (Pressure::Depleted, true),
+                6 => server.failed_shards = vec![ShardId::CONTROL, ShardId::tuple(shard)],
+                7 => server.failed_shards.clear(),
+                8 => drop(model.shard_bytes.insert(ShardId::chunk(shard), 8_000 * number as u64)),
+                9 => drop(model.memory_bytes.insert(ShardId::tuple(shard), 8_000 * number as u64)),
+                10 => {
+                    let rack = server.descriptor.rack.clone();
+                    let lost = model.servers.iter_mut().filter(|other| other.descriptor.rack == rack);
+                    lost.for_each(|other| other.health = Health::Dead);
+                }
+                _ => drop(model.run_round()),
+            }
+            model.start_changes();
+            for (shard, record) in model.cluster.placements() {
+                prop_assert!(!model.has_rack_majority(record.stores()), "{}: {:?}", shard, record);
+            }
         }
     }
 }
@@ -515,7 +580,7 @@ fn full_server_gives_no_replica_to_a_rack_that_has_one() {
         let mut model = Model::new([0, 0, 1, 1, 2, 2, 0]);
         let server = &mut model.servers[4];
         (server.pressure, server.is_lastingly_full) = (Pressure::Depleted, true);
-        (server.health, server.is_drained_as_full) = (health, true);
+        server.health = health;
         for (pressure, is_emptied) in [(Pressure::Full, false), (Pressure::Normal, true)] {
             model.servers[5].pressure = pressure;
             model.run_until_stable();
@@ -546,27 +611,58 @@ fn assert_three_racks(model: &Model) {
     }
 }
 
-/// The only server of a rack returns with `pressure` after its repair, while a shard has a backlog.
-fn verify_return_of_rack(pressure: Pressure) {
+/// The only server of a rack returns with `pressure` after `leave`, while a shard has a backlog.
+fn verify_return_of_rack(leave: fn(&mut Model), pressure: Pressure) {
     let mut model = Model::new([0, 1, 2, 0]);
-    model.servers[2].health = Health::Dead;
+    leave(&mut model);
     model.run_until_stable();
     model.memory_bytes.insert(ShardId::tuple(0), 820_000);
     (model.servers[2].health, model.servers[2].pressure) = (Health::Up, pressure);
+    model.servers[2].is_leaving = false;
     model.run_until_stable();
     assert_three_racks(&model);
 }
 
 #[test]
 fn returned_rack_gets_its_replicas_at_high_pressure() {
-    verify_return_of_rack(Pressure::High);
+    verify_return_of_rack(|model| model.drain_server(2), Pressure::High);
 }
 
-/// It is expected to fail; see journal/bugs/returned-rack-gets-no-replica.md.
 #[test]
-#[should_panic(expected = "lacks a rack")]
-fn returned_rack_gets_its_replicas_at_full_pressure() {
-    verify_return_of_rack(Pressure::Full);
+fn lost_rack_that_returns_full_still_has_its_replicas() {
+    verify_return_of_rack(|model| model.servers[2].health = Health::Dead, Pressure::Full);
+}
+
+#[test]
+fn lost_rack_of_three_is_awaited_until_an_operator_drains_it() {
+    let mut model = Model::new([0, 1, 2, 0, 1, 2]);
+    (model.servers[2].health, model.servers[5].health) = (Health::Dead, Health::Dead);
+    model.run_until_stable();
+    assert_three_racks(&model);
+    let awaited_racks = model.plan_outcome().awaited_racks;
+    assert!(
+        model
+            .list_records(ShardKind::Tuple)
+            .all(|row| awaited_racks.contains_key(&row.placement.shard))
+    );
+    assert!(awaited_racks.values().all(|racks| racks.iter().eq(["2"])));
+    // Four of the five members of the control shard work, so it survives a further server.
+    assert_eq!([0, 1, 3, 4].map(|index| model.count_replicas(ShardKind::Control)[index]), [1; 4]);
+
+    (model.servers[2].is_leaving, model.servers[5].is_leaving) = (true, true);
+    model.run_until_stable();
+    assert_eq!([2, 5].map(|number| model.cluster.count_replicas(StoreId(number))), [0; 2]);
+    assert_eq!(model.plan_outcome().awaited_racks, BTreeMap::new());
+}
+
+#[test]
+fn drain_keeps_the_rack_of_a_server_whose_rack_peer_lacks_disk_space() {
+    let mut model = Model::new([0, 1, 2, 0, 1, 2]);
+    model.fill_chunk_shards(0.4);
+    model.drain_server(0);
+    model.run_until_stable();
+    assert_three_racks(&model);
+    assert!(model.count_replicas(ShardKind::Chunk)[0] > 0);
 }
 
 #[test]
@@ -576,15 +672,13 @@ fn full_server_keeps_its_rack_in_each_shard_while_another_server_leaves() {
         let mut model = Model::new([0, 1, 2, 0, 1]);
         let server = &mut model.servers[2];
         (server.pressure, server.is_lastingly_full) = (Pressure::Depleted, true);
-        (server.health, server.is_drained_as_full) = (own_health, true);
+        server.health = own_health;
         model.servers[0].health = other_health;
         model.run_until_stable();
         assert_eq!(model.cluster.count_replicas(StoreId(0)), 0);
         let tuple_shard_count = model.list_records(ShardKind::Tuple).count();
         assert_eq!(model.count_replicas(ShardKind::Tuple)[2], tuple_shard_count);
-        if own_health == Up {
-            assert_three_racks(&model);
-        }
+        assert_three_racks(&model);
     }
 }
 
@@ -595,9 +689,10 @@ fn build_model_with_memory(shard_memory_bytes: u64) -> Model {
     model
 }
 
-/// Returns the tuple replica count of each survivor.
+/// Returns the tuple replica count of each survivor, once an operator has given up the rack.
 fn repair_lost_rack(mut model: Model) -> [usize; 4] {
     (model.servers[0].health, model.servers[3].health) = (Health::Dead, Health::Dead);
+    (model.servers[0].is_leaving, model.servers[3].is_leaving) = (true, true);
     model.run_until_stable();
     let counts = model.count_replicas(ShardKind::Tuple);
     [1, 2, 4, 5].map(|index| counts[index])
@@ -640,14 +735,13 @@ fn drain_keeps_the_rack_of_a_server_whose_rack_peer_lacks_memory() {
 fn drain_of_a_whole_rack_does_not_wait_for_memory_in_that_rack() {
     let mut model = build_model_with_memory(69_000);
     for index in [0, 3] {
-        model.servers[index].health = Health::Draining;
+        model.drain_server(index);
         model.run_until_stable();
     }
     assert_eq!([0, 3].map(|number| model.cluster.count_replicas(StoreId(number))), [0; 2]);
 }
 
 #[test]
-#[should_panic(expected = "lacks a rack")]
 fn repair_keeps_the_rack_of_a_server_whose_rack_peer_lacks_memory() {
     let mut model = build_model_with_memory(69_000);
     model.servers[0].health = Health::Dead;
@@ -656,7 +750,6 @@ fn repair_keeps_the_rack_of_a_server_whose_rack_peer_lacks_memory() {
 }
 
 #[test]
-#[should_panic(expected = "the control shard has left the full rack")]
 fn shrinking_control_shard_keeps_a_rack_whose_servers_are_full() {
     for drained in [2, 5] {
         for other in [0, 1, 3, 4] {

@@ -330,7 +330,7 @@ impl Harness {
             memory_bytes: 0,
             leadership: Some(LeadershipStatus {
                 current_learners: Vec::new(),
-                is_in_joint_change: false,
+                joint_voters: None,
                 converged_version,
                 current_voters,
                 command_count: 0,
