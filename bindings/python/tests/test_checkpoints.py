@@ -216,45 +216,6 @@ def test_wait_for_a_predecessor_outlasts_the_progress_timeout(
     run_job(job_cluster, space, *options, "--", sys.executable, "-c", program, tmp_path / "state")
 
 
-def test_restore_waits_for_another_handle_of_an_earlier_worker(
-    job_cluster: Path, space: str, tmp_path: Path
-) -> None:
-    # The first worker has a part outside its agent, which outlives it as on a paused machine.
-    holder_program = """if True:
-        import json, os, pathlib, sys, tuplelog
-        os.chdir(sys.argv[1])
-        os.environ.update(json.loads(pathlib.Path("environment").read_text()))
-        handle = tuplelog.open(name="task-1")
-        handle.restore_file("state")
-        pathlib.Path("locked").write_text("")
-        pathlib.Path("waiting").read_text()
-    """
-    program = """if True:
-        import json, logging, os, pathlib, sys, tuplelog
-        os.chdir(sys.argv[1])
-        with tuplelog.open() as process:
-            if process.incarnation == 1:
-                pathlib.Path("environment").write_text(json.dumps(dict(os.environ)))
-                pathlib.Path("locked").read_text()
-                os._exit(1)
-            def release_holder(record):
-                if "earlier incarnation" in record.getMessage():
-                    pathlib.Path("waiting").write_text("")
-            logging.getLogger("tuplelog").addFilter(release_holder)
-            for name in ["task-0", "task-1"]:
-                with tuplelog.open(name=name) as handle:
-                    handle.restore_file("state")
-    """
-    for name in ["environment", "locked", "waiting"]:
-        os.mkfifo(tmp_path / name)
-    with subprocess.Popen([sys.executable, "-c", holder_program, tmp_path]) as holder:
-        try:
-            run_job(job_cluster, space, "--", sys.executable, "-c", program, tmp_path)
-            assert holder.wait() == 0
-        finally:
-            holder.kill()
-
-
 def test_wait_for_a_predecessor_ends_at_the_deadline(
     cluster: Path, space: str, tmp_path: Path
 ) -> None:

@@ -161,30 +161,19 @@ def test_exception_in_a_thread_restarts_its_worker(job_cluster: Path, space: str
     program = """
 import threading, tuplelog
 def compute():
-    with tuplelog.open(name="tile") as handle:
+    with tuplelog.open(stream=1) as handle:
         assert handle.incarnation > 1
+        handle.complete_restore()
         print("computed")
-with tuplelog.open():
+with tuplelog.open(stream=0) as process:
+    process.complete_restore()
     thread = threading.Thread(target=compute)
     thread.start()
     thread.join()
 """
-    assert "computed" in run_job(job_cluster, space, "--", sys.executable, "-c", program)
-
-
-def test_worker_finishes_after_a_child_has_finished_its_crashed_handle(
-    job_cluster: Path, space: str
-) -> None:
-    program = """
-import contextlib, subprocess, sys, tuplelog
-with tuplelog.open():
-    with contextlib.suppress(KeyError), tuplelog.open(name="tile"):
-        raise KeyError
-    retry = "import tuplelog; tuplelog.open(name='tile').finish()"
-    subprocess.run([sys.executable, "-c", retry], check=True)
-print("finished")
-"""
-    assert "finished" in run_job(job_cluster, space, "--", sys.executable, "-c", program)
+    assert "computed" in run_job(
+        job_cluster, space, "--stream-count=2", "--", sys.executable, "-c", program
+    )
 
 
 @pytest.mark.parametrize("start", ['exec "$@"', '"$@"; exit $?'])
@@ -198,9 +187,11 @@ def test_worker_without_its_assignment_is_refused_before_the_open(
         tuplelog.open(other_cluster, space, "worker-0").finish()
         try:
             tuplelog.open(own_cluster, space, "worker-0")
-        except tuplelog.ConfigurationError as error:
+        except tuplelog.Error as error:
             print(error)
     """
     wrapper = ["sh", "-c", start, "wrapper", "env", "-u", "TUPLELOG_ASSIGNMENT"]
     command = [sys.executable, "-c", program, str(job_cluster), str(cluster), space]
-    assert "TUPLELOG_ASSIGNMENT" in run_job(job_cluster, space, "--", *wrapper, *command)
+    assert "every TUPLELOG_* variable" in run_job(
+        job_cluster, space, "--stream-count=0", "--", *wrapper, *command
+    )

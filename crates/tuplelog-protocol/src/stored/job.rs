@@ -134,6 +134,8 @@ pub enum ExitCause {
     Stopped,
     /// It exited with 0 without an open, although it declares streams.
     NeverOpened,
+    /// Its program differs from the pinned one, as the text says.
+    ProgramChanged(String),
 }
 
 impl ExitCause {
@@ -147,7 +149,7 @@ impl ExitCause {
             Self::Signal(signal) => EXTERNAL_SIGNALS.contains(&signal),
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
-            Self::StreamFailed { .. } | Self::NeverOpened => false,
+            Self::StreamFailed { .. } | Self::NeverOpened | Self::ProgramChanged(_) => false,
             Self::Unknown | Self::Stopped => true,
         }
     }
@@ -167,6 +169,7 @@ impl fmt::Display for ExitCause {
                 write!(formatter, "stream {stream_index} failed: {reason}")
             }
             Self::Stopped => formatter.write_str("it was stopped"),
+            Self::ProgramChanged(cause) => write!(formatter, "ProgramChanged: {cause}"),
             Self::NeverOpened => formatter.write_str(
                 "exit code 0 without an open of its process; run the program in the foreground or, \
                  if the command never opens, declare that with --stream-count 0",

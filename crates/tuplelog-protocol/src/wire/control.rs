@@ -23,6 +23,7 @@ use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
 use crate::lineage::Lineage;
 use crate::peer::{CheckpointLabel, CopyLocation, CopyReport, HolderPlan};
+use crate::program::{ProgramCheck, ProgramVerdict};
 use crate::recovery_time::SlowRecovery;
 use crate::space::{Space, SpaceLimits, SpaceSettings};
 pub use crate::stored::control::*;
@@ -34,6 +35,8 @@ pub use crate::stored::control::*;
 pub enum ControlRequest {
     /// Starts a new incarnation of an external process. The response is `Opened`, `IncarnationChanged` or `SpacesChanged`.
     Open(Open, OpenGuard),
+    /// Precedes the open of a stream. The response is `Program`.
+    CheckProgram(ProgramCheck),
     /// Opens a stream of a worker. The response is `Opened` or `IncarnationChanged`.
     OpenStream(OpenStream),
     /// Returns what an open would, but for the current incarnation and without changing anything.
@@ -153,6 +156,8 @@ pub enum ControlResponse {
     Assignments(AssignmentList),
     /// Another agent has registered under the id of the sender, with a higher epoch.
     AgentFenced,
+    /// The answer to `CheckProgram`.
+    Program(ProgramVerdict),
     /// The assignment, with a new epoch, under which the agent restarts the worker, if it should.
     Restart(Option<Assignment>),
     /// One job.

@@ -303,6 +303,7 @@ impl ControlRequest {
             | Self::ReportCopies(_)
             | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)
+            | Self::CheckProgram(_)
             | Self::OpenStream(_)
             | Self::DescribeStandby(_)
             | Self::AwaitReplayBarrier(..)
@@ -483,6 +484,8 @@ pub enum BusyCause {
     NoPutRoom { length: u64, room_bytes: u64 },
     #[error("the replay barrier waits for other streams")]
     ReplayBarrier,
+    #[error("another worker is sending the list of the files of this program")]
+    AwaitingProgram,
     #[error("the standby of this worker is about to replace it")]
     StandbyReplaying,
     #[error("its new leader waits for a blocked take that matches the put to be repeated")]

@@ -17,6 +17,7 @@ mod long_strings;
 mod penalty;
 mod planner;
 mod polls;
+mod programs;
 mod progress;
 mod proposals;
 mod replacements;
@@ -55,6 +56,7 @@ use self::leases::ExpiredProcesses;
 use self::long_strings::LongStringCache;
 pub use self::penalty::PenaltyConfig;
 use self::polls::Polls;
+use self::programs::ProgramLists;
 use self::progress::ProgressMonitor;
 pub use self::proposals::ControlLeader;
 use self::scheduler::Scheduler;
@@ -88,6 +90,7 @@ struct ControlService {
     expired_processes: ExpiredProcesses,
     progress: ProgressMonitor,
     polls: Polls,
+    program_lists: ProgramLists,
     long_strings: LongStringCache,
     holders: Holders,
     standbys: Standbys,
@@ -116,6 +119,7 @@ impl ControlService {
             expired_processes: ExpiredProcesses::default(),
             progress: ProgressMonitor::default(),
             polls: Polls::default(),
+            program_lists: ProgramLists::default(),
             long_strings: LongStringCache::default(),
             holders: Holders::default(),
             standbys: Standbys::default(),
@@ -226,6 +230,7 @@ impl ControlService {
         let now = self.clock.advance_to(leader.now());
         self.next_tick = leader.now() + TICK_INTERVAL;
         self.polls.answer_expired(leader, now);
+        self.program_lists.handle_tick(now);
         self.flushes.handle_tick(now);
         self.admit_flushes(leader);
         self.health.take_censuses(leader.state(), now);

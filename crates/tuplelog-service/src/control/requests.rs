@@ -31,6 +31,9 @@ impl ControlService {
                 self.barrier_waiters.handle_request(leader, origin, process, incarnation);
             }
             Request::JoinGroup(join) => self.formations.handle_request(leader, origin, join, now),
+            Request::CheckProgram(check) => {
+                self.program_lists.handle_check(leader, origin, check, now)
+            }
             Request::AdmitFlush(request) => self.handle_flush_request(leader, origin, request),
             Request::ReportExit(report, history) => {
                 self.handle_exit(leader, origin, report, history)

@@ -39,6 +39,14 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             validate_name("process", &open.name)?;
             validate_space(&open.space, &open.space_settings)
         }
+        ControlRequest::CheckProgram(check) => {
+            require_range("stream_index", check.stream_index, 0..=MAX_STREAM_COUNT - 1)?;
+            require_range(
+                "the size of the list of program files",
+                codec::encode(check).len(),
+                0..=MAX_JOB_BYTES,
+            )
+        }
         ControlRequest::Describe { space, name, .. } => {
             validate_name("space", space)?;
             validate_name("process", name)

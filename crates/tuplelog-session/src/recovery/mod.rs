@@ -2,6 +2,7 @@
 
 pub(crate) mod gather;
 pub(crate) mod open;
+pub(crate) mod program;
 pub(crate) mod promotion;
 pub(crate) mod replay;
 pub(crate) mod restore;

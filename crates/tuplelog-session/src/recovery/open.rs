@@ -8,6 +8,7 @@ use tuplelog_protocol::message::Response;
 
 use crate::context::{Context, Purpose, expect_control, reject_response};
 use crate::error::Error;
+use crate::recovery::program;
 
 /// A compare-and-swap of the incarnation, repeated until it succeeds.
 pub(crate) struct Opening {
@@ -19,6 +20,13 @@ impl Opening {
     pub fn start(context: &mut Context) -> Self {
         let opening =
             Self { token: context.random.u64(..), spaces_version: SpaceTableVersion::default() };
+        if !program::start_check(context) {
+            opening.send_first_request(context);
+        }
+        opening
+    }
+
+    fn send_first_request(&self, context: &mut Context) {
         if let Some(standby) = context.standby {
             context.send_control(ControlRequest::DescribeStandby(standby), Purpose::Open);
         } else if context.is_read_only() {
@@ -27,9 +35,8 @@ impl Opening {
             let request = ControlRequest::Describe { space, name, stream_index };
             context.send_control(request, Purpose::Open);
         } else {
-            opening.send_open(context, Incarnation(0));
+            self.send_open(context, Incarnation(0));
         }
-        opening
     }
 
     pub fn handle_response(
@@ -39,6 +46,12 @@ impl Opening {
     ) -> Result<Option<Opened>, Error> {
         match expect_control(response)? {
             ControlResponse::Opened(opened) => Ok(Some(opened)),
+            ControlResponse::Program(verdict) => {
+                if program::handle_verdict(context, verdict)? {
+                    self.send_first_request(context);
+                }
+                Ok(None)
+            }
             // An earlier handle of this worker has promoted it.
             ControlResponse::Promoted if context.is_standby() => {
                 context.record_promotion();

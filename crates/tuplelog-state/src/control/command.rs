@@ -16,6 +16,7 @@ use tuplelog_protocol::ids::{
 };
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, ExitReport, JobSpec};
 use tuplelog_protocol::message::{Refusal, Response};
+use tuplelog_protocol::program::ProgramCheck;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 
 use super::CommitKind;
@@ -26,6 +27,7 @@ use super::CommitKind;
 #[allow(missing_docs, reason = "the requests describe the variants and their fields")]
 pub enum ControlCommand {
     Open(Open, OpenGuard),
+    CheckProgram(ProgramCheck),
     OpenStream(OpenStream),
     /// The duration is the silence of the agent of the original.
     Promote(Promotion, Duration),

@@ -16,6 +16,7 @@ use super::barrier::ReplayBarrier;
 use super::events::EventLog;
 use super::feed::get_id_range;
 use super::groups::Groups;
+use super::programs::Programs;
 use super::suspensions::Suspension;
 use super::table::{Diff, IdRanges, Set, Table};
 use super::workers::{LaunchSource, WorkerState};
@@ -62,6 +63,8 @@ pub(super) struct Job {
     pub started_groups: BTreeSet<Option<usize>>,
     /// The groups of which a worker has ever opened its process. Their `stream_count` is fixed.
     pub opened_groups: BTreeSet<usize>,
+    /// Empty while the job is stopped, so a resume pins the program anew.
+    pub programs: Programs,
 }
 
 impl Job {
@@ -87,6 +90,7 @@ impl Job {
             events: EventLog::default(),
             started_groups: BTreeSet::new(),
             opened_groups: BTreeSet::new(),
+            programs: Programs::default(),
         }
     }
 
@@ -356,6 +360,9 @@ impl ControlState {
     pub(super) fn set_job_state(&mut self, job: JobId, state: JobState) {
         let record = self.get_job_mut(job);
         record.state = state;
+        if !record.is_active() {
+            record.programs.clear();
+        }
         if !matches!(state, JobState::Suspending | JobState::Suspended) {
             record.suspension_requester = None;
         }

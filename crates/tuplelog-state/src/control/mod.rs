@@ -26,6 +26,7 @@ mod logs;
 mod machine;
 mod opens;
 mod processes;
+mod programs;
 mod recoveries;
 mod reports;
 mod slot_loans;
@@ -63,6 +64,7 @@ use self::jobs::Jobs;
 use self::logs::Log;
 pub use self::machine::{ControlEntry, ControlMachine, EntryOutcome, StateVersion, WorkingCopy};
 pub use self::processes::Process;
+pub use self::programs::ProgramComparison;
 use self::spaces::Spaces;
 use self::standbys::Standby;
 use self::table::{Diff, Table};
@@ -116,6 +118,7 @@ impl ControlState {
         use ControlCommand as Command;
         let response = match command {
             Command::Open(open, guard) => self.open_guarded_process(open, guard)?,
+            Command::CheckProgram(check) => ControlResponse::Program(self.check_program(check)?),
             Command::OpenStream(open) => self.open_stream(open)?,
             Command::Promote(promotion, silence) => self.promote_standby(promotion, silence)?,
             Command::ReportExit(report, action) => {
@@ -196,6 +199,7 @@ impl ControlState {
             }
             Command::Cluster(command) => self.tables.cluster.apply(command)?,
             Command::Open(..)
+            | Command::CheckProgram(_)
             | Command::OpenStream(_)
             | Command::Promote(..)
             | Command::ReportExit(..)

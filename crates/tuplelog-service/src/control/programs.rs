@@ -1,0 +1,64 @@
+//! Answers the program checks that need no change of the state, and asks one worker for each new list of files.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tuplelog_protocol::control::ControlResponse;
+use tuplelog_protocol::ids::Digest;
+use tuplelog_protocol::message::{BusyCause, Refusal};
+use tuplelog_protocol::program::{ProgramCheck, ProgramVerdict};
+use tuplelog_state::control::{ControlCommand, ProgramComparison};
+
+use super::ControlService;
+use super::clock::Uptime;
+use crate::{Leader, Origin};
+
+/// After this time another worker is asked for a list, because the first may have died.
+const LIST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A list has thousands of files, and all workers of a job open at once with the same one.
+#[derive(Default)]
+pub(super) struct ProgramLists {
+    /// The lists that a worker has been asked for.
+    deadlines: BTreeMap<Digest, Uptime>,
+}
+
+impl ProgramLists {
+    pub fn handle_check(
+        &mut self,
+        leader: &mut impl Leader<ControlService>,
+        origin: Origin,
+        check: ProgramCheck,
+        now: Uptime,
+    ) {
+        let result = match leader.state().compare_program(&check) {
+            Ok(ProgramComparison::Known(ProgramVerdict::Pinned)) => Ok(ProgramVerdict::Pinned),
+            Ok(ProgramComparison::Known(ProgramVerdict::FilesNeeded)) => {
+                self.request_list(check.list_digest, now)
+            }
+            // A deposed leader may lack the assignment, so a refusal goes through the log too.
+            _ => {
+                // From the next tick, another group may be asked for the same list.
+                if let Some(deadline) =
+                    self.deadlines.get_mut(&check.list_digest).filter(|_| check.files.is_some())
+                {
+                    *deadline = now;
+                }
+                return leader.propose(ControlCommand::CheckProgram(check), Some(origin));
+            }
+        };
+        leader.reply(origin, result.map(|verdict| ControlResponse::Program(verdict).into()));
+    }
+
+    pub fn handle_tick(&mut self, now: Uptime) {
+        self.deadlines.retain(|_, deadline| now < *deadline);
+    }
+
+    fn request_list(&mut self, digest: Digest, now: Uptime) -> Result<ProgramVerdict, Refusal> {
+        if self.deadlines.contains_key(&digest) {
+            return Err(Refusal::Busy(BusyCause::AwaitingProgram));
+        }
+        self.deadlines.insert(digest, now + LIST_TIMEOUT);
+        Ok(ProgramVerdict::FilesNeeded)
+    }
+}
