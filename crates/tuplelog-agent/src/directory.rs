@@ -76,9 +76,9 @@ impl WorkerMetadata {
         AssignmentId { process: self.process, epoch: self.epoch }
     }
 
-    /// Returns a variable that the agent or the job sets. A later variable overrides an earlier one.
+    /// Returns a variable that the agent, the job or its submitter sets. A later variable overrides an earlier one.
     pub(crate) fn get_variable(&self, name: &str) -> Option<&str> {
-        let mut variables = self.launch.environment.iter();
+        let mut variables = self.context.environment.iter().chain(&self.launch.environment);
         variables.rfind(|(own_name, _)| own_name == name).map(|(_, value)| value.as_str())
     }
 }

@@ -88,13 +88,14 @@ pub enum CheckpointFormat {
 /// Writes the durable checkpoint of `process`. Returns the sequence number of its last call.
 pub async fn export_checkpoint(
     cluster_path: &Path,
-    ProcessSummary { space, name, .. }: &ProcessSummary,
+    ProcessSummary { space, name, stream, .. }: &ProcessSummary,
     format: CheckpointFormat,
     path: &Path,
 ) -> anyhow::Result<u64> {
     let mut output = OutputFile::create(path)?;
     let options = OpenOptions::new().cluster(cluster_path).space(space).name(name).external(true);
-    let process = options.read_only(true).deadline(DEFAULT_TIMEOUT).open_async().await?;
+    let process =
+        options.stream(stream.index).read_only(true).deadline(DEFAULT_TIMEOUT).open_async().await?;
     let data = (process.share_restored_checkpoint())
         .with_context(|| format!("process {name:?} has no durable checkpoint"))?;
     match format {

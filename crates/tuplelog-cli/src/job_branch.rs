@@ -136,14 +136,20 @@ impl SpaceCopy<'_> {
         Ok(())
     }
 
-    async fn open_copy(&self, name: &str, last_call: LastCall) -> anyhow::Result<AsyncProcess> {
-        let options = self.options.clone().space(&self.target.name).name(name);
+    async fn open_copy(
+        &self,
+        name: &str,
+        stream_index: u32,
+        last_call: LastCall,
+    ) -> anyhow::Result<AsyncProcess> {
+        let options = self.options.clone().space(&self.target.name).name(name).stream(stream_index);
         Ok(options.copy_target(self.target.id, last_call).open_async().await?)
     }
 
     async fn copy_process(&self, process: &ProcessSummary) -> anyhow::Result<()> {
         let name = &process.name;
-        let original = self.options.clone().space(&self.source.name).name(name);
+        let original =
+            self.options.clone().space(&self.source.name).name(name).stream(process.stream.index);
         let original = original.mode(OpenMode::ReadOnlyReplay).open_async().await?;
         let last_call = get_last_call(process);
         let call_count =
@@ -153,7 +159,7 @@ impl SpaceCopy<'_> {
             "process {name:?} has made {call_count} calls since its checkpoint, so the job has no \
              consistent state to copy; its workers must stop with `suspend`"
         );
-        let mut copy = self.open_copy(name, last_call).await?;
+        let mut copy = self.open_copy(name, process.stream.index, last_call).await?;
         if let Some(data) = original.share_restored_checkpoint() {
             copy.checkpoint_and_wait(data).await?;
         }
@@ -163,7 +169,7 @@ impl SpaceCopy<'_> {
     /// The tuples of one routing key are on one shard, and keep their order.
     async fn copy_tuples(&self, shard: ShardId) -> anyhow::Result<()> {
         let name = format!("branch-{:016x}", fastrand::u64(..));
-        let mut writer = self.open_copy(&name, LastCall::default()).await?;
+        let mut writer = self.open_copy(&name, 0, LastCall::default()).await?;
         let mut next_page = Some(TupleId(0));
         while let Some(start) = next_page {
             let (page, next) =

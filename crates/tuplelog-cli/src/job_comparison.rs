@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::ensure;
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::job::{JobSpec, Launch, ProcessGroup};
 use tuplelog_protocol::space::Space;
 
@@ -24,6 +25,9 @@ pub fn find_conflict(
     let (stored_sizes, requested_sizes) = (list_sizes(stored), list_sizes(requested));
     if stored_sizes != requested_sizes {
         return Some(format!("has the groups {stored_sizes:?}, not {requested_sizes:?}"));
+    }
+    if !requested.context.input.is_empty() && stored.context.input != requested.context.input {
+        return Some("has another standard input".into());
     }
     pair_groups(stored, requested).find_map(|(stored, requested)| {
         if stored.stream_count != requested.stream_count {
@@ -66,6 +70,7 @@ pub fn list_kept_job_settings(stored: &JobSpec, requested: &JobSpec) -> BTreeSet
             list_changed_variables(&stored.launch, &requested.launch).cloned()
         })
         .collect();
+    settings.extend(list_context_changes(&stored.context, &requested.context));
     if stored.progress_timeout != requested.progress_timeout {
         settings.insert("progress_timeout".into());
     }
@@ -80,6 +85,22 @@ pub fn list_kept_job_settings(stored: &JobSpec, requested: &JobSpec) -> BTreeSet
         settings.insert("output_directory".into());
     }
     settings
+}
+
+/// A job without a umask has stored no context, and its workers have that of their agents.
+fn list_context_changes(stored: &SubmitterContext, requested: &SubmitterContext) -> Vec<String> {
+    if stored.umask.is_none() {
+        return Vec::new();
+    }
+    let variables =
+        requested.environment.iter().filter(|variable| !stored.environment.contains(variable));
+    let settings = [
+        ("umask", stored.umask != requested.umask),
+        ("ulimit", stored.resource_limits != requested.resource_limits),
+    ];
+    let settings =
+        settings.into_iter().filter(|(_, differs)| *differs).map(|(name, _)| name.into());
+    variables.map(|(name, _)| name.clone()).chain(settings).collect()
 }
 
 /// Fails if `space` lacks a key of `options`, since keys decide which match a take returns. Returns

@@ -14,8 +14,9 @@ use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::{self, deserialize_path, expand_home};
 
 use crate::space_options::{LimitOptions, SpaceOptions};
+use crate::submitter_environment::is_local_variable;
 
-/// Workers get these from `run`, so that they find the programs and libraries of its caller.
+/// These belong to the command of a group, and are replaced with it.
 pub const SEARCH_PATH_VARIABLES: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
 
 /// A job file. Its paths are relative to its own directory.
@@ -25,6 +26,8 @@ pub struct JobFile {
     pub space: Option<String>,
     #[serde(default, deserialize_with = "deserialize_path")]
     pub output_directory: Option<PathBuf>,
+    #[serde(default, deserialize_with = "deserialize_path")]
+    pub input: Option<PathBuf>,
     pub max_failure_count: Option<NonZeroU32>,
     #[serde(default)]
     pub standby: bool,
@@ -67,6 +70,7 @@ impl JobFile {
         let path = std::path::absolute(path)?;
         let directory = path.parent().unwrap_or(&path);
         job.output_directory = job.output_directory.map(|relative| directory.join(relative));
+        job.input = job.input.map(|relative| directory.join(relative));
         for group in &mut job.groups {
             group.working_directory = directory.join(&group.working_directory);
             for file in &mut group.program_files {
@@ -156,7 +160,11 @@ pub fn resolve_variables(arguments: &[String]) -> anyhow::Result<Vec<(String, St
             variables.push((name.into(), value.into()));
         } else if let Some(prefix) = argument.strip_suffix('*') {
             let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
-            for name in names.filter(|name| name.starts_with(prefix)) {
+            let is_selected = |name: &String| match prefix {
+                "" => !is_local_variable(name),
+                _ => name.starts_with(prefix),
+            };
+            for name in names.filter(is_selected) {
                 variables.push(copy_variable(&name)?);
             }
         } else {

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use tuplelog_admin::Admin;
+use tuplelog_agent::context::read_process_context;
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{JobSpec, Launch};
 use tuplelog_transport::config_value::parse_duration;
@@ -16,6 +18,9 @@ use crate::job_file::{
     resolve_variables,
 };
 use crate::output_directory::choose_directory;
+use crate::report::print_notice;
+use crate::submitter_environment::SubmitterEnvironment;
+use crate::submitter_input::read_input_file;
 
 #[derive(Debug, Default, PartialEq, clap::Args)]
 pub struct JobUpdate {
@@ -33,6 +38,13 @@ pub struct JobUpdate {
     /// Remove a variable that the job sets; repeatable
     #[arg(long = "unset-env", value_name = "NAME")]
     removed_variables: Vec<String>,
+    /// Replace the variables, the umask and the resource limits that the job has from its submitter by
+    /// those of this command
+    #[arg(long)]
+    replace_context: bool,
+    /// The standard input of every worker
+    #[arg(long, value_name = "FILE")]
+    input: Option<PathBuf>,
     /// The working directory of the workers
     #[arg(long, value_name = "DIR")]
     working_dir: Option<PathBuf>,
@@ -106,10 +118,35 @@ impl JobUpdate {
                 }
             }
         }
+        self.change_context(&mut spec.context)?;
         spec.max_failure_count = self.max_failures.map_or(spec.max_failure_count, NonZeroU32::get);
         spec.progress_timeout =
             self.progress_timeout.or(spec.progress_timeout).filter(|_| !self.no_progress_timeout);
         spec.uses_standbys = (spec.uses_standbys || self.standby) && !self.no_standby;
+        Ok(())
+    }
+
+    fn change_context(&self, context: &mut SubmitterContext) -> anyhow::Result<()> {
+        if self.replace_context {
+            let SubmitterEnvironment { variables, secret_names } = SubmitterEnvironment::read()?;
+            if !secret_names.is_empty() {
+                print_notice!(
+                    "tuplelog: the job does not store {secret_names:?}, which may be secrets"
+                );
+            }
+            let input = context.input.clone();
+            *context = SubmitterContext { environment: variables, input, ..read_process_context() };
+        }
+        if let Some(path) = &self.input {
+            context.input = read_input_file(path)?.into();
+        }
+        let is_removed = |(name, _): &mut (String, String)| self.removed_variables.contains(name);
+        if let Some((name, _)) = context.environment.extract_if(.., is_removed).last() {
+            ensure!(
+                self.group.is_none(),
+                "all groups have {name:?} from the submitter of the job; remove it without --group"
+            );
+        }
         Ok(())
     }
 

@@ -22,6 +22,8 @@ mod report;
 mod setup;
 mod signals;
 mod space_options;
+mod submitter_environment;
+mod submitter_input;
 mod worker_output;
 
 use std::any::TypeId;

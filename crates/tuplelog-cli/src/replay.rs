@@ -1,16 +1,19 @@
 //! Runs a program against the log of a process, and reports whether it repeated every call.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
+use tuplelog::Bytes;
 use tuplelog_admin::Admin;
+use tuplelog_agent::context::create_input;
 use tuplelog_protocol::call::DeterminantPosition;
 use tuplelog_protocol::ids::{ProcessId, Sequence, ShardId};
 use tuplelog_protocol::inspect::ProcessSummary;
-use tuplelog_protocol::job::{JobState, environment};
+use tuplelog_protocol::job::{JobSpec, JobState, environment};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::replay_report::ReplayReport;
 use tuplelog_protocol::space::Space;
@@ -28,11 +31,12 @@ pub async fn replay_process(
     arguments: &[String],
 ) -> anyhow::Result<()> {
     check_job_stopped(admin, process).await?;
+    let (variables, input) = load_job_context(admin, process).await?;
     let result_file = tempfile::NamedTempFile::new()?;
     let mut command = Command::new(&arguments[0]);
     command
         .args(&arguments[1..])
-        .envs(list_job_variables(admin, process).await?)
+        .envs(variables)
         .env(environment::CLUSTER, cluster_path)
         .env(environment::SPACE, &process.space)
         .env(environment::PROCESS, &process.name)
@@ -42,6 +46,9 @@ pub async fn replay_process(
         .env(environment::READ_ONLY_REPLAY, "1")
         .env(environment::REPLAY_RESULT_FILE, result_file.path())
         .env_remove(environment::ASSIGNMENT);
+    if !input.is_empty() {
+        command.stdin(create_input(&input)?);
+    }
     if let Some((rank, size)) = process.group_position {
         command.env(environment::RANK, rank.to_string()).env(environment::SIZE, size.to_string());
     }
@@ -86,16 +93,23 @@ async fn check_job_stopped(admin: &Admin, process: &ProcessSummary) -> anyhow::R
     Ok(())
 }
 
-/// Returns the variables that its job sets for the worker of `process`, and names those that the caller has with
+/// Returns the variables and the input that its job gives the worker of `process`, and names the variables that the caller has with
 /// another value. Search paths come with the command, as in `job update`. A job may have copied the variables of
 /// the worker that submitted it, which name the files of an agent.
-async fn list_job_variables(
+async fn load_job_context(
     admin: &Admin,
     process: &ProcessSummary,
-) -> anyhow::Result<Vec<(String, String)>> {
-    let Some((job, group_index)) = process.launch_group else { return Ok(Vec::new()) };
-    let group = admin.get_job_spec(job).await?.groups.into_iter().nth(group_index);
-    let mut variables = group.map(|group| group.launch.environment).unwrap_or_default();
+) -> anyhow::Result<(Vec<(String, String)>, Bytes)> {
+    let Some((job, group_index)) = process.launch_group else { return Ok(Default::default()) };
+    let JobSpec { groups, context, .. } = admin.get_job_spec(job).await?;
+    let group =
+        groups.into_iter().nth(group_index).context("the job has the group of its process")?;
+    let is_spawned = process
+        .group_position
+        .is_some_and(|(rank, _)| process.name != format!("{}-{rank}", group.name));
+    let mut variables = BTreeMap::from_iter(context.environment);
+    variables.extend(group.launch.environment);
+    let mut variables = Vec::from_iter(variables);
     variables.retain(|(name, _)| {
         !SEARCH_PATH_VARIABLES.contains(&name.as_str()) && !name.starts_with("TUPLELOG_")
     });
@@ -108,7 +122,7 @@ async fn list_job_variables(
             );
         }
     }
-    Ok(variables)
+    Ok((variables, if is_spawned { Bytes::new() } else { context.input }))
 }
 
 /// Returns the sequence number of the last call of `process` on any tuple shard, or `None` if it has finished.

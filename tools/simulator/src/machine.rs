@@ -218,7 +218,7 @@ impl Machine {
         action: Action,
     ) -> Result<(), Violation> {
         match action {
-            Action::Spawn(assignment) => self.spawn_worker(environment, job, &assignment)?,
+            Action::Spawn(assignment, _) => self.spawn_worker(environment, job, &assignment)?,
             // Some workers ignore SIGTERM.
             Action::Signal(_, StopSignal::Terminate) if environment.random.u8(..4) == 0 => {}
             Action::Signal(worker, signal) => {

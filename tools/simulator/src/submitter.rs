@@ -241,5 +241,6 @@ fn build_spec(scenario: &Scenario) -> JobSpec {
         max_failure_count: 1000,
         progress_timeout: None,
         uses_standbys: scenario.uses_standbys,
+        context: Default::default(),
     }
 }

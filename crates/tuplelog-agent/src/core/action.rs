@@ -1,5 +1,8 @@
 //! What an agent and its runtime tell each other.
 
+use std::sync::Arc;
+
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
 use tuplelog_protocol::message::Refusal;
@@ -13,7 +16,7 @@ pub enum Action {
     /// Record the assignment for the next agent, start its worker, and call
     /// [`handle_worker_exit`](super::Agent::handle_worker_exit) when it has ended or cannot start.
     /// No other worker of the process is running.
-    Spawn(Assignment),
+    Spawn(Assignment, Arc<SubmitterContext>),
     /// Signal a worker and its descendants.
     Signal(AssignmentId, StopSignal),
     /// Remove the standby file of this process, whose standby has been promoted.

@@ -1,11 +1,13 @@
 //! What the parts of an agent share: the time, the router and the queue of actions.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Instant;
 
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{ProcessId, ShardId};
-use tuplelog_protocol::job::AgentEpoch;
+use tuplelog_protocol::ids::{JobId, ProcessId, ShardId};
+use tuplelog_protocol::job::{AgentEpoch, Assignment};
 use tuplelog_protocol::message::{Refusal, RequestId, Response};
 use tuplelog_router::{Completion, Router};
 
@@ -30,6 +32,8 @@ pub(super) struct Context {
     pub epoch: AgentEpoch,
     pub router: Router,
     pub actions: VecDeque<Action>,
+    /// Those of the latest list. That of a job changes only while the job has no assignment.
+    pub submitter_contexts: BTreeMap<JobId, Arc<SubmitterContext>>,
     purposes: BTreeMap<RequestId, Purpose>,
 }
 
@@ -37,7 +41,15 @@ impl Context {
     pub fn new(now: Instant, config: AgentConfig, epoch: AgentEpoch, seed: u64) -> Self {
         let mut router = Router::new(seed);
         router.probe_servers(now, Vec::new());
-        Self { now, config, epoch, router, actions: VecDeque::new(), purposes: BTreeMap::new() }
+        Self {
+            now,
+            config,
+            epoch,
+            router,
+            actions: VecDeque::new(),
+            submitter_contexts: BTreeMap::new(),
+            purposes: BTreeMap::new(),
+        }
     }
 
     /// Sends `request`, which the router retries through every transient fault.
@@ -45,6 +57,11 @@ impl Context {
         let id = self.router.send(self.now, ShardId::CONTROL, request.into());
         self.purposes.insert(id, purpose);
         id
+    }
+
+    pub fn spawn_worker(&mut self, assignment: Assignment) {
+        let context = self.submitter_contexts.get(&assignment.job).cloned().unwrap_or_default();
+        self.actions.push_back(Action::Spawn(assignment, context));
     }
 
     pub fn cancel_request(&mut self, id: RequestId) {

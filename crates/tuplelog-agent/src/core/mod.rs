@@ -249,6 +249,8 @@ impl Agent {
     }
 
     fn apply_list(&mut self, list: AssignmentList) {
+        let contexts = list.contexts.into_iter().map(|(job, context)| (job, context.into()));
+        self.context.submitter_contexts = contexts.collect();
         for promoted in list.assignments.iter().filter(|assignment| !assignment.is_standby) {
             let target = self.supervisors.get(&promoted.process).map(|own| &own.target);
             if matches!(target, Some(Target::Assigned(old)) if old.is_standby && old.epoch == promoted.epoch)

@@ -68,7 +68,7 @@ impl Supervisor {
     pub fn start_worker(context: &mut Context, assignment: Assignment) -> Self {
         let supervisor =
             Self::adopt_worker(context.now, assignment.get_id(), assignment.placement_token);
-        context.actions.push_back(Action::Spawn(assignment.clone()));
+        context.spawn_worker(assignment.clone());
         Self { target: Target::Assigned(assignment), ..supervisor }
     }
 
@@ -217,6 +217,6 @@ impl Supervisor {
         );
         (self.worker, self.placement_token) = (assignment.get_id(), assignment.placement_token);
         self.state = WorkerState::Running { started_at: context.now, sent_signal: None };
-        context.actions.push_back(Action::Spawn(assignment));
+        context.spawn_worker(assignment);
     }
 }

@@ -20,6 +20,7 @@ fn build_assignment(epoch: u64) -> Assignment {
         size: 1,
         launch: Launch::default(),
         output_directory: None,
+        is_spawned: false,
         is_standby: false,
         uses_standbys: false,
         program_files: Vec::new(),
@@ -89,7 +90,10 @@ fn epoch_in_both_a_list_and_a_reply_starts_once() {
     let mut fixture = Fixture::new();
     fixture.exit_worker(1);
     assert_eq!(fixture.set_target(Target::Assigned(build_assignment(2))), []);
-    assert_eq!(fixture.reply_with_restart(2), [Action::Spawn(build_assignment(2))]);
+    assert_eq!(
+        fixture.reply_with_restart(2),
+        [Action::Spawn(build_assignment(2), Default::default())]
+    );
     assert_eq!(fixture.set_target(Target::Assigned(build_assignment(2))), []);
 }
 
@@ -97,7 +101,10 @@ fn epoch_in_both_a_list_and_a_reply_starts_once() {
 fn list_that_predates_a_restart_leaves_the_new_worker_running() {
     let mut fixture = Fixture::new();
     fixture.exit_worker(1);
-    assert_eq!(fixture.reply_with_restart(2), [Action::Spawn(build_assignment(2))]);
+    assert_eq!(
+        fixture.reply_with_restart(2),
+        [Action::Spawn(build_assignment(2), Default::default())]
+    );
     assert_eq!(fixture.set_target(Target::Assigned(build_assignment(1))), []);
 }
 
@@ -140,9 +147,15 @@ fn list_of_restored_servers_kills_the_workers_even_if_its_version_has_caught_up(
         let mut agent = create_agent([]);
         let mut deliver_list = |version, assignment| {
             let assignments = vec![assignment];
-            apply_list(&mut agent, AssignmentList { version, assignments })
+            apply_list(
+                &mut agent,
+                AssignmentList { version, assignments, contexts: Default::default() },
+            )
         };
-        assert_eq!(deliver_list(5, build_assignment(2)), [Action::Spawn(build_assignment(2))]);
+        assert_eq!(
+            deliver_list(5, build_assignment(2)),
+            [Action::Spawn(build_assignment(2), Default::default())]
+        );
         assert_eq!(deliver_list(5, build_assignment(2)), []);
 
         let kill = Action::Signal(build_assignment(2).get_id(), StopSignal::Kill);
@@ -156,12 +169,12 @@ fn exit_in_a_record_of_another_history_is_not_reported() {
     let (assignment, worker) = (build_assignment(1), build_assignment(1).get_id());
     for (assignments, expected) in [
         (vec![], Action::RemoveRecord(worker.process)),
-        (vec![assignment.clone()], Action::Spawn(assignment)),
+        (vec![assignment.clone()], Action::Spawn(assignment, Default::default())),
     ] {
         let mut agent = create_agent([(worker, 7)]);
         agent.handle_worker_exit(agent.context.now, worker, ExitCause::Code(0).into());
 
-        let list = AssignmentList { version: 1, assignments };
+        let list = AssignmentList { version: 1, assignments, contexts: Default::default() };
 
         assert_eq!(apply_list(&mut agent, list), [expected]);
     }
@@ -171,7 +184,7 @@ fn exit_in_a_record_of_another_history_is_not_reported() {
 fn adopted_worker_is_kept_only_if_a_list_has_its_placement_token() {
     let worker = build_assignment(1).get_id();
     let assignments = vec![build_assignment(1)];
-    let list = AssignmentList { version: 1, assignments };
+    let list = AssignmentList { version: 1, assignments, contexts: Default::default() };
     let kill = Action::Signal(worker, StopSignal::Kill);
     assert_eq!(apply_list(&mut create_agent([(worker, 1)]), list.clone()), []);
     assert_eq!(apply_list(&mut create_agent([(worker, 7)]), list), [kill]);

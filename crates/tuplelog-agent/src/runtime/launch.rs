@@ -34,8 +34,11 @@ impl Launcher {
     pub fn describe_worker(
         &self,
         assignment: Assignment,
-        context: SubmitterContext,
+        mut context: SubmitterContext,
     ) -> WorkerMetadata {
+        if assignment.is_spawned {
+            context.input.clear();
+        }
         let mut environment = self.build_environment(&assignment, &context);
         let standby_path =
             assignment.is_standby.then(|| self.directory.get_standby_path(assignment.process));

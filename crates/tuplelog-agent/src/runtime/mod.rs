@@ -209,8 +209,8 @@ impl Runtime<'_> {
     /// Returns the result of the agent if `action` ends it.
     fn execute_action(&mut self, action: Action) -> Option<Result<(), AgentError>> {
         match action {
-            Action::Spawn(assignment) => {
-                let metadata = self.launcher.describe_worker(assignment, Default::default());
+            Action::Spawn(assignment, context) => {
+                let metadata = self.launcher.describe_worker(assignment, (*context).clone());
                 let directory = self.launcher.directory.clone();
                 // `exec` can be slow on a shared file system, and must not delay the lease renewals.
                 self.watch_worker(metadata.clone(), async {

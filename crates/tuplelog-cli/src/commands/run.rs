@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use rustix::process::Signal;
 use tuplelog_admin::{Admin, AdminError};
+use tuplelog_agent::context::read_process_context;
 use tuplelog_local::{LocalCluster, LocalOptions};
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{JobSpec, JobState};
@@ -31,6 +33,8 @@ use crate::output_directory::{
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code, is_broken_pipe};
 use crate::space_options::SpaceOptions;
+use crate::submitter_environment::SubmitterEnvironment;
+use crate::submitter_input::{peek_standard_input, read_input_file};
 
 const DEFAULT_MAX_FAILURE_COUNT: u32 = 5;
 /// A signal to all processes of `run | tee` may end `tee` first, so `run` waits this long for its own
@@ -66,10 +70,14 @@ pub struct Arguments {
     #[arg(long = "program-file", value_name = "PATH")]
     program_files: Vec<PathBuf>,
     /// Set a variable of the workers, to its value here if none is given; repeatable. 'OMP_*' copies
-    /// every variable with that prefix, and '*' all. By default workers get the environment of their
-    /// agent, and only PATH, LD_LIBRARY_PATH and PYTHONPATH from here
+    /// every variable with that prefix. Workers also get the other variables from here, except secrets and
+    /// those of this machine, session or Slurm step
     #[arg(long = "env", value_name = "NAME[=VALUE]")]
     environment: Vec<String>,
+    /// The standard input of every worker, of at most 64 KiB [default: that of this command, if it is a
+    /// file or a pipe that ends]
+    #[arg(long, value_name = "FILE")]
+    input: Option<PathBuf>,
     /// Where agents write the output of the workers [default: output/ beside the cluster file]
     #[arg(long, value_name = "DIR")]
     output_dir: Option<PathBuf>,
@@ -117,6 +125,10 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         global
             .get_cluster_path()
             .context("--resume and --detach need a cluster that outlives `run`")?;
+    }
+    // The agent of a temporary cluster inherits every variable.
+    if global.cluster.is_some() {
+        request.report_omitted_secrets();
     }
     let mut signals = StopSignals::install()?;
     let temporary_cluster =
@@ -199,7 +211,25 @@ struct JobRequest {
     space_options: SpaceOptions,
     /// The variables that are set by their full names, and the patterns such as `OMP_*`.
     named_variables: BTreeSet<String>,
+    /// The variables of this process that the job does not store, unless they are named.
+    secret_names: Vec<String>,
     resume_mode: ResumeMode,
+}
+
+impl JobRequest {
+    fn report_omitted_secrets(&self) {
+        let is_set = |name: &String| {
+            let mut variables = self.spec.groups.iter().flat_map(|group| &group.launch.environment);
+            variables.any(|(other, _)| other == name)
+        };
+        let names = Vec::from_iter(self.secret_names.iter().filter(|name| !is_set(name)));
+        if !names.is_empty() {
+            print_notice!(
+                "tuplelog: the job does not store {names:?}, which may be secrets, so workers have \
+                 the values of their agents; to store one, pass --env NAME"
+            );
+        }
+    }
 }
 
 /// Which stopped job of its space `run` continues.
@@ -217,8 +247,9 @@ impl ResumeMode {
             JobState::Finished | JobState::Cancelled => false,
             _ if self == Self::Always => true,
             JobState::Running => true,
-            JobState::Failed => false,
-            JobState::Suspending | JobState::Suspended => {
+            // An operator who takes over a suspension in progress does not change the revision.
+            JobState::Failed | JobState::Suspending => false,
+            JobState::Suspended => {
                 job.suspension_requester == Some(SuspensionRequester::Allocation)
             }
         }
@@ -246,6 +277,16 @@ impl Arguments {
         let output_directory = self.output_dir.as_ref().or(file.output_directory.as_ref());
         let max_failure_count = self.max_failures.or(file.max_failure_count);
         let space_options = file.merge_space_options(self.space_options.clone());
+        let SubmitterEnvironment { variables, secret_names } = SubmitterEnvironment::read()?;
+        let input = match self.input.as_ref().or(file.input.as_ref()) {
+            Some(path) => read_input_file(path)?,
+            None => peek_standard_input()?,
+        };
+        let context = SubmitterContext {
+            environment: variables,
+            input: input.into(),
+            ..read_process_context()
+        };
         let spec = JobSpec {
             space,
             space_settings: space_options.build_settings()?,
@@ -254,6 +295,7 @@ impl Arguments {
             max_failure_count: max_failure_count.map_or(DEFAULT_MAX_FAILURE_COUNT, NonZeroU32::get),
             progress_timeout: self.progress_timeout.or(file.progress_timeout),
             uses_standbys: self.standby || file.standby,
+            context,
         };
         let named_variables = (self.environment.iter())
             .map(|argument| argument.split_once('=').map_or(&**argument, |(name, _)| name).into())
@@ -264,7 +306,7 @@ impl Arguments {
             (true, false) => ResumeMode::Always,
             (true, true) => ResumeMode::AfterRequeue,
         };
-        Ok(JobRequest { spec, space_options, named_variables, resume_mode })
+        Ok(JobRequest { spec, space_options, named_variables, secret_names, resume_mode })
     }
 
     fn build_group(&self) -> Group {

@@ -8,6 +8,9 @@ use tuplelog_local::Signal;
 
 use crate::support::{Background, TestCluster, get_worker_arguments, wait_until};
 
+/// Fails once after the `finish` of its program.
+const SCRIPT: &str = r#""$@" && { test -e second || { touch second; exit 7; }; }"#;
+
 /// Deletes the contents in one pass, as a cleaner does. The agent may create files meanwhile.
 fn delete_files(directory: &Path) {
     for entry in Vec::from_iter(fs::read_dir(directory).unwrap()) {
@@ -21,7 +24,9 @@ fn cleanup_of_the_data_directory_stops_no_recovery_and_hides_no_exit() {
     let cluster = TestCluster::start(1);
     let directory = cluster.0.get_node("agent-0").unwrap().data_dir.clone();
     let mut command = cluster.build_command("run --space test -- sh -c");
-    let job = Background::spawn(command.arg(r#""$@"; exit 7"#).args(get_worker_arguments()));
+    let job = Background::spawn(
+        command.arg(SCRIPT).args(get_worker_arguments()).current_dir(cluster.0.directory()),
+    );
     assert_eq!(cluster.add_term(0, -5), -5);
     let (worker, id) = (cluster.find_worker("worker-0"), fs::read(directory.join("id")).unwrap());
 
@@ -36,8 +41,8 @@ fn cleanup_of_the_data_directory_stops_no_recovery_and_hides_no_exit() {
     delete_files(&directory);
     cluster.finish_workers(1);
 
-    let (_, stderr) = job.expect_exit(1);
-    assert!(stderr.contains("after it had called finish: exit code 7"), "{stderr}");
+    job.expect_exit(0);
+    assert!(cluster.expect_exit("job events test", 0).0.contains("exit code 7"));
 }
 
 #[test]
@@ -75,7 +80,9 @@ fn agent_adopts_a_worker_whose_files_were_deleted() {
     let cluster = TestCluster::start(1);
     let directory = cluster.0.get_node("agent-0").unwrap().data_dir.clone();
     let mut command = cluster.build_command("run --space test -- sh -c");
-    let job = Background::spawn(command.arg(r#""$@"; exit 7"#).args(get_worker_arguments()));
+    let job = Background::spawn(
+        command.arg(SCRIPT).args(get_worker_arguments()).current_dir(cluster.0.directory()),
+    );
     assert_eq!(cluster.add_term(0, -5), -5);
     let id = fs::read(directory.join("id")).unwrap();
     delete_files(&directory);
@@ -89,7 +96,7 @@ fn agent_adopts_a_worker_whose_files_were_deleted() {
     });
     cluster.finish_workers(1);
 
-    let (_, stderr) = job.expect_exit(1);
-    assert!(stderr.contains("after it had called finish: exit code 7"), "{stderr}");
-    assert_eq!(cluster.get_json("process inspect worker-0")["incarnation"], 1);
+    job.expect_exit(0);
+    assert!(cluster.expect_exit("job events test", 0).0.contains("exit code 7"));
+    assert_eq!(cluster.get_json("job list")[0]["restart_count"], 1);
 }

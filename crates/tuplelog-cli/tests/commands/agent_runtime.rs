@@ -21,7 +21,7 @@ const DESCENDANTS_SCRIPT: &str = "model='echo $$; exec sleep 600'
     echo input | sh -c \"$model\"";
 
 fn spawn_script(cluster: &TestCluster, script: &str) -> Background {
-    let mut command = cluster.build_command("run --space test -- sh -c");
+    let mut command = cluster.build_command("run --space test --stream-count 0 -- sh -c");
     Background::spawn(command.arg(script).current_dir(cluster.0.directory()))
 }
 
@@ -247,4 +247,36 @@ fn silent_worker_and_its_shim_have_three_threads_together() {
 
     cluster.finish_workers(1);
     assert!(job.expect_exit(0).0.contains("total -1"));
+}
+
+#[test]
+fn agent_whose_directory_is_copied_kills_its_workers_and_exits() {
+    let cluster = TestCluster::start(0);
+    let directory = cluster.0.directory();
+    let start_agent = |name: &str| {
+        let mut command = build_command("agent --name node --cluster agent.toml --data-dir");
+        Background::spawn(command.arg(name).current_dir(directory))
+    };
+    let original = start_agent("original");
+    let mut job = spawn_script(&cluster, "echo $$; exec sleep 600");
+    let first_pid = read_pid(&mut job);
+    fs::create_dir(directory.join("copy")).unwrap();
+    for name in ["id", "origin", "start-count"] {
+        fs::copy(directory.join("original").join(name), directory.join("copy").join(name)).unwrap();
+    }
+
+    let copy = start_agent("copy");
+
+    assert!(original.expect_exit(1).1.contains("one directory is a copy of the other"));
+    assert!(!is_running(first_pid));
+    let second_pid = read_pid(&mut job);
+    let restarted = start_agent("original");
+    wait_until("both agents are listed", || {
+        (cluster.expect_exit("node list", 0).0.matches("node ").count() == 2).then_some(())
+    });
+    assert!(is_running(second_pid));
+    for agent in [copy, restarted] {
+        agent.send_signal(Signal::TERM);
+        agent.expect_exit(0);
+    }
 }

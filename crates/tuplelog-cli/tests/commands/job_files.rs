@@ -13,6 +13,7 @@ fn run_job_file(mut command: std::process::Command, text: &str) -> Output {
 #[test]
 fn job_file_with_crlf_and_a_byte_order_mark_sets_groups_and_space() {
     let text = r#"space = "ocean"
+        input = "job.toml"
         replay_budget = "2m"
         retention_limit = "1 GiB"
         keys = { halo = [1, 2] }
@@ -20,21 +21,26 @@ fn job_file_with_crlf_and_a_byte_order_mark_sets_groups_and_space() {
         [[group]]
         name = "tile"
         count = 2
+        stream_count = 0
         command = ["sh", "-c", "echo $TUPLELOG_SPACE $TUPLELOG_RANK/$TUPLELOG_SIZE $DEPTH"]
         environment = { DEPTH = "40" }
 
         [[group]]
-        command = ["ls"]
+        command = ["sh", "-c", "ls job.toml $TUPLELOG_PROGRAM_FILES | grep -c ^/.*/job.toml; head -c 8 | tail -c 5"]
+        stream_count = 0
+        program_files = ["job.toml"]
     "#;
     let cluster = TestCluster::start(1);
     let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
 
-    let (stdout, _) =
-        expect_exit(run_job_file(cluster.build_command("run --stream-count 0"), &text), 0);
+    let (stdout, _) = expect_exit(run_job_file(cluster.build_command("run"), &text), 0);
 
     let mut lines: Vec<&str> = stdout.lines().collect();
     lines.sort_unstable();
-    assert_eq!(lines, ["[tile-0] ocean 0/2 40", "[tile-1] ocean 1/2 40", "[worker-0] job.toml"]);
+    assert_eq!(
+        lines,
+        ["[tile-0] ocean 0/2 40", "[tile-1] ocean 1/2 40", "[worker-0] 1", "[worker-0] space"]
+    );
     let space = cluster.get_json("space inspect ocean");
     assert_eq!(space["replay_budget_seconds"], 120.0);
     assert_eq!(space["retention_limit_bytes"], 1 << 30);

@@ -2,12 +2,13 @@
 
 use tuplelog_local::Signal;
 
-use crate::support::{Background, TestCluster, expect_exit, get_worker_arguments};
+use crate::support::{Background, TestCluster, expect_exit};
 
 #[test]
 fn failing_job_reports_the_output_and_can_be_resumed() {
     let cluster = TestCluster::start(1);
-    let mut command = cluster.build_command("run --space test --max-failures 2 -- sh -c");
+    let mut command =
+        cluster.build_command("run --space test --stream-count 0 --max-failures 2 -- sh -c");
     command
         .arg("test -e input || { echo no input >&2; exit 7; }")
         .current_dir(cluster.0.directory());
@@ -69,20 +70,6 @@ fn suspension_right_after_a_resume_gets_its_own_checkpoint() {
 }
 
 #[test]
-fn crash_or_kill_after_finish_fails_run() {
-    for signal in ["ABRT", "KILL", "TERM"] {
-        let cluster = TestCluster::start(1);
-        let mut command = cluster.build_command("run --space test -- sh -c");
-        command.arg(format!("ulimit -c 0; \"$@\"; kill -{signal} $$")).args(get_worker_arguments());
-        cluster.finish_workers(1);
-
-        let (_, stderr) = Background::spawn(&mut command).expect_exit(1);
-
-        assert!(stderr.contains("failed after it had called finish"), "{stderr}");
-    }
-}
-
-#[test]
 fn sigint_detaches_and_the_job_continues() {
     let cluster = TestCluster::start(1);
     let mut job = cluster.spawn_job("");
@@ -113,18 +100,35 @@ fn names_and_arguments_stay_text() {
 }
 
 #[test]
-fn workers_get_the_search_paths_and_the_selected_variables_of_run() {
-    let cluster = TestCluster::start(1);
-    let print_variables = |options: &str| {
-        let mut command =
-            cluster.build_command(&format!("run --stream-count 0 {options} -- sh -c"));
-        command.arg("echo $PYTHONPATH,$MODEL_A,$MODEL_B,$DEPTH,$TUPLELOG_RANK");
-        command.envs([("PYTHONPATH", "p"), ("MODEL_A", "a"), ("MODEL_B", "b"), ("DEPTH", "d")]);
-        expect_exit(command.env("TUPLELOG_RANK", "9").output().unwrap(), 0).0
-    };
+fn requeued_run_resumes_only_the_suspension_of_an_allocation() {
+    let cluster = TestCluster::start(0);
+    let run = "run --space test --detach --resume";
+    let get_state =
+        |options: &str| cluster.get_json(&format!("{run} {options} -- true"))["state"].take();
+    assert_eq!(get_state("--requeued"), "running");
+    let (allocation, operator) = ("job suspend test --for-requeue", "job suspend test");
 
-    assert_eq!(print_variables(""), "[worker-0] p,,,,0\n");
-    assert_eq!(print_variables("--env MODEL_* --env MODEL_B=*"), "[worker-0] p,a,*,,0\n");
-    assert_eq!(print_variables("--env *"), "[worker-0] p,a,b,d,0\n");
-    assert!(cluster.expect_exit("run --env UNSET_NAME -- true", 1).1.contains("UNSET_NAME"));
+    for (commands, expected_state) in [
+        (&[allocation][..], "running"),
+        (&[operator], "suspended"),
+        (&[allocation, operator], "suspended"),
+        (&[operator, allocation], "suspended"),
+    ] {
+        commands.iter().for_each(|command| drop(cluster.get_json(command)));
+
+        assert_eq!(get_state("--requeued"), expected_state, "{commands:?}");
+        assert_eq!(get_state(""), "running");
+    }
+}
+
+#[test]
+fn update_declares_that_a_command_never_opens() {
+    let cluster = TestCluster::start(1);
+    cluster.expect_exit("run --space test -- true", 1);
+    let (_, error) = cluster.expect_exit("run --space test --resume --stream-count 0 -- true", 1);
+    assert!(error.contains("has the stream count 1, not 0"), "{error}");
+
+    cluster.get_json("job update test --stream-count 0");
+
+    cluster.expect_exit("run --space test --resume --stream-count 0 -- true", 0);
 }

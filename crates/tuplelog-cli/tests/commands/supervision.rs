@@ -135,21 +135,3 @@ fn one_agent_runs_hundreds_of_workers_and_kills_them_on_cancel() {
     wait_until("all workers are gone", || (count_workers() == 0).then_some(()));
     cluster.expect_exit("job attach test", 1);
 }
-
-#[test]
-fn run_names_a_process_that_was_opened_without_its_assignment() {
-    let cluster = TestCluster::start(1);
-    let mut job = cluster.spawn_job("");
-    assert_eq!(cluster.add_term(0, 41), 41);
-
-    drop(cluster.open_process("worker-0"));
-
-    let mut lines =
-        std::iter::repeat_with(|| job.read_error_line()).take_while(|it| !it.is_empty());
-    assert!(
-        lines.any(|line| line.contains(r#""worker-0" was opened without TUPLELOG_ASSIGNMENT"#))
-    );
-    cluster.expect_exit("job suspend test --timeout 0s", 0);
-    cluster.expect_exit("job resume test", 0);
-    assert_eq!(cluster.add_term(0, 1), 42);
-}

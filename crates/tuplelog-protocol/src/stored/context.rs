@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// The most bytes of [`SubmitterContext::input`]. Each assignment has a copy.
+/// The most bytes of [`SubmitterContext::input`]. Each list of assignments has a copy.
 pub const MAX_INPUT_BYTES: usize = 64 << 10;
 
 /// The state of the submitting OS process that a local child of it would have.
@@ -15,7 +15,7 @@ pub struct SubmitterContext {
     pub umask: Option<u32>,
     /// Its soft resource limits; `None` is unlimited.
     pub resource_limits: Vec<(LimitedResource, Option<u64>)>,
-    /// The standard input of each incarnation of each worker of the group.
+    /// The standard input of each incarnation of each worker that is not spawned.
     pub input: Bytes,
 }
 

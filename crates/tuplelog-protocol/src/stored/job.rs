@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::context::SubmitterContext;
 use crate::ids::{AgentId, AssignmentEpoch, ProcessId};
 use crate::space::SpaceSettings;
 
@@ -53,6 +54,8 @@ pub struct JobSpec {
     /// Whether the processes of a silent machine get standbys. The effects of the workers outside the
     /// space must then be atomic and idempotent.
     pub uses_standbys: bool,
+    /// What the workers inherit from the submitter.
+    pub context: SubmitterContext,
 }
 
 /// The state of a job.

@@ -1,10 +1,12 @@
 //! Jobs, and the messages between agents and the control shard.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::context::SubmitterContext;
 use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 pub use crate::stored::job::*;
 
@@ -55,6 +57,31 @@ pub mod environment {
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
     /// A file to which each stream appends its progress in a replay; see [`crate::replay_report`].
     pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
+
+    /// The variables that describe one worker, and that a job must not inherit from its submitter.
+    pub const WORKER_VARIABLES: &[&str] = &[
+        CLUSTER,
+        AGENT_CLUSTER_ID,
+        SERVER_ADDRESSES,
+        SPACE,
+        PROCESS,
+        WORKER_SPACE,
+        WORKER_NAME,
+        RANK,
+        SIZE,
+        STREAM_COUNT,
+        PROGRAM_FILES,
+        ASSIGNMENT,
+        SHIM_SOCKET,
+        LAUNCH_TIME,
+        STANDBY_FILE,
+        AGENT_SOCKET,
+        PEER_CHECKPOINTS,
+        SOURCE_IP,
+        ISOLATION_FILE,
+        READ_ONLY_REPLAY,
+        REPLAY_RESULT_FILE,
+    ];
 }
 
 /// Returns the name of the process that a `tuplelog tuple` command opens, from a random `token`.
@@ -115,6 +142,8 @@ pub struct Assignment {
     pub size: u32,
     /// How to start the process.
     pub launch: Launch,
+    /// Whether a `spawn` has created the process, which then has no standard input.
+    pub is_spawned: bool,
     /// See [`ProcessGroup::stream_count`].
     pub stream_count: u32,
     /// See [`ProcessGroup::program_files`].
@@ -170,4 +199,6 @@ pub struct AssignmentList {
     pub version: u64,
     /// The assignments.
     pub assignments: Vec<Assignment>,
+    /// The [`JobSpec::context`] of each job of those.
+    pub contexts: BTreeMap<JobId, SubmitterContext>,
 }

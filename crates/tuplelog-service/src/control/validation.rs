@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::codec;
+use tuplelog_protocol::context::{MAX_INPUT_BYTES, SubmitterContext};
 use tuplelog_protocol::control::{ControlRequest, OpenGuard};
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::inspect::ProcessFilter;
@@ -186,6 +187,7 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
     let stream_count = spec.groups.iter().map(count_streams).fold(0, u64::saturating_add);
     require_range("the number of streams in the job", stream_count, 0..=MAX_JOB_PROCESS_COUNT)?;
     validate_output_directory(spec.output_directory.as_ref())?;
+    validate_context(&spec.context)?;
     let mut names = BTreeSet::new();
     for ProcessGroup { name, count, launch, stream_count, program_files } in &spec.groups {
         validate_stream_count(*stream_count)?;
@@ -222,13 +224,30 @@ fn validate_launch(launch: &Launch) -> Result<(), Refusal> {
         length,
         0..=MAX_LAUNCH_BYTES,
     )?;
+    validate_variables(environment)?;
+    command.iter().chain(working_directory).try_for_each(|text| {
+        require(!text.contains('\0'), || format!("{text:?} must not contain a NUL character"))
+    })
+}
+
+fn validate_context(context: &SubmitterContext) -> Result<(), Refusal> {
+    require_range("the size of the input in bytes", context.input.len(), 0..=MAX_INPUT_BYTES)?;
+    require_range("the umask", context.umask.unwrap_or(0), 0..=0o777)?;
+    require_range(
+        "the size of the environment and input of the submitter in bytes",
+        codec::measure_encoded_length(context),
+        0..=MAX_LAUNCH_BYTES,
+    )?;
+    validate_variables(&context.environment)
+}
+
+fn validate_variables(environment: &[(String, String)]) -> Result<(), Refusal> {
     for (name, _) in environment {
         require(!name.is_empty() && !name.contains('='), || {
             format!("environment variable name {name:?} must not be empty or contain '='")
         })?;
     }
-    let variables = environment.iter().flat_map(|(name, value)| [name, value]);
-    command.iter().chain(variables).chain(working_directory).try_for_each(|text| {
+    environment.iter().flat_map(|(name, value)| [name, value]).try_for_each(|text| {
         require(!text.contains('\0'), || format!("{text:?} must not contain a NUL character"))
     })
 }

@@ -219,6 +219,7 @@ impl ControlState {
             rank,
             size,
             launch,
+            is_spawned: matches!(worker.launch, LaunchSource::Spawned { .. }),
             stream_count: self.count_declared_streams(worker),
             program_files: group.map(|group| group.program_files.clone()).unwrap_or_default(),
             output_directory: job.output_directory.clone(),

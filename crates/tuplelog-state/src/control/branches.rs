@@ -45,6 +45,7 @@ impl ControlState {
             max_failure_count: source.max_failure_count,
             progress_timeout: source.progress_timeout,
             uses_standbys: source.uses_standbys,
+            context: Arc::clone(&source.context),
             resume_count: source.resume_count,
             suspension_requester: Some(SuspensionRequester::Operator),
             opened_groups: source.opened_groups.clone(),

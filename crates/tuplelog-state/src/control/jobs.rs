@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::event::JobEventKind;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
@@ -45,6 +46,7 @@ pub(super) struct Job {
     pub max_failure_count: u32,
     pub progress_timeout: Option<Duration>,
     pub uses_standbys: bool,
+    pub context: Arc<SubmitterContext>,
     /// Its workers, and the external process that has created it with a `spawn`.
     pub process_ids: IdRanges,
     /// Those that have not finished.
@@ -79,6 +81,7 @@ impl Job {
             max_failure_count: IMPLICIT_MAX_FAILURE_COUNT,
             progress_timeout: None,
             uses_standbys: false,
+            context: Arc::default(),
             process_ids: IdRanges::default(),
             remaining: Set::default(),
             process_count: 0,
@@ -186,6 +189,7 @@ impl ControlState {
             max_failure_count: spec.max_failure_count,
             progress_timeout: spec.progress_timeout,
             uses_standbys: spec.uses_standbys,
+            context: spec.context.into(),
             ..Job::new(space)
         });
         self.tables.jobs.ids_by_token.insert(token, job);
@@ -351,6 +355,7 @@ impl ControlState {
         job.max_failure_count = spec.max_failure_count;
         job.progress_timeout = spec.progress_timeout;
         job.uses_standbys = spec.uses_standbys;
+        job.context = spec.context.into();
         job.started_groups.clear();
         job.revision += 1;
         self.record_event(id, JobEventKind::Updated);

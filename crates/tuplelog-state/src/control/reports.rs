@@ -4,8 +4,11 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use serde::Serialize;
+use std::collections::BTreeSet;
+
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec;
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId, SpaceId};
 use tuplelog_protocol::inspect::{
     JobSummary, ProcessFilter, ProcessState, ProcessSummary, ServerState,
@@ -65,7 +68,20 @@ impl ControlState {
         let assignments = agent.processes().filter_map(|id| self.build_assignment(id));
         let standbys = agent.standbys().filter_map(|id| self.build_standby_assignment(id));
         let assignments = assignments.chain(standbys).collect();
-        AssignmentList { version: agent.list_version, assignments }
+        let contexts = self.iter_contexts(agent).map(|(job, context)| (job, context.clone()));
+        AssignmentList { version: agent.list_version, assignments, contexts: contexts.collect() }
+    }
+
+    /// Iterates over the contexts in the list of `agent`: one for each job that has a worker there.
+    pub fn iter_contexts(&self, agent: &Agent) -> impl Iterator<Item = (JobId, &SubmitterContext)> {
+        let workers = agent.processes().chain(agent.standbys());
+        let jobs = BTreeSet::from_iter(workers.map(|id| self.tables.workers[&id].job));
+        jobs.into_iter().map(|job| (job, self.get_context(job)))
+    }
+
+    /// Returns what the workers of `job` inherit from its submitter.
+    pub fn get_context(&self, job: JobId) -> &SubmitterContext {
+        &self.tables.jobs.records[&job].context
     }
 
     /// Returns the current cluster map.
@@ -146,6 +162,7 @@ impl ControlState {
             max_failure_count: job.max_failure_count,
             progress_timeout: job.progress_timeout,
             uses_standbys: job.uses_standbys,
+            context: (*job.context).clone(),
         })
     }
 

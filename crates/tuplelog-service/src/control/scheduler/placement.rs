@@ -32,6 +32,10 @@ struct FreeSlot {
 struct Load {
     process_count: usize,
     list_bytes: usize,
+    /// The size of the contexts in the list before the plan, which `Agent::list_bytes` lacks.
+    context_bytes: usize,
+    /// The last job whose context `list_bytes` includes. A plan mostly places one job after another.
+    last_job: Option<JobId>,
 }
 
 pub(in crate::control) struct Planner<'a> {
@@ -196,7 +200,14 @@ impl<'a> Planner<'a> {
 
     fn find_free_slots(&mut self, is_candidate: impl Fn(AgentId) -> bool) {
         let agents = self.state.agents().iter().filter(|(id, _)| is_candidate(**id));
-        self.free_slots = agents.filter_map(|(_, agent)| self.get_free_slot(agent)).collect();
+        let agents = Vec::from_iter(agents.filter(|(_, agent)| agent.has_free_slot()));
+        for &(&id, agent) in &agents {
+            let contexts = self.state.iter_contexts(agent);
+            self.added_loads.entry(id).or_default().context_bytes =
+                contexts.map(|(_, context)| codec::measure_encoded_length(context)).sum();
+        }
+        self.free_slots =
+            agents.into_iter().filter_map(|(_, agent)| self.get_free_slot(agent)).collect();
     }
 
     fn get_free_slot(&self, agent: &Agent) -> Option<FreeSlot> {
@@ -213,7 +224,8 @@ impl<'a> Planner<'a> {
             index_in_rack: agent.index_in_rack(),
             agent: id,
         };
-        (agent.list_bytes() + added.list_bytes < scheduler.config.max_list_bytes).then_some(slot)
+        let list_bytes = agent.list_bytes() + added.context_bytes + added.list_bytes;
+        (list_bytes < scheduler.config.max_list_bytes).then_some(slot)
     }
 
     /// Returns `false` if there is no `slot`, or the plan is full.
@@ -233,6 +245,10 @@ impl<'a> Planner<'a> {
         let added = self.added_loads.entry(agent).or_default();
         added.process_count += 1;
         added.list_bytes += assignment_bytes;
+        if added.last_job.replace(assignment.job) != Some(assignment.job) {
+            added.list_bytes +=
+                codec::measure_encoded_length(self.state.get_context(assignment.job));
+        }
         self.free_slots.remove(&slot);
         self.free_slots.extend(self.get_free_slot(&self.state.agents()[&agent]));
         true

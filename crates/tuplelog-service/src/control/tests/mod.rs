@@ -131,6 +131,7 @@ fn build_job(count: u32) -> JobSpec {
         max_failure_count: 3,
         progress_timeout: None,
         uses_standbys: false,
+        context: Default::default(),
     }
 }
 
