@@ -68,7 +68,6 @@ pub fn build_rows(events: &[(u64, JobEvent)]) -> Vec<EventRow> {
     let mut interruptions = BTreeMap::<&str, (Duration, String)>::new();
     let mut rows = Vec::new();
     for (_, JobEvent { time, kind }) in events {
-        let time = time.unwrap_or_default();
         let row = match kind {
             JobEventKind::StateChanged(state) => {
                 if !matches!(state, JobState::Running | JobState::Suspending) {
@@ -91,7 +90,7 @@ pub fn build_rows(events: &[(u64, JobEvent)]) -> Vec<EventRow> {
                 EventRow { cause, seconds_lost, ..EventRow::for_worker(RECOVERY, worker) }
             }
         };
-        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + time).to_string();
+        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + *time).to_string();
         rows.push(EventRow { time, ..row });
     }
     rows
@@ -133,9 +132,10 @@ mod tests {
             (105, JobEventKind::Recovered(worker())),
         ];
 
-        let rows = build_rows(&events.map(|(seconds, kind)| {
-            (0, JobEvent { time: Some(Duration::from_secs(seconds)), kind })
-        }));
+        let rows = build_rows(
+            &events
+                .map(|(seconds, kind)| (0, JobEvent { time: Duration::from_secs(seconds), kind })),
+        );
 
         assert_eq!((rows[4].seconds_lost, &rows[4].cause), (Some(15.0), &rows[2].cause));
         assert_eq!(

@@ -1,15 +1,12 @@
-//! Replays the logs in `testdata`, which releases generated, applied and took snapshots of.
+//! Replays the logs of tuple and chunk shards in `testdata`, which releases generated, applied and took snapshots of.
 //!
 //! If a test fails, a change has altered the encoding or the effect of stored data. Never write the
 //! files again; see "Formats" in `docs/internals/storage.md`.
-
-use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_state::StateMachine;
 use tuplelog_state::chunk::ChunkState;
-use tuplelog_state::control::ControlMachine;
 use tuplelog_state::tuple::TupleState;
 
 /// Encoded commands, and the snapshot after them.
@@ -47,41 +44,14 @@ fn replay_logs<M: StateMachine>(fixture: &'static [u8]) {
 }
 
 #[test]
-fn control_logs_of_format_1_apply_as_released() {
-    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-1/control.bin"));
-}
-
-#[test]
-fn control_logs_of_format_2_apply_as_released() {
-    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-2/control.bin"));
-}
-
-#[test]
 fn logs_of_release_0_2_apply_as_released() {
-    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-3/control.bin"));
     replay_logs::<TupleState>(include_bytes!("../testdata/format-3/tuple.bin"));
     replay_logs::<ChunkState>(include_bytes!("../testdata/format-3/chunk.bin"));
 }
 
 #[test]
 fn logs_of_release_0_3_apply_as_released() {
-    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-4/control.bin"));
     replay_logs::<TupleState>(include_bytes!("../testdata/format-4/tuple.bin"));
-}
-
-#[test]
-fn control_logs_of_format_5_apply_as_released() {
-    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-5/control.bin"));
-}
-
-#[test]
-fn control_logs_of_format_6_apply_as_released() {
-    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-6/control.bin"));
-}
-
-#[test]
-fn control_logs_of_format_7_apply_as_released() {
-    replay_logs::<ControlMachine>(include_bytes!("../testdata/format-7/control.bin"));
 }
 
 #[test]
@@ -111,34 +81,6 @@ fn restore_increments(logs: &'static [u8], chains: &'static [u8]) {
         let state = TupleState::restore_snapshot_chain(&segments[0].1.0, &increments).unwrap();
         let expected = TupleState::restore_snapshot(&segments.last().unwrap().1.0).unwrap();
         assert!(encode_snapshot(&state) == encode_snapshot(&expected));
-    }
-}
-
-/// Replicas restore the snapshots of different segments, and apply the rest of the log and then a
-/// command of the current format.
-#[test]
-fn control_replicas_agree_after_an_upgrade_whichever_snapshot_they_restored() {
-    let fixtures: [&[u8]; _] = [
-        include_bytes!("../testdata/format-2/control.bin"),
-        include_bytes!("../testdata/format-3/control.bin"),
-        include_bytes!("../testdata/format-4/control.bin"),
-        include_bytes!("../testdata/format-5/control.bin"),
-        include_bytes!("../testdata/format-6/control.bin"),
-        include_bytes!("../testdata/format-7/control.bin"),
-    ];
-    let decode_logs = |fixture| codec::decode::<Vec<Vec<Segment>>>(&Bytes::from_static(fixture));
-    for segments in fixtures.into_iter().flat_map(|fixture| decode_logs(fixture).unwrap()) {
-        let snapshots = (0..segments.len()).map(|index| {
-            let mut state = ControlMachine::restore_snapshot(&segments[index].1.0).unwrap();
-            let entries = segments[index + 1..].iter().map(|(Payload(entry), _)| entry);
-            let commands = entries.flat_map(|entry| codec::decode::<Vec<_>>(entry).unwrap());
-            for command in commands {
-                state.apply(command, &mut Vec::new());
-            }
-            state.assert_invariants();
-            encode_snapshot(&state)
-        });
-        assert_eq!(snapshots.collect::<BTreeSet<_>>().len(), 1);
     }
 }
 

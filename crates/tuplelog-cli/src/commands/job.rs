@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tuplelog_admin::{Admin, AdminError};
-use tuplelog_protocol::control::{JobChange, SuspensionRequester};
+use tuplelog_protocol::control::{ControlRequest, JobChange, SuspensionRequester};
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::JobState;
 use tuplelog_transport::config_value::parse_duration;
@@ -78,6 +78,8 @@ pub enum Arguments {
     },
     /// Kill the workers of a job and finish its processes; its tuples stay
     Cancel(JobReference),
+    /// Forget a finished or cancelled job, and free the last checkpoints of its workers; its tuples stay
+    Delete(JobReference),
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -170,6 +172,13 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let job = reference.change_job(&admin, JobChange::Cancel).await?;
             admin.propagate_job_stop(&job, report_pending_shards).await?;
             global.print_record(&JobRow::from(&job))?;
+        }
+        Arguments::Delete(reference) => {
+            global.check_unlogged_change("job delete")?;
+            let job = reference.find_job_to_change(&admin).await?.id;
+            admin.request_control(ControlRequest::DeleteJob { job }).await?;
+            admin.wait_for_feed(report_pending_shards).await?;
+            global.print_report(&json!({ "deleted": job }), &format!("deleted job {job}"))?;
         }
     }
     Ok(ExitCode::SUCCESS)

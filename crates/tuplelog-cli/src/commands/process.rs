@@ -37,7 +37,7 @@ pub enum Arguments {
         #[arg(long)]
         contents: bool,
     },
-    /// Write the durable checkpoint of a process to a file
+    /// Write the durable checkpoint of a process to a file; a finished worker keeps its last one
     Export {
         #[command(flatten)]
         reference: StreamReference,
@@ -168,7 +168,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.print_rows(&gather_history(&admin, &process, detail).await?)?;
         }
         Arguments::Export { reference, file, format } => {
-            let process = reference.process.find_logged_stream(&admin, reference.stream).await?;
+            let process = reference.process.find_stream(&admin, reference.stream).await?;
             let sequence =
                 export_checkpoint(&global.get_cluster_path()?, &process, format, &file).await?;
             global.print_record(&json!({ "file": file, "checkpoint_sequence": sequence }))?;

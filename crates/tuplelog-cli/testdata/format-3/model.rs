@@ -49,7 +49,7 @@ pub fn run_model() {
         process.put(tuple!["result", rank, total]).unwrap();
         return process.finish().unwrap();
     }
-    let mut child = OpenOptions::new().name(format!("child-{rank}")).open().unwrap();
+    let mut child = OpenOptions::new().external(true).name(format!("child-{rank}")).open().unwrap();
     let (first_step, mut state) = match process.restore_variables().unwrap() {
         Some(variables) => {
             (variables.get_int("step").unwrap(), variables.get_float("state").unwrap())

@@ -59,7 +59,7 @@ pub fn run_model() {
     if process.space() == "aborted" {
         return run_aborted_model(process, rank);
     }
-    let mut child = OpenOptions::new().name(format!("child-{rank}")).open().unwrap();
+    let mut child = OpenOptions::new().external(true).name(format!("child-{rank}")).open().unwrap();
     let (first_step, mut state) = match process.restore_variables().unwrap() {
         Some(variables) => {
             (variables.get_int("step").unwrap(), variables.get_float("state").unwrap())

@@ -15,7 +15,8 @@ const STEP_COUNT: i64 = 4;
 
 /// Passes `state` through a further handle, and finishes that.
 pub fn run_task(rank: u32, step: i64, state: f64) -> f64 {
-    let mut task = OpenOptions::new().name(format!("task-{rank}-{step}")).open().unwrap();
+    let mut task =
+        OpenOptions::new().external(true).name(format!("task-{rank}-{step}")).open().unwrap();
     if task.restored_checkpoint().is_none() {
         task.put(tuple!["task", rank, state.cos()]).unwrap();
         if rank.is_multiple_of(2) {
@@ -37,7 +38,7 @@ pub fn run_model_with(run_task: fn(u32, i64, f64) -> f64) {
     if process.space() == "aborted" {
         return run_aborted_model(process, rank);
     }
-    let mut child = OpenOptions::new().name(format!("child-{rank}")).open().unwrap();
+    let mut child = OpenOptions::new().external(true).name(format!("child-{rank}")).open().unwrap();
     child.put(tuple!["child", rank]).unwrap();
     let (first_step, mut state) = match process.restore_variables().unwrap() {
         Some(variables) => {

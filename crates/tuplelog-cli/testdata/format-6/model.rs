@@ -10,7 +10,8 @@ use super::format_5_model::{run_model_with, run_task};
 
 /// Passes `state` through a further handle, with a missed poll before and after, and finishes that.
 fn run_polling_task(rank: u32, step: i64, state: f64) -> f64 {
-    let mut task = OpenOptions::new().name(format!("poller-{rank}-{step}")).open().unwrap();
+    let mut task =
+        OpenOptions::new().external(true).name(format!("poller-{rank}-{step}")).open().unwrap();
     let template = template!["polled", rank, ANY];
     assert_eq!(task.try_take(&template).unwrap(), None);
     task.put(tuple!["polled", rank, state]).unwrap();

@@ -1,5 +1,5 @@
 //! Continues jobs from the data directories of earlier releases. The program beside each archive shows
-//! what those jobs had done when their cluster stopped.
+//! what those jobs had done when their cluster stopped. It opens their further handles as external processes.
 
 #[path = "../../testdata/format-3/model.rs"]
 mod format_3_model;
@@ -9,6 +9,8 @@ mod format_4_model;
 mod format_5_model;
 #[path = "../../testdata/format-6/model.rs"]
 mod format_6_model;
+#[path = "../../testdata/format-7/model.rs"]
+mod format_7_model;
 #[path = "../../testdata/format-2/model.rs"]
 mod model;
 
@@ -73,6 +75,12 @@ fn run_format_5_model() {
 #[ignore = "this is the worker of another test"]
 fn run_format_6_model() {
     format_6_model::run_model();
+}
+
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_format_7_model() {
+    format_7_model::run_model();
 }
 
 /// Version 1 of the collectives refuses these operands.
@@ -289,11 +297,51 @@ fn unfinished_job_of_release_0_1_recovers_on_new_agents_and_finishes() {
 }
 
 #[test]
-fn child_job_of_format_4_is_part_of_the_outcome_of_its_parent() {
+fn child_job_of_format_4_becomes_an_ordinary_job() {
     let cluster =
         start_from_archive("format-4/child-job.tar.gz", ClusterSettings::new(1), "run_worker");
 
-    let (_, errors) = cluster.expect_exit("job attach test", 75);
+    cluster.expect_exit("job attach test", 0);
 
-    assert!(errors.contains(r#"child job 2 in space "other" suspended"#), "{errors}");
+    assert_eq!(cluster.get_json("job list")[1]["state"], "suspended");
+    cluster.expect_exit("job cancel other", 0);
+}
+
+fn read_results(cluster: &TestCluster, space: &str, count: u32) -> Vec<i64> {
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space(space);
+    let mut reader = options.name("reader").open().unwrap();
+    let read_result = |rank| {
+        let results = reader.read_all(&template!["result", rank, ANY], None).unwrap();
+        let [result] = &results[..] else { panic!("space {space} has the results {results:?}") };
+        result.get_int(2).unwrap()
+    };
+    (0..count).map(read_result).collect()
+}
+
+#[test]
+fn every_job_of_format_7_runs_to_the_results_of_its_release() {
+    let cluster = start_model("format-7/servers.tar.gz", "run_format_7_model");
+    let expected = read_results(&cluster, "reference", format_7_model::RANK_COUNT);
+    let side = cluster.get_json("process inspect side-1");
+    assert_eq!((&side["job"], &side["checkpoint_bytes"]), (&Value::Null, &4.into()));
+    assert_eq!(cluster.get_json("process inspect task-1-2")["state"], "pending");
+
+    for space in ["unstarted", "test"] {
+        cluster.expect_exit(&format!("job resume {space}"), 0);
+    }
+    for space in ["unstarted", "test", "held", "running", "parent", "child"] {
+        cluster.get_json(&format!("tuple put --space {space} continue"));
+    }
+    for space in ["unstarted", "test", "held", "running", "parent", "child", "plain"] {
+        Background::spawn(&mut cluster.build_command(&format!("job attach {space}")))
+            .expect_exit(0);
+    }
+
+    for space in ["unstarted", "test", "held", "running"] {
+        assert_eq!(read_results(&cluster, space, format_7_model::RANK_COUNT), expected, "{space}");
+        // Each rank has left "waiting" and "result" once, and the test "continue".
+        let tuples = cluster.get_json(&format!("tuple list --space {space}"));
+        assert_eq!(tuples.as_array().unwrap().len(), 7, "{space}: {tuples}");
+    }
+    assert_eq!(["parent", "child"].map(|space| read_results(&cluster, space, 1)), [[7], [7]]);
 }

@@ -30,11 +30,11 @@ pub struct FinishedTable {
 }
 
 impl FinishedTable {
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &FinishedProcess> {
+    pub fn iter(&self) -> impl Iterator<Item = &FinishedProcess> {
         self.pages.values().flat_map(|page| page.iter())
     }
 
-    pub(crate) fn get(&self, id: ProcessId) -> Option<&FinishedProcess> {
+    pub fn get(&self, id: ProcessId) -> Option<&FinishedProcess> {
         let page = self.pages.get(&(id.0 / IDS_PER_PAGE))?;
         page.get(page.binary_search_by_key(&id, |record| record.id).ok()?)
     }

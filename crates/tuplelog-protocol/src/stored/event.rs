@@ -10,8 +10,8 @@ use crate::stored::job::{ExitCause, JobState};
 /// One entry in the history of a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobEvent {
-    /// The time since the Unix epoch. Apply has no clock, so a later command sets it.
-    pub time: Option<Duration>,
+    /// The time of the control leader since the Unix epoch.
+    pub time: Duration,
     /// What happened.
     pub kind: JobEventKind,
 }

@@ -37,7 +37,7 @@ impl ControlState {
         if log.events.len() == MAX_EVENT_COUNT {
             log.events.remove(&(number - MAX_EVENT_COUNT as u64));
         }
-        log.events.insert(number, JobEvent { time: Some(self.unix_time), kind });
+        log.events.insert(number, JobEvent { time: self.unix_time, kind });
     }
 
     /// Must precede the end of the assignment of process `id`.

@@ -243,6 +243,10 @@ impl WorkingCopy {
             None => codec::encode_into(&self.state, &mut bytes),
         }
         let bytes = Bytes::from(bytes);
+        debug_assert!(
+            base.is_none() || self.is_result_of(old_state, &bytes),
+            "a change is missing"
+        );
         let entries = (0..bytes.len().max(1)).step_by(MAX_PART_BYTES).map(|offset| {
             let end = bytes.len().min(offset + MAX_PART_BYTES);
             let (is_last, bytes) = (end == bytes.len(), Payload(bytes.slice(offset..end)));
@@ -250,6 +254,16 @@ impl WorkingCopy {
             ControlEntry(Entry::Part(Part { format, base, version, offset, is_last, bytes }))
         });
         (entries.collect(), output)
+    }
+
+    /// All replicas would agree on an incomplete difference, so only the leader can notice one. This
+    /// visits the whole state, and therefore passes a large one.
+    fn is_result_of(&self, mut old_state: ControlState, changes: &Bytes) -> bool {
+        const MAX_CHECKED_BYTES: u64 = 32 << 10;
+        self.state.estimate_memory_bytes() > MAX_CHECKED_BYTES
+            || ((changes.is_empty()
+                || old_state.apply_changes(&mut ChangeReader(changes.clone())).is_ok())
+                && codec::encode(&old_state) == codec::encode(&self.state))
     }
 }
 

@@ -94,7 +94,7 @@ impl ControlState {
         !self.list_workers_in(job, &[WorkerState::Failed]).is_empty()
     }
 
-    fn complete_suspension(&mut self, job: JobId) {
+    pub(super) fn complete_suspension(&mut self, job: JobId) {
         let state = if self.is_failing(job) { JobState::Failed } else { JobState::Suspended };
         self.stop_job(job, state);
     }

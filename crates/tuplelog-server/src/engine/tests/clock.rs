@@ -36,5 +36,5 @@ fn event_times_follow_a_step_of_the_wall_clock() {
 
     let response = store.query_control(ControlRequest::ListJobEvents { job: JobId(1), start: 0 });
     let ControlResponse::Events(events) = response else { panic!("{response:?}") };
-    assert_eq!(events[0].1.time.map(|time| time.as_secs()), Some(unix_time.as_secs()));
+    assert_eq!(events[0].1.time.as_secs(), unix_time.as_secs());
 }

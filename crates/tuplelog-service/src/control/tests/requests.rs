@@ -62,19 +62,6 @@ fn long_output_is_cut_at_character_boundary() {
     assert_eq!(processes.unwrap().remove(0).last_failure.unwrap().1, "€".repeat(1_365));
 }
 
-/// It is expected to fail; see journal/bugs/event-time-after-outage.md.
-#[test]
-#[should_panic(expected = "the event has the time of the restart")]
-fn job_event_keeps_its_time_across_an_outage_of_all_servers() {
-    let mut harness = Harness::start(3);
-    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(1) });
-    harness.change_leader();
-
-    let (state, restart_time) = (&harness.leader.state, Duration::from_secs(3_600));
-    let events = state.list_job_events(state.list_jobs()[0].id, 0).unwrap();
-    assert!(events[0].1.time < Some(restart_time), "the event has the time of the restart");
-}
-
 #[test]
 fn session_is_not_described_as_the_finished_process_that_has_reused_its_id() {
     let mut harness = Harness::start(1);

@@ -5,6 +5,7 @@ mod exits;
 mod feed;
 mod jobs;
 mod lineages;
+mod machine;
 mod processes;
 mod spaces;
 
@@ -128,15 +129,19 @@ fn build_spawn(process: ProcessId, incarnation: u64, sequence: u64, name: &str) 
     }
 }
 
-/// Returns an initialized cluster of one server.
-fn create_state() -> ControlState {
-    let mut state = ControlState::default();
-    for command in [
+fn list_founding_commands() -> [ClusterCommand; 4] {
+    [
         ClusterCommand::Bootstrap(ClusterSettings::new(1), StoreId(1)),
         ClusterCommand::RegisterServer(build_server(1)),
         build_placement(ShardId::tuple(0), 0, &[1]),
         ClusterCommand::Converge(vec![(ShardId::tuple(0), PlacementVersion(1))]),
-    ] {
+    ]
+}
+
+/// Returns an initialized cluster of one server.
+fn create_state() -> ControlState {
+    let mut state = ControlState::default();
+    for command in list_founding_commands() {
         state.run_command(ControlCommand::Cluster(command)).unwrap();
     }
     state
