@@ -1,5 +1,7 @@
 //! The calls of a process since its checkpoint, as the shards have logged them.
 
+use std::fmt;
+
 use anyhow::bail;
 use futures_util::future::try_join_all;
 use serde::Serialize;
@@ -37,6 +39,12 @@ pub enum Detail {
     Text,
     /// Every match, as `tuple take --json` prints it.
     Json,
+}
+
+impl fmt::Display for HistoryRow {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {}", self.sequence, self.result)
+    }
 }
 
 /// What one shard knows of a process.

@@ -165,7 +165,14 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 (true, false) => Detail::Text,
                 (true, true) => Detail::Json,
             };
-            global.print_rows(&gather_history(&admin, &process, detail).await?)?;
+            let rows = gather_history(&admin, &process, detail).await?;
+            if detail == Detail::Text {
+                // A table would break a cell that is wider than 65,535 columns.
+                let lines = Vec::from_iter(rows.iter().map(ToString::to_string));
+                global.print_report(&rows, &lines.join("\n"))?;
+            } else {
+                global.print_rows(&rows)?;
+            }
         }
         Arguments::Export { reference, file, format } => {
             let process = reference.process.find_stream(&admin, reference.stream).await?;

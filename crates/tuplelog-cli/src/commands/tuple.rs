@@ -150,7 +150,7 @@ impl SpaceName {
             .cluster(global.get_cluster_path()?)
             .space(&self.space);
         let name = format_shell_process_name(fastrand::u64(..));
-        Ok(options.name(name).deadline(UNAVAILABLE_DEADLINE).open_async().await?)
+        Ok(options.name(name).external(true).deadline(UNAVAILABLE_DEADLINE).open_async().await?)
     }
 }
 

@@ -74,7 +74,7 @@ fn resume_keeps_the_context_until_an_update_replaces_it() {
     assert_eq!(stdout, "[worker-0] 1 first\n");
     assert!(stderr.contains(r#"keeps its original values of {"DEPTH"}"#), "{stderr}");
     assert!(resume("echo second |").1.contains("has another standard input"));
-    let update = format!("{EXECUTABLE} job update test");
+    let update = format!("{EXECUTABLE} job update test > /dev/null");
     let script = format!("echo second | DEPTH=2 {update} --replace-context --input /dev/stdin;");
     assert_eq!(resume(&script).0, "[worker-0] 2 second\n");
     assert_eq!(resume(&format!("{update} --unset-env DEPTH;")).0, "[worker-0] second\n");
