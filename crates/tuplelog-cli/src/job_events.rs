@@ -60,6 +60,9 @@ fn describe_interruption(cause: &InterruptionCause) -> (&'static str, String) {
         InterruptionCause::Drain => (MOVE, "its agent was drained".into()),
         InterruptionCause::Evacuation => (MOVE, "the links of its machine were faulty".into()),
         InterruptionCause::Restart => (MOVE, "an operator restarted it".into()),
+        InterruptionCause::UnavailablePart => {
+            (MOVE, "no agent had a part of its newest checkpoint".into())
+        }
     }
 }
 

@@ -129,6 +129,8 @@ impl PendingRequest {
                             | ControlRequest::AwaitReplayBarrier(..)
                             | ControlRequest::JoinGroup(_)
                             | ControlRequest::PollAssignments { .. }
+                            | ControlRequest::PollDirective(_)
+                            | ControlRequest::PollReports(_)
                     ) =>
             {
                 config.max_query_interval

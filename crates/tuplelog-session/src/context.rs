@@ -39,6 +39,12 @@ pub(crate) enum Purpose {
     /// Asks whether a payload that no replica has was trimmed by someone else.
     TrimCheck,
     Checkpoint(CheckpointRequest),
+    /// Exchanges the state of the checkpoints with the other streams.
+    PartsPoll,
+    /// Logs that holders have every part of a checkpoint.
+    CheckpointCompletion,
+    /// Reports that the part to restore is unavailable.
+    CheckpointDiscard,
     Finish,
     Lease,
     /// Waits until the replay barrier opens (R26).
@@ -217,6 +223,7 @@ impl Context {
                 Purpose::Watch { .. }
                     | Purpose::ReplayBarrier
                     | Purpose::Join
+                    | Purpose::PartsPoll
                     | Purpose::Checkpoint(CheckpointRequest::Admission)
             ),
         };

@@ -256,6 +256,7 @@ impl Process {
         data: Bytes,
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
+        self.checkpointer.check_part(context, durability)?;
         context.uses_checkpoints.set(true);
         self.supervision.handle_call_end(context);
         // No checkpoint may precede the report of the frontier (R19). The next one is due after it.
@@ -312,6 +313,9 @@ impl Process {
         context.uses_checkpoints.set(true);
         if !self.is_idle() || context.options.mode == OpenMode::ReadOnlyReplay {
             return Ok(false);
+        }
+        if self.checkpointer.has_parts() {
+            return Ok(self.checkpointer.solicit_parts(context));
         }
         let now = context.now;
         let is_due = match self.can_checkpoint(context) {
@@ -411,10 +415,7 @@ impl Process {
             Purpose::TrimCheck => self.check_untrimmed(context, response)?,
             Purpose::Checkpoint(request) => {
                 expect_done(shard, &response)?;
-                self.checkpointer.handle_acknowledgement(context, request);
-                if self.stage == Stage::Suspending && self.checkpointer.is_flushed() {
-                    return Err(Error::Suspended { process: context.get_name() });
-                }
+                self.checkpointer.handle_acknowledgement(context, request)?;
                 // A call in this stage is a checkpoint that the program waits for.
                 if self.stage == Stage::Idle
                     && self.supervision.is_in_call()
@@ -423,6 +424,14 @@ impl Process {
                     self.supervision.handle_call_end(context);
                     self.checkpointer.schedule.discard_flush_wait(context.now);
                 }
+            }
+            Purpose::PartsPoll => {
+                self.checkpointer.handle_poll_response(context, expect_control(response)?)?
+            }
+            Purpose::CheckpointCompletion => self.checkpointer.handle_completion(),
+            Purpose::CheckpointDiscard => {
+                let current = context.incarnation.next();
+                return Err(context.convert_refusal(Refusal::Fenced { current }));
             }
             Purpose::Finish => {
                 expect_done(shard, &response)?;
@@ -436,7 +445,9 @@ impl Process {
                     return Ok(());
                 };
                 self.is_suspend_requested = suspension_revision >= Some(self.job_revision);
-                if let Some(revision) = suspension_revision {
+                if let Some(revision) =
+                    suspension_revision.filter(|_| context.options.stream_index == 0)
+                {
                     self.checkpointer.handle_suspension(revision);
                 }
             }
@@ -513,6 +524,16 @@ impl Process {
                     self.has_unflushed_wait && self.has_reported_live && !context.is_barrier_closed;
                 self.deferred_output.take_if(|_| !is_deferred).map(Event::CallCompleted)
             }
+            Stage::Suspending if self.checkpointer.is_flushed() => {
+                return Err(Error::Suspended { process: context.get_name() });
+            }
+            Stage::Suspending if !self.checkpointer.can_flush() => {
+                return Err(Error::Refused(format!(
+                    "stream {} of process {:?} called `suspend`, but another stream called `finish` \
+                     instead of saving its part",
+                    context.options.stream_index, context.options.name
+                )));
+            }
             Stage::Idle | Stage::Suspending | Stage::PreparingFinish(_) => None,
             Stage::Promoting(_) | Stage::Finishing | Stage::Finished => return Ok(()),
         };
@@ -537,7 +558,10 @@ impl Process {
             }
         }
         self.report_verification(context);
-        self.checkpointer.advance(context);
+        if self.stage == Stage::Restoring {
+            return Ok(());
+        }
+        self.checkpointer.advance(context)?;
         if let Stage::PreparingFinish(sync) = self.stage
             && !context.is_barrier_closed
             && context.is_output_synced(sync)

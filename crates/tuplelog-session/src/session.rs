@@ -118,7 +118,11 @@ impl Session {
         process.begin_operation(context, "checkpoint")?;
         let result = process.start_checkpoint(context, data, durability);
         self.stall_monitor.start_checking(now);
-        let id = result.inspect_err(|error| self.fail(error.clone()))?;
+        let id = result.inspect_err(|error| {
+            if error.is_fatal() {
+                self.fail(error.clone())
+            }
+        })?;
         self.advance(now, |_| {});
         Ok(id)
     }

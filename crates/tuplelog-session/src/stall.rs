@@ -195,6 +195,8 @@ fn list_awaited_requests(
             | Purpose::DemandQuery
             | Purpose::QuotaCheck
             | Purpose::Lease
+            | Purpose::PartsPoll
+            | Purpose::CheckpointCompletion
             | Purpose::ReportStrings
             | Purpose::RenewFlush
             | Purpose::ReportSlowRecovery

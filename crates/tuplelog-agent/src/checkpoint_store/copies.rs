@@ -1,10 +1,10 @@
-//! The newest copy of each process, within the quota.
+//! The newest copy of each process, within the quota, and beside a part the previous one (R34).
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::{CheckpointId, ProcessId};
-use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery};
+use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyHeader, CopyQuery};
 
 use super::WorkerId;
 
@@ -40,7 +40,7 @@ impl<D> Entry<D> {
 }
 
 pub(super) struct CopyTable<D> {
-    entries: BTreeMap<ProcessId, Entry<D>>,
+    entries: BTreeMap<(ProcessId, CheckpointId), Entry<D>>,
     pub quota_bytes: u64,
     /// The reservations of the copies that are arriving.
     arriving_bytes: u64,
@@ -51,20 +51,27 @@ impl<D> CopyTable<D> {
         Self { entries: BTreeMap::new(), quota_bytes, arriving_bytes: 0 }
     }
 
-    pub fn get_entry(&self, process: ProcessId) -> Option<&Entry<D>> {
-        self.entries.get(&process)
+    /// Iterates over the copies of `process`, oldest first.
+    pub fn iterate_entries(&self, process: ProcessId) -> impl Iterator<Item = &Entry<D>> {
+        let entries = self.entries.range((process, CheckpointId::default())..);
+        entries.take_while(move |((other, _), _)| *other == process).map(|(_, entry)| entry)
     }
 
     pub fn find_entry(&self, query: &CopyQuery) -> Option<&Entry<D>> {
-        self.get_entry(query.process).filter(|entry| query.matches(&entry.copy.header.label))
+        self.iterate_entries(query.process)
+            .filter(|entry| query.matches(&entry.copy.header.label))
+            .last()
     }
 
     pub fn contains_copy(&self, process: ProcessId, id: CheckpointId) -> bool {
-        self.get_entry(process).is_some_and(|entry| entry.get_id() == id)
+        self.entries.contains_key(&(process, id))
     }
 
     pub fn list_local_processes(&self) -> Vec<ProcessId> {
-        self.entries.iter().filter(|(_, entry)| !entry.is_charged()).map(|(id, _)| *id).collect()
+        let local_entries = self.entries.iter().filter(|(_, entry)| !entry.is_charged());
+        let mut processes: Vec<_> = local_entries.map(|((process, _), _)| *process).collect();
+        processes.dedup();
+        processes
     }
 
     pub fn list_headers(&self) -> Vec<CopyHeader> {
@@ -87,9 +94,15 @@ impl<D> CopyTable<D> {
         let Some(max_bytes) = self.quota_bytes.checked_sub(length) else { return false };
         self.evict_copies(max_bytes, |entry| now - entry.stored_at >= stale_age);
         let missing_bytes = self.sum_charged_bytes().saturating_sub(max_bytes);
-        let replaced = self.get_entry(label.process).filter(|entry| entry.is_charged());
-        if replaced.is_some_and(|entry| (1..=entry.copy.header.length).contains(&missing_bytes)) {
-            self.remove_copy(label.process, label.id);
+        let replaced = self.iterate_entries(label.process).find(|entry| {
+            entry.is_charged()
+                && entry.get_id() <= label.id
+                && Some(entry.get_id()) != label.previous_id
+        });
+        if let Some(entry) =
+            replaced.filter(|entry| (1..=entry.copy.header.length).contains(&missing_bytes))
+        {
+            self.remove_copy(label.process, entry.get_id());
         }
         let has_room = self.sum_charged_bytes() <= max_bytes;
         self.arriving_bytes += if has_room { length } else { 0 };
@@ -103,29 +116,34 @@ impl<D> CopyTable<D> {
     /// Drops charged copies that satisfy `is_evictable`, oldest first, until `max_bytes` are charged.
     pub fn evict_copies(&mut self, max_bytes: u64, is_evictable: impl Fn(&Entry<D>) -> bool) {
         while self.sum_charged_bytes() > max_bytes
-            && let Some((&process, _)) = (self.entries.iter())
+            && let Some((&key, _)) = (self.entries.iter())
                 .filter(|(_, entry)| entry.is_charged() && is_evictable(entry))
                 .min_by_key(|(_, entry)| entry.stored_at)
         {
-            self.entries.remove(&process);
+            self.entries.remove(&key);
         }
     }
 
-    /// Returns false, and drops `entry`, if its process has a newer copy.
+    /// Returns false, and drops `entry`, if a newer copy of its process replaces it.
     pub fn insert_entry(&mut self, entry: Entry<D>) -> bool {
-        let label = entry.copy.header.label;
-        let is_newest = self.get_entry(label.process).is_none_or(|old| old.get_id() <= label.id);
-        if is_newest {
-            self.entries.insert(label.process, entry);
-        }
-        is_newest
+        let CheckpointLabel { process, id, .. } = entry.copy.header.label;
+        self.entries.insert((process, id), entry);
+        let newest = self
+            .iterate_entries(process)
+            .last()
+            .expect("one has just been inserted")
+            .copy
+            .header
+            .label;
+        let older_keys = (process, CheckpointId::default())..(process, newest.id);
+        self.entries
+            .extract_if(older_keys, |(_, id), _| Some(*id) != newest.previous_id)
+            .for_each(drop);
+        self.contains_copy(process, id)
     }
 
-    /// Drops the copy of `process`, unless it is newer than `id`.
     pub fn remove_copy(&mut self, process: ProcessId, id: CheckpointId) {
-        if self.get_entry(process).is_some_and(|entry| entry.get_id() <= id) {
-            self.entries.remove(&process);
-        }
+        self.entries.remove(&(process, id));
     }
 
     /// Drops the copies of the running workers, and returns the length of each.

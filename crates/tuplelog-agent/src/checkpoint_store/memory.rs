@@ -93,8 +93,9 @@ impl MemoryBudget {
 
         if free_bytes < EXTRA_BUFFER_COUNT * local_bytes {
             for (worker, length) in context.copies.remove_worker_buffers() {
-                self.stopped_workers.insert(worker, length);
-                context.notify_worker(worker, AgentMessage::StopSharing);
+                if self.stopped_workers.insert(worker, length).is_none() {
+                    context.notify_worker(worker, AgentMessage::StopSharing);
+                }
             }
         } else if free_bytes >= RESUME_BUFFER_COUNT * (local_bytes + stopped_bytes) {
             for (worker, _) in std::mem::take(&mut self.stopped_workers) {

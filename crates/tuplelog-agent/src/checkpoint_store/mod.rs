@@ -156,9 +156,9 @@ impl<D: Clone> CheckpointStore<D> {
         self.context.copies.find_entry(query).map(|entry| entry.copy.clone())
     }
 
-    /// Returns the data of the copy of `process` in this store.
+    /// Returns the data of the newest copy of `process` in this store.
     pub fn get_data(&self, process: ProcessId) -> Option<D> {
-        self.context.copies.get_entry(process).map(|entry| entry.copy.data.clone())
+        self.context.copies.iterate_entries(process).last().map(|entry| entry.copy.data.clone())
     }
 
     /// Lists the copies in this store.

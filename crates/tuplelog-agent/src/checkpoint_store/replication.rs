@@ -128,7 +128,9 @@ impl<D: Clone> Replicator<D> {
         plan: &ProcessHolders,
     ) {
         let sent_id = plan.held_id.max(self.held_copies.get(&process).map(|held| held.id));
-        if let Some(entry) = context.copies.get_entry(process)
+        // Of two parts, only the older may belong to a complete checkpoint.
+        let oldest = context.copies.iterate_entries(process).next();
+        if let Some(entry) = oldest
             && entry.origin == Origin::Peer
             && sent_id < Some(entry.get_id())
             && !self.waiting.contains_key(&process)

@@ -58,10 +58,12 @@ impl Search {
         worker: WorkerId,
         query: CopyQuery,
     ) -> Self {
-        // If the last incarnation ran here, no holder can have a newer copy.
+        // If the last incarnation ran here, no holder can have a newer copy. A part has no newer match.
         let has_newest = context.copies.find_entry(&query).is_some_and(|entry| {
             let incarnation = entry.get_id().incarnation.next();
+            let next_id = CheckpointId { counter: entry.get_id().counter + 1, ..entry.get_id() };
             entry.origin != Origin::Peer && query.end_id == CheckpointId { incarnation, counter: 0 }
+                || (query.min_id, query.end_id) == (entry.get_id(), next_id)
         });
         let Context { now, ref config, .. } = *context;
         Self {

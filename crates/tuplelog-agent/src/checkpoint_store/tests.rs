@@ -29,6 +29,7 @@ fn build_copy(process: u64, counter: u64, data: u64) -> CheckpointCopy<u64> {
         open_token: 1,
         untrimmed_log: Default::default(),
         is_unchecked: false,
+        previous_id: None,
     };
     CheckpointCopy { header: CopyHeader::compute(label, &[0; 100]), data }
 }

@@ -64,6 +64,8 @@ pub enum InterruptionCause {
     Evacuation,
     /// An operator restarted it.
     Restart,
+    /// A stream could not get its part of the newest checkpoint.
+    UnavailablePart,
 }
 
 impl InterruptionCause {

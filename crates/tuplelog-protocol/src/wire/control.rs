@@ -22,6 +22,9 @@ use crate::job::{
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
 use crate::lineage::Lineage;
+use crate::parts::{
+    CommitKind, DirectivePoll, PartDirective, PartReport, ReportPoll, WorkerProgress,
+};
 use crate::peer::{CheckpointLabel, CopyLocation, CopyReport, HolderPlan};
 use crate::program::{ProgramCheck, ProgramVerdict};
 use crate::recovery_time::SlowRecovery;
@@ -60,6 +63,17 @@ pub enum ControlRequest {
     CommitDeferredCheckpoint { process: ProcessId, manifest: CheckpointManifest },
     /// Commits the checkpoint of `suspend`. The exit of the worker is then no failure.
     CommitFinalCheckpoint { process: ProcessId, manifest: CheckpointManifest },
+    /// Commits a checkpoint of a worker with several streams. `manifests` has the part of each (R35).
+    CommitParts { process: ProcessId, manifests: Vec<CheckpointManifest>, kind: CommitKind },
+    /// Records that holders have every part of the checkpoint `id` of a worker (R34).
+    CompleteCheckpoint { process: ProcessId, id: CheckpointId },
+    /// Restarts the worker of the stream `process` without its complete checkpoint `id`, whose part that
+    /// stream cannot get (R34).
+    DiscardCheckpoint { process: ProcessId, incarnation: Incarnation, id: CheckpointId },
+    /// The response is `PartDirective`. It is not logged.
+    PollDirective(DirectivePoll),
+    /// The response is `PartReports`. It is not logged.
+    PollReports(ReportPoll),
     /// Waits until the replay barrier is open for this incarnation (R26). It is not logged.
     AwaitReplayBarrier(ProcessId, Incarnation),
     /// Makes the replay barrier stop waiting for the streams of the worker `process`, unless that has
@@ -146,6 +160,10 @@ pub enum ControlResponse {
     Promoted,
     /// `Open::expected_incarnation` was wrong; this is the current one.
     IncarnationChanged(Incarnation),
+    /// What stream 0 has decided.
+    PartDirective(PartDirective, WorkerProgress),
+    /// The reports that stream 0 lacks, each with the index of its stream.
+    PartReports(Vec<(u32, PartReport)>, WorkerProgress),
     /// The answer to `JoinGroup`.
     Join(JoinResult),
     /// The map and the routes.

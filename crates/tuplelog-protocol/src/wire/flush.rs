@@ -23,8 +23,10 @@ pub struct FlushRequest {
     pub process: ProcessId,
     /// Its incarnation.
     pub incarnation: Incarnation,
-    /// The length of the checkpoint.
+    /// The length of the checkpoint, with all its parts.
     pub length: u64,
+    /// The number of its parts, each of which has one chunk in flight.
+    pub part_count: u32,
     /// The length of the chunks that are stored, or `None` until the flush is admitted.
     pub stored_bytes: Option<u64>,
     /// By how much the checkpoint exceeds what its commit frees. The flush starts only if that leaves

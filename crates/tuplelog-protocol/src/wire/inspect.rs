@@ -37,7 +37,8 @@ pub struct ClusterStatus {
     pub idle_time: Duration,
     /// Every agent.
     pub agents: Vec<AgentSummary>,
-    /// For each agent whose checkpoints lack peer copies, why.
+    /// For each agent whose checkpoints lack peer copies, why, and for each worker whose checkpoint lacks a
+    /// part, which stream has yet to save that.
     pub peer_checkpoint_warnings: Vec<String>,
     /// Every shard.
     pub shards: Vec<ShardSummary>,

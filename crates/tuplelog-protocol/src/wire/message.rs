@@ -317,6 +317,11 @@ impl ControlRequest {
             | Self::CommitDeferredCheckpoint { .. }
             | Self::CommitCheckpoint { .. }
             | Self::CommitFinalCheckpoint { .. }
+            | Self::CommitParts { .. }
+            | Self::CompleteCheckpoint { .. }
+            | Self::DiscardCheckpoint { .. }
+            | Self::PollDirective(_)
+            | Self::PollReports(_)
             | Self::JoinGroup(_)
             | Self::Spawn { .. }
             | Self::Finish { .. }

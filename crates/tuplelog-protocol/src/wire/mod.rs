@@ -14,6 +14,7 @@ pub mod inspect;
 pub mod job;
 pub mod join;
 pub mod message;
+pub mod parts;
 pub mod peer;
 pub mod program;
 pub mod recovery_time;

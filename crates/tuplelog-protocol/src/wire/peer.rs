@@ -55,6 +55,9 @@ pub struct CheckpointLabel {
     pub untrimmed_log: LogSize,
     /// Whether a replay saved it before its frontier call was checked, so that it may be void later (R8).
     pub is_unchecked: bool,
+    /// For a part: the checkpoint that a recovery needs until this one is complete, and which this copy
+    /// therefore does not replace (R34).
+    pub previous_id: Option<CheckpointId>,
 }
 
 /// Describes one peer checkpoint.

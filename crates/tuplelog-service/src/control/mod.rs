@@ -14,6 +14,7 @@ mod holders;
 mod lease_usage;
 mod leases;
 mod long_strings;
+mod parts;
 mod penalty;
 mod planner;
 mod polls;
@@ -54,6 +55,7 @@ use self::holders::Holders;
 use self::lease_usage::LeaseUsage;
 use self::leases::ExpiredProcesses;
 use self::long_strings::LongStringCache;
+use self::parts::PartRelay;
 pub use self::penalty::PenaltyConfig;
 use self::polls::Polls;
 use self::programs::ProgramLists;
@@ -99,6 +101,7 @@ struct ControlService {
     flush_monitor: FlushMonitor,
     suspensions: Suspensions,
     barrier_waiters: BarrierWaiters,
+    parts: PartRelay,
     formations: Formations,
     /// Planning waits for these, so that it never works from an outdated placement.
     unapplied_cluster_command_count: usize,
@@ -128,6 +131,7 @@ impl ControlService {
             flush_monitor: FlushMonitor::default(),
             suspensions: Suspensions::default(),
             barrier_waiters: BarrierWaiters::default(),
+            parts: PartRelay::default(),
             formations: Formations::default(),
             unapplied_cluster_command_count: 0,
             is_expiry_unapplied: false,
@@ -179,6 +183,7 @@ impl ControlService {
             Some(ControlEvent::UploadEnded(process)) if output.result.is_ok() => {
                 self.flushes.handle_commit(process, now);
                 self.flush_monitor.record_commit(process, now);
+                self.parts.handle_progress(leader, process, now);
                 self.admit_flushes(leader);
             }
             Some(ControlEvent::StreamOpened(assignment, stream_index))
@@ -238,6 +243,7 @@ impl ControlService {
         self.check_leases(leader);
         self.check_suspensions(leader);
         self.barrier_waiters.answer_fenced(leader);
+        self.parts.remove_ended(leader);
         self.formations.handle_tick(leader, now);
         for report in self.progress.find_hung_workers(leader.state(), &self.health, now) {
             leader.propose(self.classify_exit(leader.state(), report), None);
@@ -414,7 +420,11 @@ impl ControlService {
             idle_time: self.health.get_idle_time(now),
             removed_servers: cluster.removed_servers().cloned().collect(),
             agents: self.health.summarize_agents(state, now),
-            peer_checkpoint_warnings: self.holders.list_warnings(state, now),
+            peer_checkpoint_warnings: [
+                self.parts.list_warnings(state, now),
+                self.holders.list_warnings(state, now),
+            ]
+            .concat(),
             shards: self.servers.summarize_shards(cluster, &self.health, now),
             flushes: self.flush_monitor.build_status(state, &self.flushes, &self.holders, now),
             feed_version: state.feed_version(),

@@ -30,6 +30,8 @@ impl ControlService {
             Request::AwaitReplayBarrier(process, incarnation) => {
                 self.barrier_waiters.handle_request(leader, origin, process, incarnation);
             }
+            Request::PollDirective(poll) => self.parts.handle_directive_poll(leader, origin, poll),
+            Request::PollReports(poll) => self.parts.handle_report_poll(leader, origin, poll, now),
             Request::JoinGroup(join) => self.formations.handle_request(leader, origin, join, now),
             Request::CheckProgram(check) => {
                 self.program_lists.handle_check(leader, origin, check, now)
@@ -111,6 +113,13 @@ impl ControlService {
             }
             Request::CommitFinalCheckpoint { process, manifest } => {
                 build_commit(process, manifest, CommitKind::Final)
+            }
+            Request::CommitParts { process, manifests, kind } => {
+                Command::CommitCheckpoint { process, manifests, kind }
+            }
+            Request::CompleteCheckpoint { process, id } => Command::CompleteCheckpoint(process, id),
+            Request::DiscardCheckpoint { process, incarnation, id } => {
+                Command::DiscardCheckpoint { process, incarnation, id }
             }
             Request::Spawn { header, name, command, stream_count } => {
                 Command::Spawn { header, name, command, stream_count }

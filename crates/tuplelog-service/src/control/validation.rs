@@ -55,8 +55,9 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         ControlRequest::ListProcesses { filter: ProcessFilter::Space(space), .. } => {
             validate_name("space", space)
         }
-        &ControlRequest::AdmitFlush(FlushRequest { length, stored_bytes, .. }) => {
-            validate_checkpoint_length(length)?;
+        &ControlRequest::AdmitFlush(FlushRequest { length, part_count, stored_bytes, .. }) => {
+            require_range("part_count", part_count, 1..=MAX_STREAM_COUNT)?;
+            validate_checkpoint_length(length.div_ceil(part_count.into()))?;
             let stored_bytes = stored_bytes.unwrap_or(0);
             require(stored_bytes <= length, || {
                 format!("stored_bytes is {stored_bytes}; it must not exceed the length, {length}")
@@ -66,6 +67,9 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         | ControlRequest::CommitFinalCheckpoint { manifest, .. }
         | ControlRequest::CommitDeferredCheckpoint { manifest, .. } => {
             validate_checkpoint_length(manifest.length)
+        }
+        ControlRequest::CommitParts { manifests, .. } => {
+            manifests.iter().try_for_each(|manifest| validate_checkpoint_length(manifest.length))
         }
         ControlRequest::JoinGroup(Join { group, .. }) => {
             validate_name("group", &group.name)?;

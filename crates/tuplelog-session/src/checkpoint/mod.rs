@@ -2,9 +2,12 @@
 //!
 //! Without an agent, each checkpoint is flushed as soon as the last flush has ended. With one, a
 //! holder bounds the replay, and a flush is needed only to trim the log (R18), when no holder takes
-//! the checkpoint, and before the job stops.
+//! the checkpoint, and before the job stops. One of several streams only reports these needs; see [`parts`].
 
-pub(crate) mod flush;
+mod admission;
+mod coordinator;
+mod flush;
+mod parts;
 pub(crate) mod peer_replication;
 pub(crate) mod period;
 pub(crate) mod recovery_monitor;
@@ -12,6 +15,7 @@ mod released;
 mod replay;
 pub(crate) mod schedule;
 pub(crate) mod start_time;
+pub(crate) mod upload;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -22,10 +26,13 @@ use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::flush::MAX_FLUSH_DEADLINE;
 use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
+use tuplelog_protocol::parts::CommitKind;
 use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy, CheckpointLabel};
 
 use crate::agent::AgentEvent;
-use crate::checkpoint::flush::{FlushGoal, Flusher, is_flush_refused};
+use crate::checkpoint::admission::{FlushGoal, is_flush_refused};
+use crate::checkpoint::flush::Flusher;
+use crate::checkpoint::parts::Parts;
 use crate::checkpoint::peer_replication::PeerReplication;
 use crate::checkpoint::recovery_monitor::RecoveryMonitor;
 use crate::checkpoint::released::ReleasedCheckpoint;
@@ -64,9 +71,26 @@ pub(crate) struct SavedCheckpoint {
     usage: Usage,
 }
 
+impl SavedCheckpoint {
+    fn get_commit_kind(&self, context: &Context) -> CommitKind {
+        assert!(
+            !context.is_barrier_closed && !context.is_read_only(),
+            "R24 or R26 forbids this commit"
+        );
+        match self.durability {
+            Durability::Final => CommitKind::Final,
+            _ if self.is_deferred || context.is_cooperative => CommitKind::Deferred,
+            _ => CommitKind::Current,
+        }
+    }
+}
+
 pub(crate) struct Checkpointer {
     pub schedule: CheckpointSchedule,
+    /// Unused if `parts` is present.
     flusher: Flusher,
+    /// Present if the worker has several streams, and this session may change it.
+    parts: Option<Box<Parts>>,
     /// `None` until the process is live.
     recovery_monitor: Option<RecoveryMonitor>,
     /// `None` without an agent, or while its machine is short of memory.
@@ -109,11 +133,12 @@ pub(crate) struct Checkpointer {
 
 impl Checkpointer {
     pub fn new(context: &mut Context, opened: &Opened) -> Self {
-        let length = opened.checkpoint.map_or(0, |manifest| manifest.length);
         let opened_trim_point = opened.checkpoint.map(|it| it.mark).unwrap_or_default();
         Self {
             schedule: CheckpointSchedule::new(context, opened),
-            flusher: Flusher::new(opened.space.chunk_shard_count, length),
+            flusher: Flusher::new(opened.space.chunk_shard_count),
+            parts: (context.has_other_streams() && !context.is_read_only())
+                .then(|| Box::new(Parts::new(opened))),
             recovery_monitor: None,
             sharing: context.options.peer_checkpoints.map(|_| PeerReplication::default()),
             restored: None,
@@ -172,7 +197,6 @@ impl Checkpointer {
             self.urgent_counter = id.counter;
         }
         self.add_checkpoint(context, checkpoint);
-        self.advance(context);
         id
     }
 
@@ -192,15 +216,17 @@ impl Checkpointer {
         if self.sharing.is_none() {
             self.requested_counter = self.last_counter;
         }
+        let id = CheckpointId { incarnation: context.incarnation, counter: self.last_counter };
         let label = CheckpointLabel {
             space: context.space,
             process: context.process,
-            id: CheckpointId { incarnation: context.incarnation, counter: self.last_counter },
+            id,
             last_call: context.options.copy_target.map_or(last_call, |target| target.last_call),
             part_counts: self.part_counts,
             open_token: context.open_token,
             untrimmed_log: self.schedule.describe_untrimmed_log(usage),
             is_unchecked: !self.is_live(),
+            previous_id: self.parts.as_ref().and_then(|parts| parts.get_previous_id(id)),
         };
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.record_checkpoint(label.id, usage);
@@ -236,7 +262,9 @@ impl Checkpointer {
         if let Some(sharing) = &mut self.sharing {
             sharing.record_checkpoint(now);
         }
-        self.newest = Some(checkpoint);
+        if let (Some(replaced), Some(parts)) = (self.newest.replace(checkpoint), &mut self.parts) {
+            parts.keep_part(replaced);
+        }
     }
 
     /// Starts to flush the newest checkpoint, which the job keeps after the `finish` (R31).
@@ -249,7 +277,10 @@ impl Checkpointer {
         if !self.is_finishing || !self.has_unflushed() {
             return true;
         }
-        let is_refused = is_flush_refused(context);
+        let (is_ended, is_refused) = match &self.parts {
+            Some(parts) => (!self.can_flush(), parts.is_flush_refused()),
+            None => (false, is_flush_refused(context)),
+        };
         if is_refused {
             context.warning = Some(format!(
                 "process {:?} finishes without storing its last checkpoint, because the servers are \
@@ -257,7 +288,21 @@ impl Checkpointer {
                 context.options.name
             ));
         }
-        is_refused
+        is_ended || is_refused
+    }
+
+    /// Returns whether this process has the data of a checkpoint that may yet become durable.
+    pub fn can_flush(&self) -> bool {
+        let last_counter = self.parts.as_ref().and_then(|parts| parts.get_last_counter());
+        self.has_unflushed() && last_counter.is_none_or(|counter| counter > self.committed_counter)
+    }
+
+    pub fn has_parts(&self) -> bool {
+        self.parts.is_some()
+    }
+
+    fn is_flush_requested(&self) -> bool {
+        self.parts.as_ref().map_or(!self.flusher.is_idle(), |parts| parts.is_flush_requested())
     }
 
     /// Returns whether the newest checkpoint has committed.
@@ -280,36 +325,44 @@ impl Checkpointer {
     }
 
     /// Offers the newest checkpoint to the agent, and starts its flush, if either is due.
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(&mut self, context: &mut Context) -> Result<(), Error> {
         self.adopt_synced(context);
         self.fetch_released_if_due(context);
-        if context.is_barrier_closed {
-            return self.offer_newest(context);
+        self.offer_newest(context);
+        if self.parts.is_some() {
+            self.advance_parts(context)?;
         }
-        self.flusher.restart_interrupted_upload(context);
+        if context.is_barrier_closed {
+            return Ok(());
+        }
+        self.flusher.advance(context);
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.check_estimate(context, &self.schedule);
         }
-        let is_flushed = self.is_flushed();
-        self.offer_newest(context);
-        if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed && self.is_live())
+        if let Some(newest) =
+            self.newest.as_ref().filter(|_| self.parts.is_none() && self.is_live())
             && let Some(deadline) = self.get_flush_deadline(context)
         {
-            let trimmed_bytes = self.schedule.measure_untrimmed_log(newest.usage).retained_bytes;
-            let is_awaited = self.is_flush_awaited();
-            let blocked_bytes = self.is_blocked(context).then(|| self.schedule.get_taken_bytes());
-            let is_optional = self.is_finishing;
-            let goal =
-                FlushGoal { deadline, trimmed_bytes, is_awaited, blocked_bytes, is_optional };
+            let length = newest.data.len() as u64;
+            let goal = FlushGoal {
+                length,
+                part_count: 1,
+                growth_bytes: length
+                    .saturating_sub(self.schedule.measure_freed_bytes(newest.usage)),
+                deadline,
+                is_awaited: self.is_flush_awaited(),
+                blocked_bytes: self
+                    .is_blocked(context)
+                    .then(|| self.schedule.measure_pinned_bytes()),
+                is_optional: self.is_finishing,
+            };
             self.flusher.request_flush(context, newest, goal);
         }
-        if let Some(newest) = &self.newest {
-            self.flusher.renew_admission(context, newest);
-        }
         let has_checkpoint_to_flush =
-            !is_flushed || self.restored.is_some() || self.replayed.is_some();
+            !self.is_flushed() || self.restored.is_some() || self.replayed.is_some();
         let pinned_bytes = self.schedule.get_taken_bytes() + self.schedule.checkpoint_bytes();
         context.check_put_quota(if has_checkpoint_to_flush { 0 } else { pinned_bytes });
+        Ok(())
     }
 
     /// Behind the replay barrier only the checkpoints of a replay are shared, which a failure voids (R8).
@@ -374,7 +427,7 @@ impl Checkpointer {
         let check_time = monitor.and_then(|monitor| monitor.poll_timeout(&self.schedule));
         [
             check_time,
-            self.flusher.poll_timeout(),
+            self.parts.as_ref().map_or(self.flusher.poll_timeout(), |parts| parts.poll_timeout()),
             self.poll_sharing_timeout(),
             self.get_fetch_time(),
         ]
@@ -386,7 +439,7 @@ impl Checkpointer {
     fn poll_sharing_timeout(&self) -> Option<Instant> {
         let sharing = self.sharing.as_ref()?;
         let unflushed = (self.get_unflushed())
-            .filter(|_| self.flusher.is_idle() && self.is_live() && !self.is_awaiting_sync());
+            .filter(|_| !self.is_flush_requested() && self.is_live() && !self.is_awaiting_sync());
         let flush_time = unflushed.map(|newest| {
             let idle_time = self.schedule.get_idle_flush_time(newest.usage);
             self.get_holder_timeout().map_or(idle_time, |timeout_at| timeout_at.min(idle_time))
@@ -404,6 +457,7 @@ impl Checkpointer {
 
     pub fn handle_agent_event(&mut self, context: &mut Context, event: AgentEvent) {
         self.is_fetching &= !matches!(event, AgentEvent::Restored(_) | AgentEvent::Disconnected);
+        self.parts.iter_mut().for_each(|parts| parts.handle_agent_event(&event));
         if let AgentEvent::Restored(Some(copy)) = &event {
             self.handle_fetched_copy(context, copy);
         }
@@ -434,6 +488,10 @@ impl Checkpointer {
     /// Drops the newest checkpoint so that the next can overwrite it, if another machine has it and
     /// no transfer or flush needs it (R27).
     pub fn release_newest(&mut self, context: &Context) {
+        // A flush may need a part until the other streams have saved their next ones.
+        if self.parts.is_some() {
+            return self.schedule.record_serialization_start(context.now);
+        }
         let is_flush_needed = !self.flusher.is_idle()
             || !self.unsynced.is_empty()
             || (self.get_unflushed().is_some() && self.get_flush_deadline(context).is_some());
@@ -457,13 +515,30 @@ impl Checkpointer {
         (self.sharing.is_some() && has_no_buffer).then(|| self.schedule.checkpoint_bytes())
     }
 
-    pub fn handle_acknowledgement(&mut self, context: &mut Context, request: CheckpointRequest) {
+    pub fn handle_acknowledgement(
+        &mut self,
+        context: &mut Context,
+        request: CheckpointRequest,
+    ) -> Result<(), Error> {
+        if self.parts.is_some() {
+            return self.handle_part_acknowledgement(context, request);
+        }
         let newest = self.newest.as_ref().expect("a checkpoint is kept until it has committed");
-        let Some((committed, flush_time)) =
+        if let Some((committed, flush_time)) =
             self.flusher.handle_acknowledgement(context, request, newest)
-        else {
-            return;
-        };
+        {
+            self.record_commit(context, &committed, flush_time);
+        }
+        Ok(())
+    }
+
+    fn record_commit(
+        &mut self,
+        context: &mut Context,
+        committed: &SavedCheckpoint,
+        flush_time: Duration,
+    ) {
+        let newest = self.newest.as_ref().expect("a checkpoint is kept until it has committed");
         let id = committed.label.id;
         self.committed_counter = id.counter;
         self.schedule.record_commit(
@@ -479,7 +554,6 @@ impl Checkpointer {
         if let Some(sharing) = &mut self.sharing {
             sharing.record_replication(context.now, id, newest);
         }
-        self.advance(context);
         self.newest.take_if(|newest| newest.label.id == id && self.sharing.is_none());
     }
 
@@ -515,7 +589,7 @@ impl Checkpointer {
     pub fn has_retention_capacity(&mut self, context: &mut Context) -> Result<bool, Error> {
         let retained_bytes = self.schedule.get_retained_bytes();
         let limit_bytes = self.schedule.get_retention_limit_bytes();
-        if retained_bytes > limit_bytes && !self.has_unflushed() && self.restored.is_none() {
+        if retained_bytes > limit_bytes && !self.can_flush() && self.restored.is_none() {
             if self.replayed.is_none() {
                 if self.schedule.measure_bytes_since_declined() <= limit_bytes {
                     return Ok(true);
@@ -526,8 +600,12 @@ impl Checkpointer {
             self.adopt_replayed(context);
             self.urgent_counter = self.last_counter;
         }
+        if let Some(parts) = self.parts.as_mut().filter(|_| retained_bytes > limit_bytes) {
+            parts.warn_of_awaited_stream(context);
+        }
         // A blocked take admits overdue puts, which would use up the space of the flush.
-        let must_yield = self.flusher.needs_disk_space()
+        let must_yield = (self.parts.as_ref())
+            .map_or(self.flusher.needs_disk_space(), |parts| parts.is_uploading())
             && context.router.get_pressure(context.now) == Pressure::Exhausted;
         Ok(retained_bytes <= limit_bytes && !must_yield)
     }

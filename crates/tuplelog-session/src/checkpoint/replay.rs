@@ -36,6 +36,7 @@ impl Checkpointer {
         self.restore_point = copy.header.label.last_call.sequence;
         self.standby_usages.push((copy.header.label.last_call.sequence, usage));
         self.restored = Some((copy, usage));
+        self.parts.iter_mut().for_each(|parts| parts.record_restored());
     }
 
     /// Adopts the trim point of a promotion, which the original may have advanced while this session was
@@ -83,7 +84,6 @@ impl Checkpointer {
         // A standby has no incarnation that could name the checkpoint.
         if is_shareable && !context.is_standby() {
             self.adopt_replayed(context);
-            self.advance(context);
         }
     }
 

@@ -215,6 +215,11 @@ impl CheckpointSchedule {
         self.due_answered_at.set(Some(now));
     }
 
+    /// Starts to time it, unless that has begun. Only stream 0 is told that a checkpoint is due.
+    pub fn record_serialization_start(&self, now: Instant) {
+        self.due_answered_at.set(self.due_answered_at.get().or(Some(now)));
+    }
+
     /// Learns whether the program was told that a checkpoint is due.
     pub fn record_answer(&self, is_due: bool) {
         self.declined_bytes.set(if is_due { 0 } else { self.usage.retained_bytes });
@@ -305,6 +310,16 @@ impl CheckpointSchedule {
     /// Returns the length of the tuples that were taken since the last committed checkpoint.
     pub fn get_taken_bytes(&self) -> u64 {
         (self.usage - self.committed_usage).taken_bytes
+    }
+
+    /// Returns the bytes that only a commit frees: the durable checkpoint, and the tuples taken since.
+    pub fn measure_pinned_bytes(&self) -> u64 {
+        self.committed_bytes + self.get_taken_bytes()
+    }
+
+    /// Returns the bytes that the commit of a checkpoint that covers `usage` frees.
+    pub fn measure_freed_bytes(&self, usage: Usage) -> u64 {
+        self.committed_bytes + self.measure_untrimmed_log(usage).retained_bytes
     }
 
     /// Returns for how long the program has been waiting for the session.
@@ -431,14 +446,36 @@ impl CheckpointSchedule {
                 || unsaved.retained_bytes > self.checkpoint_bytes;
             now >= period.ends_at() && is_worthwhile
         });
-        // No session sees the other threads, so only the elapsed time bounds what they have computed.
-        let max_replay_time = replay_time + unsaved.wait_time;
         // A newer checkpoint could not overtake that transfer, and would need another buffer (R27).
-        let is_due = match self.period.as_ref().is_some_and(CheckpointPeriod::is_in_transfer) {
+        has_period_ended && !self.is_in_transfer() || self.is_near_replay_limit(now)
+    }
+
+    /// Returns whether a checkpoint is due for the replay, whatever the period.
+    pub fn is_near_replay_limit(&self, now: Instant) -> bool {
+        let unsaved = self.get_usage(now) - self.started_usage;
+        let replay_time = unsaved.estimate_replay_time(&self.fetch_rate);
+        let is_due = match self.is_in_transfer() {
             true => replay_time >= self.get_replay_limit(),
-            false => has_period_ended || max_replay_time >= self.get_max_unsaved_time(),
+            // No session sees the other threads, so only the elapsed time bounds what they have computed.
+            false => replay_time + unsaved.wait_time >= self.get_max_unsaved_time(),
         };
         is_due || self.is_near_determinant_limit(unsaved)
+    }
+
+    fn is_in_transfer(&self) -> bool {
+        self.period.as_ref().is_some_and(CheckpointPeriod::is_in_transfer)
+    }
+
+    /// Returns the period of the last checkpoint, or `None` without an agent.
+    pub fn get_period(&self) -> Option<Duration> {
+        self.period.as_ref().map(CheckpointPeriod::get_duration)
+    }
+
+    /// Returns whether that period would have ended if it lasted `duration`, which is not shorter.
+    pub fn has_period_ended(&self, now: Instant, duration: Duration) -> bool {
+        self.period.as_ref().is_some_and(|period| {
+            now >= period.ends_at() + duration.saturating_sub(period.get_duration())
+        })
     }
 
     /// Returns whether a replay should save its progress, so that a second crash does not repeat it.

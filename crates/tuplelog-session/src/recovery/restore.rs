@@ -1,20 +1,21 @@
 //! Chooses the checkpoint that an incarnation resumes from, and gathers the log after it.
 //!
 //! The newest peer checkpoint is tried first, then each older one, and last the durable one. So a
-//! copy that is lost, stale or corrupt costs only time (R19).
+//! copy that is lost, stale or corrupt costs only time (R19). One of several streams has no choice: it
+//! restores its part of the newest complete checkpoint, or has the worker restarted without that (R34).
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::chunk::CheckpointManifest;
-use tuplelog_protocol::control::Opened;
+use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, ShardId};
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery};
 
 use crate::agent::{AgentEvent, AgentRequest};
-use crate::checkpoint::flush::locate_checkpoint;
-use crate::context::Context;
+use crate::checkpoint::upload::locate_checkpoint;
+use crate::context::{Context, Purpose};
 use crate::error::Error;
 use crate::fetch::Fetcher;
 use crate::options::OpenMode;
@@ -44,9 +45,11 @@ pub(crate) struct Restore {
     opened: Opened,
     /// The peer checkpoints that have not been ruled out.
     query: CopyQuery,
+    /// The complete checkpoint from which all streams resume, if only holders have it.
+    required_id: Option<CheckpointId>,
     /// The last checkpoint of which one copy did not match its digest.
     discarded_id: Option<CheckpointId>,
-    /// `None` once the restore has completed.
+    /// `None` once the restore has completed, or has given up.
     step: Option<Step>,
 }
 
@@ -55,13 +58,24 @@ impl Restore {
         // Without a fence, the current incarnation is also an earlier one.
         let incarnation =
             if context.is_read_only() { opened.incarnation.next() } else { opened.incarnation };
-        let query = CopyQuery {
+        let mut query = CopyQuery {
             space: opened.space.id,
             process: opened.process,
             min_id: opened.min_peer_checkpoint,
             end_id: CheckpointId { incarnation, counter: 0 },
         };
-        let mut restore = Self { opened: opened.clone(), query, discarded_id: None, step: None };
+        let mut required_id = None;
+        if context.has_other_streams() {
+            let durable_id = opened.checkpoint.map(|manifest| manifest.mark.id);
+            required_id = (opened.complete_checkpoint).filter(|&id| {
+                id >= query.min_id && Some(id) > durable_id && !context.is_read_only()
+            });
+            let id = required_id.or(durable_id).unwrap_or_default();
+            (query.min_id, query.end_id) =
+                (id.max(query.min_id), CheckpointId { counter: id.counter + 1, ..id });
+        }
+        let mut restore =
+            Self { opened: opened.clone(), query, required_id, discarded_id: None, step: None };
         if context.is_read_only() {
             restore.opened.lineage.add_incarnation(0);
         }
@@ -83,6 +97,9 @@ impl Restore {
 
     /// Starts the fences and the download of the durable checkpoint together.
     fn start_download(&mut self, context: &mut Context, fetcher: &mut Fetcher) {
+        if let Some(id) = self.required_id {
+            return self.discard_checkpoint(context, id);
+        }
         let opened = &self.opened;
         if let Some(CheckpointManifest { mark, length, digest, .. }) = opened.checkpoint {
             let shard_count = opened.space.chunk_shard_count;
@@ -92,6 +109,18 @@ impl Restore {
         let restore_point = opened.checkpoint.map(|manifest| manifest.get_last_call());
         let gather = Gather::start(context, opened, restore_point.unwrap_or_default());
         self.step = Some(Step::Gathering(Box::new((gather, Source::Durable(None)))));
+    }
+
+    fn discard_checkpoint(&mut self, context: &mut Context, id: CheckpointId) {
+        let Context { process, incarnation, .. } = *context;
+        let request = ControlRequest::DiscardCheckpoint { process, incarnation, id };
+        context.send_control(request, Purpose::CheckpointDiscard);
+        context.warning = Some(format!(
+            "no agent has the part of stream {} of the newest checkpoint of process {:?}, so the worker \
+             restarts from the durable checkpoint",
+            context.options.stream_index, context.options.name
+        ));
+        self.step = None;
     }
 
     /// Handles `event`, unless the agent has timed out.
@@ -132,7 +161,8 @@ impl Restore {
             return self.request_copy(context, fetcher);
         }
         self.query.end_id = label.id;
-        if !is_intact || !self.opened.is_in_history(&label) {
+        // The control shard has logged the id of a part, which therefore belongs to its history.
+        if !is_intact || !(context.has_other_streams() || self.opened.is_in_history(&label)) {
             return self.request_copy(context, fetcher);
         }
         let gather = Gather::start(context, &self.opened, label.last_call);

@@ -396,6 +396,8 @@ fn is_write(body: &ClientMessageBody) -> bool {
             ControlRequest::CommitCheckpoint { .. }
                 | ControlRequest::CommitDeferredCheckpoint { .. }
                 | ControlRequest::CommitFinalCheckpoint { .. }
+                | ControlRequest::CommitParts { .. }
+                | ControlRequest::CompleteCheckpoint { .. }
                 | ControlRequest::JoinGroup(_)
                 | ControlRequest::Promote(_)
                 | ControlRequest::ReportRecovery {

@@ -1,23 +1,14 @@
-//! The commits of checkpoints.
+//! The commits of checkpoints, and the newest one of which holders have every part.
 
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::RecoveryProgress;
+use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
 use tuplelog_protocol::message::Refusal;
+use tuplelog_protocol::parts::CommitKind;
 
 use super::ControlState;
 use super::logs::LogState;
-
-/// What a commit means for the suspension of its job.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CommitKind {
-    /// The suspension waits for the process no longer, unless that is expected to call `suspend`.
-    Current,
-    /// The checkpoint may be older than the suspension, which keeps waiting.
-    Deferred,
-    /// The checkpoint of `suspend`. The suspension waits for the exit, which is no failure.
-    Final,
-}
 
 impl ControlState {
     /// Commits one part for each stream of the worker or external process `id`, or none at all.
@@ -46,9 +37,15 @@ impl ControlState {
             return Ok(());
         }
         self.check_barrier_is_open(id)?;
+        if let [manifest] = manifests {
+            if let Some(worker) = self.tables.workers.get_mut(&id) {
+                worker.failures.record_progress(manifest.mark.sequence);
+            }
+        } else {
+            self.record_complete_checkpoint(id, manifests[0].mark.id)?;
+        }
         parts.for_each(|(stream, manifest)| self.replace_part(stream, manifest));
-        if let Some(worker) = self.tables.workers.get_mut(&id) {
-            worker.failures.record_progress(manifests[0].mark.sequence);
+        if self.tables.workers.contains_key(&id) {
             self.record_recovery(id);
         }
         let log = &self.tables.logs[&id];
@@ -108,12 +105,37 @@ impl ControlState {
         id: ProcessId,
         checkpoint: CheckpointId,
     ) -> Result<(), Refusal> {
-        self.check_incarnation(id, checkpoint.incarnation)?;
-        if let Some(worker) = self.tables.workers.get_mut(&id)
+        let durable_id = self
+            .check_incarnation(id, checkpoint.incarnation)?
+            .checkpoint
+            .map(|manifest| manifest.mark.id);
+        // After a stop of the job, no peer checkpoint of the stopped incarnation may be restored (R19).
+        if checkpoint >= self.tables.logs[&id].get_min_peer_checkpoint()
+            && let Some(worker) = self.tables.workers.get_mut(&id)
             && worker.complete_checkpoint < Some(checkpoint)
         {
+            // An incarnation that resumes from holders saves that state again, as its first checkpoint.
+            let is_restored = checkpoint.counter == 1 && worker.complete_checkpoint > durable_id;
             worker.complete_checkpoint = Some(checkpoint);
-            worker.failures.record_checkpoint(checkpoint);
+            if !is_restored {
+                worker.failures.record_checkpoint(checkpoint);
+            }
+        }
+        Ok(())
+    }
+
+    /// Restarts the worker of `stream` from its durable checkpoint, because the other streams may have
+    /// restored their parts of `checkpoint` already (R34). It counts as no failure.
+    pub(super) fn discard_complete_checkpoint(
+        &mut self,
+        stream: ProcessId,
+        incarnation: Incarnation,
+        checkpoint: CheckpointId,
+    ) -> Result<(), Refusal> {
+        let Some(id) = self.check_opener(stream, incarnation)?.worker else { return Ok(()) };
+        if self.get_worker_mut(id).complete_checkpoint.take_if(|id| *id == checkpoint).is_some() {
+            self.record_interruption(id, InterruptionCause::UnavailablePart);
+            self.restart_worker(id);
         }
         Ok(())
     }

@@ -44,6 +44,12 @@ pub enum ControlCommand {
     },
     /// Records that holders have every part of this checkpoint of a worker.
     CompleteCheckpoint(ProcessId, CheckpointId),
+    /// Restarts the worker of the stream `process` without that checkpoint.
+    DiscardCheckpoint {
+        process: ProcessId,
+        incarnation: Incarnation,
+        id: CheckpointId,
+    },
     Spawn {
         header: CallHeader,
         name: String,

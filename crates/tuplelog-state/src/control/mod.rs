@@ -49,7 +49,6 @@ use tuplelog_protocol::message::{Refusal, Response};
 use self::agents::Agents;
 pub use self::agents::{Agent, SlotKind};
 use self::assignments::AssignmentRecord;
-pub use self::checkpoints::CommitKind;
 pub use self::cluster::{Cluster, PlacementRecord, Server};
 pub use self::command::{
     ClusterCommand, ControlCommand, ControlEvent, ControlOutput, FailureAction, LeaseExpiry,
@@ -69,6 +68,7 @@ use self::spaces::Spaces;
 use self::standbys::Standby;
 use self::table::{Diff, Table};
 use self::workers::Worker;
+pub use tuplelog_protocol::parts::CommitKind;
 
 /// The state of the control shard.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Diff)]
@@ -159,6 +159,9 @@ impl ControlState {
             }
             Command::CompleteCheckpoint(worker, checkpoint) => {
                 self.record_complete_checkpoint(worker, checkpoint)?;
+            }
+            Command::DiscardCheckpoint { process, incarnation, id } => {
+                self.discard_complete_checkpoint(process, incarnation, id)?;
             }
             Command::Spawn { header, name, command, stream_count } => {
                 self.spawn_worker(header, &name, command, stream_count)?;

@@ -88,6 +88,12 @@ impl<'a> Process<'a> {
         self.log.get_min_peer_checkpoint()
     }
 
+    /// Returns the newest checkpoint of a worker with several streams of which holders or servers have
+    /// every part (R34).
+    pub fn get_complete_checkpoint(self) -> Option<CheckpointId> {
+        self.get_worker()?.complete_checkpoint
+    }
+
     /// Returns the last incarnations.
     pub fn lineage(self) -> &'a Lineage {
         &self.log.lineage

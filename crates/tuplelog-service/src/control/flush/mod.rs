@@ -1,6 +1,6 @@
 //! Admits flushes in deadline order: as many as keep the servers busy, and as fit their disks.
 //!
-//! An admitted flush has one chunk in flight, which the leader of its shard paces. None of this is
+//! An admitted flush has one chunk in flight for each part, which the leader of its shard paces. None of this is
 //! logged. A new control leader learns of each flush from its next renewal.
 
 mod budget;
@@ -44,6 +44,7 @@ struct WaitingFlush {
 struct Admission {
     connection: ConnectionId,
     length: u64,
+    part_count: u64,
     stored_bytes: u64,
     /// When `stored_bytes` was reached.
     progressed_at: Uptime,
@@ -52,7 +53,8 @@ struct Admission {
 
 impl Admission {
     fn get_in_flight_bytes(&self) -> u64 {
-        self.length.clamp(MIN_FLUSH_CHARGE_BYTES, CHUNK_BYTES as u64)
+        self.length
+            .clamp(self.part_count * MIN_FLUSH_CHARGE_BYTES, self.part_count * CHUNK_BYTES as u64)
     }
 
     /// A flush frees nothing until it commits, so partial ones that had filled the disks would wait
@@ -81,7 +83,7 @@ pub(super) struct FlushAdmission {
 impl FlushAdmission {
     /// Queues a flush, or renews one that has started. A repeated request keeps its position.
     pub fn handle_request(&mut self, origin: Origin, request: FlushRequest, now: Uptime) {
-        let FlushRequest { process, length, stored_bytes, deadline, .. } = request;
+        let FlushRequest { process, stored_bytes, deadline, .. } = request;
         let mut due_at = now + deadline.min(MAX_FLUSH_DEADLINE);
         if let Some(replaced) = self.remove_waiting(process) {
             due_at = due_at.min(replaced.due_at);
@@ -91,7 +93,7 @@ impl FlushAdmission {
             }
         }
         if stored_bytes.is_some() || self.admitted.contains_key(&process) {
-            self.admit_flush(process, origin, length, stored_bytes.unwrap_or(0), now);
+            self.admit_flush(origin, &request, now);
         } else {
             self.waiting.insert(process, WaitingFlush { origin, request, due_at });
             self.by_deadline.insert((due_at, process));
@@ -163,7 +165,7 @@ impl FlushAdmission {
                 return Some((origin, result));
             }
             self.recent_admissions.push_back(now);
-            self.admit_flush(process, origin, request.length, 0, now);
+            self.admit_flush(origin, &request, now);
         }
         self.replies.pop_front()
     }
@@ -172,14 +174,10 @@ impl FlushAdmission {
         WINDOW_BYTES * self.budget.get_server_count() * (1 + u64::from(is_due))
     }
 
-    fn admit_flush(
-        &mut self,
-        process: ProcessId,
-        origin: Origin,
-        length: u64,
-        stored_bytes: u64,
-        now: Uptime,
-    ) {
+    fn admit_flush(&mut self, origin: Origin, request: &FlushRequest, now: Uptime) {
+        let FlushRequest { process, length, .. } = *request;
+        let (part_count, stored_bytes) =
+            (request.part_count.into(), request.stored_bytes.unwrap_or(0));
         let mut progressed_at = now;
         match self.end_flush(process) {
             Some(earlier) if earlier.stored_bytes < stored_bytes => {
@@ -190,8 +188,14 @@ impl FlushAdmission {
             None => {}
         }
         let connection = origin.connection;
-        let admission =
-            Admission { connection, length, stored_bytes, progressed_at, renewed_at: now };
+        let admission = Admission {
+            connection,
+            length,
+            part_count,
+            stored_bytes,
+            progressed_at,
+            renewed_at: now,
+        };
         self.in_flight_bytes += admission.get_in_flight_bytes();
         self.reserved_bytes += admission.get_reserved_bytes();
         self.admitted.insert(process, admission);

@@ -68,10 +68,14 @@ impl FlushMonitor {
         }
         self.next_scan_at = now + SCAN_INTERVAL;
         self.remove_outdated(state, now);
-        let lengths = (state.unfinished_processes())
-            .map(|(id, process)| get_newest_length(holders, id, process));
+        // The parts of a checkpoint are flushed together.
+        let mut lengths = BTreeMap::<_, u64>::new();
+        for (id, process) in state.unfinished_processes() {
+            *lengths.entry(process.get_stream().worker).or_default() +=
+                get_newest_length(holders, id, process);
+        }
         self.max_scanned_length =
-            lengths.fold(std::mem::take(&mut self.max_requested_length), u64::max);
+            lengths.into_values().fold(std::mem::take(&mut self.max_requested_length), u64::max);
     }
 
     fn remove_outdated(&mut self, state: &ControlState, now: Uptime) {
@@ -95,7 +99,9 @@ impl FlushMonitor {
         let (mut round_bytes, mut bytes_per_second, mut suspension_bytes) = (0.0, 0.0, 0);
         for (id, process) in state.unfinished_processes().filter(|(_, process)| process.is_open()) {
             let length = process.get_checkpoint_length();
-            if let Some(&LastCommit { time, interval: Some(interval) }) = self.commits.get(&id) {
+            if let Some(&LastCommit { time, interval: Some(interval) }) =
+                self.commits.get(&process.get_stream().worker)
+            {
                 let interval = interval.max(now - time).max(Duration::from_millis(1));
                 round_bytes += length as f64;
                 bytes_per_second += length as f64 / interval.as_secs_f64();

@@ -53,6 +53,7 @@ impl Fixture {
             is_awaited: self.is_awaited,
             blocked_bytes: None,
             is_optional: false,
+            part_count: 1,
             deadline,
         };
         let origin = Origin { connection: ConnectionId(number), request: RequestId::default() };

@@ -5,7 +5,7 @@
 mod placement;
 mod warnings;
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -114,11 +114,14 @@ impl Holders {
         let problem = self.find_problem(state, agent, &report);
         self.agents.get_mut(&id).expect("it has just been inserted").problem =
             problem.map(|problem| (problem, problem_since.unwrap_or(now)));
-        let plans = self.agents[&id].plans.iter().map(|(&process, plan)| (process, plan));
+        let plans = self.agents[&id].plans.iter().flat_map(|(&worker, plan)| {
+            state.list_streams(worker).into_iter().map(move |stream| (stream, plan))
+        });
         let orphan_plans = copies.iter().filter_map(|header| {
             let process = header.label.process;
-            let owner = state.get_process(process)?.agent()?;
-            let plan = self.agents.get(&owner)?.plans.get(&process)?;
+            let row = state.get_process(process)?;
+            let owner = row.agent()?;
+            let plan = self.agents.get(&owner)?.plans.get(&row.get_stream().worker)?;
             self.faulty_agents.contains(&owner).then_some((process, plan))
         });
         let processes = plans.chain(orphan_plans).map(|(process, plan)| {
@@ -144,7 +147,7 @@ impl Holders {
         owner: AgentId,
     ) -> Option<AgentId> {
         let row = state.get_process(process).filter(|row| row.agent().is_some())?;
-        if row.is_live() && !state.is_barrier_closed(process) {
+        if row.get_stream().count > 1 || row.is_live() && !state.is_barrier_closed(process) {
             return None;
         }
         let copies = self.iterate_copies(process).filter(|(agent, header)| {
@@ -161,10 +164,11 @@ impl Holders {
         let CheckpointLabel { process, id, .. } = header.label;
         let has_copy = |holder: &AgentId| {
             self.get_running_agent(*holder).is_some()
-                && self
-                    .copies
-                    .get(&(process, *holder))
-                    .is_some_and(|copy| copy.label.id >= id && !copy.label.is_unchecked)
+                && self.copies.get(&(process, *holder)).is_some_and(
+                    |CopyHeader { label, .. }| {
+                        label.id >= id && label.previous_id != Some(id) && !label.is_unchecked
+                    },
+                )
         };
         // The entry of `agent` itself has been removed, so its own processes have no holders here.
         let holders = self.get_planned_holders(state, process);
@@ -172,8 +176,10 @@ impl Holders {
     }
 
     fn get_planned_holders(&self, state: &ControlState, process: ProcessId) -> &[AgentId] {
-        let owner = state.get_process(process).and_then(|row| self.agents.get(&row.agent()?));
-        owner.and_then(|owner| owner.plans.get(&process)).map_or(&[], |plan| &plan.holders)
+        let plan = state
+            .get_process(process)
+            .and_then(|row| self.agents.get(&row.agent()?)?.plans.get(&row.get_stream().worker));
+        plan.map_or(&[], |plan| &plan.holders)
     }
 
     /// Returns the newest copy of `process` on a running agent other than `owner`.
@@ -241,17 +247,21 @@ impl Holders {
         now: Uptime,
     ) -> bool {
         let is_flushed = |&id: &ProcessId| {
-            let owner = state.get_process(id);
-            let Some((process, agent)) = state.get_process(id).zip(owner.and_then(|it| it.agent()))
+            let Some((process, agent)) =
+                state.get_process(id).and_then(|process| Some((process, process.agent()?)))
             else {
                 return true;
             };
             let Some(entry) = self.get_running_agent(agent) else {
                 return now >= self.config.warm_up_time;
             };
-            let copy = self.copies.get(&(id, agent));
+            // A checkpoint that lacks a part cannot be flushed.
+            let newest_id = match process.get_stream().count {
+                1 => self.copies.get(&(id, agent)).map(|copy| copy.label.id),
+                _ => process.get_complete_checkpoint(),
+            };
             entry.reported_at > start
-                && copy.is_none_or(|copy| copy.label.id <= process.get_min_peer_checkpoint())
+                && newest_id.is_none_or(|id| id <= process.get_min_peer_checkpoint())
         };
         state.get_awaited_survivors(job).is_some_and(|awaited| awaited.iter().all(is_flushed))
     }
@@ -259,7 +269,7 @@ impl Holders {
     /// Sets `held_checkpoint` in each of `processes`.
     pub fn add_held_checkpoints(&self, processes: &mut [ProcessSummary]) {
         for process in processes {
-            // A process that a worker has opened besides its own is assigned to no agent.
+            // An external process is assigned to no agent.
             let mut agents = self.iterate_copies(process.id).map(|(agent, _)| agent);
             let is_owner = |agent: &AgentId| self.agents[agent].plans.contains_key(&process.id);
             let owner = process.agent.or_else(|| agents.find(is_owner));
@@ -306,6 +316,14 @@ fn is_usable(state: &ControlState, header: &CopyHeader) -> bool {
     let CheckpointLabel { id, open_token, last_call, .. } = header.label;
     state.get_process(header.label.process).is_some_and(|process| {
         id >= process.get_min_peer_checkpoint()
-            && process.lineage().contains(open_token, last_call.sequence)
+            && match process.get_stream().count {
+                1 => process.lineage().contains(open_token, last_call.sequence),
+                // A later part of the current incarnation may yet belong to a complete checkpoint (R34).
+                _ => match Some(id).cmp(&process.get_complete_checkpoint()) {
+                    Ordering::Less => false,
+                    Ordering::Equal => true,
+                    Ordering::Greater => id.incarnation >= process.incarnation(),
+                },
+            }
     })
 }

@@ -1,4 +1,5 @@
-//! Chooses the holders of a process.
+//! Chooses the holders of a process. All streams of a worker share them, since a checkpoint that was spread
+//! over more machines would be lost with any of those.
 //!
 //! A displaced process is started on one of its holders if that has a free slot. So the best holder
 //! is the one with the most slots left after taking over all that it holds from the same rack.
@@ -42,7 +43,11 @@ impl Holders {
         excluded_holders: &BTreeSet<AgentId>,
     ) {
         let rack = self.agents[&owner].rack.clone();
-        let length = self.get_newest_length(process).unwrap_or(0);
+        let length = state
+            .list_streams(process)
+            .into_iter()
+            .filter_map(|stream| self.get_newest_length(stream))
+            .sum::<u64>();
         // In a single rack, a copy on another machine is the best there is.
         let has_other_rack =
             state.agents().values().any(|agent| !agent.is_lost && agent.descriptor.rack != rack);

@@ -32,7 +32,10 @@ impl Holders {
         let id = agent.descriptor.id;
         let has_other_agent =
             state.agents().iter().any(|(other, row)| *other != id && !row.is_lost);
-        for (&process, plan) in self.agents[&id].plans.iter().filter(|_| has_other_agent) {
+        let plans = self.agents[&id].plans.iter().filter(|_| has_other_agent);
+        for (process, plan) in plans.flat_map(|(&worker, plan)| {
+            state.list_streams(worker).into_iter().map(move |stream| (stream, plan))
+        }) {
             let Some(header) = self.copies.get(&(process, id)) else { continue };
             if self.find_held_copy(process, Some(id)).is_some() {
                 continue;

@@ -24,6 +24,7 @@ fn request_admission(harness: &mut Harness) -> (FlushRequest, Origin) {
         is_awaited: false,
         blocked_bytes: None,
         is_optional: false,
+        part_count: 1,
         deadline,
     };
     (request, harness.send(ControlRequest::AdmitFlush(request)))
@@ -87,6 +88,7 @@ fn run_flush(harness: &mut Harness, rank: usize, chunk_count: u64) {
         is_awaited: false,
         blocked_bytes: None,
         is_optional: false,
+        part_count: 1,
         deadline: Duration::ZERO,
     };
     for index in 1..=chunk_count {

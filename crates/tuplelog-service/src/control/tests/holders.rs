@@ -42,6 +42,7 @@ fn build_header(process: ProcessId, counter: u64) -> CopyHeader {
             open_token: 1,
             untrimmed_log,
             is_unchecked: false,
+            previous_id: None,
         },
         &[],
     )
