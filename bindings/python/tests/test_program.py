@@ -135,7 +135,7 @@ def test_file_that_changes_between_its_load_and_the_open_is_not_pinned(
             process.put(("gravity", physics.GRAVITY))
     """
     result = run_program(job_cluster, space, "--", sys.executable, "-c", program)
-    assert result.returncode == 0 and "since this OS process started" in result.stderr
+    assert result.returncode == 0 and "since this OS process started" in result.stdout
     assert list_tuples(job_cluster, space, "gravity", float) == [("gravity", 1.0)]
 
 
