@@ -13,7 +13,7 @@ use tuplelog_protocol::cluster::ClusterSettings;
 
 use crate::clock::get_time_ns;
 use crate::injector::Injector;
-use crate::job::{Job, Operator, WorkloadOptions, get_coupled_directory, get_history_directory};
+use crate::job::{Job, Operator, WorkloadOptions, get_history_directory, list_job_directories};
 use crate::network::PrivateNetwork;
 use crate::schedule::{PersistentFault, RecoveryFault, RecoveryRound, Schedule};
 use crate::zombies::check_zombies;
@@ -119,9 +119,9 @@ fn run_rounds(
     output_directory: &Path,
 ) -> Result<()> {
     let history_directory = get_history_directory(output_directory);
-    let create_file = |directory| HistoryFile::create(directory, "faults", get_time_ns);
-    let coupled_directory = get_coupled_directory(&history_directory);
-    let mut histories = [create_file(&history_directory)?, create_file(&coupled_directory)?];
+    let mut histories = (list_job_directories(&history_directory).iter())
+        .map(|directory| HistoryFile::create(directory, "faults", get_time_ns))
+        .collect::<Result<Vec<_>, _>>()?;
     let lease_ms = ClusterSettings::new(options.server_count).lease.as_millis() as u64;
     let mut record_fault = |fault: Fault| {
         let fault = Fault { lease_ms, ..fault };
@@ -189,9 +189,9 @@ impl CommonOptions {
         eprintln!("seed {}; the history and the logs are in {directory:?}", self.workload.seed);
         let run_result = run(&executable, &directory);
         // The history of a run that failed often shows why.
-        let history_directory = get_history_directory(&directory);
-        let check_result = check_and_report(&history_directory)
-            .and(check_and_report(&get_coupled_directory(&history_directory)));
+        let job_directories = list_job_directories(&get_history_directory(&directory));
+        let check_results = Vec::from_iter(job_directories.iter().map(|own| check_and_report(own)));
+        let check_result = check_results.into_iter().collect::<Result<()>>();
         run_result.and(check_result).with_context(|| format!("the run in {directory:?} failed"))?;
         if !self.keep {
             fs::remove_dir_all(&directory)?;

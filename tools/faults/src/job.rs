@@ -8,16 +8,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 
-use crate::workload::{self, coupled};
+use crate::workload;
+use crate::workload::coupled::{COUPLED_JOBS, RETENTION_LIMIT};
 
-/// The space of the coupled job, and the prefix of the names of its processes.
-pub const COUPLED_NAME: &str = "coupled";
 /// The time that a cluster without faults gets to repair itself, or to finish the job.
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// Longer than a worker is paused in an ordinary round, and shorter than the limit on a stall.
 const PROGRESS_TIMEOUT: &str = "40s";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// The keys of `status` that are 0 once the space is empty and every process has finished.
+/// The keys of `status` that are 0 once the space is empty and every job is deleted.
 const LEAK_KEYS: [&str; 9] = [
     "tuple_count",
     "live_bytes",
@@ -52,12 +51,16 @@ impl Operator {
         })
     }
 
+    fn list_jobs(&self) -> Result<Vec<Value>> {
+        Ok(serde_json::from_value(self.run_command(&["job", "list"])?)?)
+    }
+
     /// Returns the state of the job in `space`.
     pub fn get_job_state(&self, space: &str) -> Result<String> {
-        let report = self.run_command(&["job", "list"])?;
-        let mut jobs = report.as_array().into_iter().flatten();
-        let state = jobs.find(|job| job["space"] == space).and_then(|job| job["state"].as_str());
-        state.map(String::from).with_context(|| format!("no job has space {space:?}: {report}"))
+        let jobs = self.list_jobs()?;
+        let state =
+            jobs.iter().find(|job| job["space"] == space).and_then(|job| job["state"].as_str());
+        state.map(String::from).with_context(|| format!("no job has space {space:?}: {jobs:?}"))
     }
 
     /// Returns the first status that has been healthy and `is_expected` for `stable_duration`.
@@ -102,7 +105,7 @@ pub struct WorkloadOptions {
     pub standby: bool,
 }
 
-/// `tuplelog run` of the random steps, and the coupled job beside it.
+/// `tuplelog run` of the random steps, and the coupled jobs beside it.
 pub struct Job {
     child: Child,
     history_directory: PathBuf,
@@ -118,24 +121,27 @@ impl Job {
         fs::create_dir(&history_directory)?;
         let log = File::create(output_directory.join("job.log"))?;
         let count = options.process_count + workload::SUPPORT_PROCESS_COUNT;
-        let build_run_command = |count: u32| {
+        let build_run_command = |count: u32, stream_count: u32| {
             let mut command = operator.build_command();
             command.args(["run", "-n", &count.to_string(), "--progress-timeout", PROGRESS_TIMEOUT]);
             command.arg("--output-dir").arg(output_directory.join("workers"));
-            command.args(options.standby.then_some("--standby"));
+            command.args(["--stream-count", &stream_count.to_string()]);
+            command.args((options.standby && stream_count == 1).then_some("--standby"));
             command
         };
-        let coupled_directory = get_coupled_directory(&history_directory);
-        fs::create_dir(&coupled_directory)?;
-        let status = build_run_command(coupled::COUPLED_PROCESS_COUNT)
-            .args(["--detach", "--space", COUPLED_NAME, "--name", COUPLED_NAME])
-            .args(["--retention-limit", coupled::RETENTION_LIMIT, "--"])
-            .args(workload::build_command(&coupled_directory, options.seed, options.step_rate)?)
-            .stdout(log.try_clone()?)
-            .status()
-            .with_context(|| format!("cannot start {:?}", operator.executable))?;
-        ensure!(status.success(), "cannot submit the coupled job ({status})");
-        let child = build_run_command(count)
+        for job in &COUPLED_JOBS {
+            let directory = job.get_directory(&history_directory);
+            fs::create_dir(&directory)?;
+            let status = build_run_command(job.worker_count, job.stream_count)
+                .args(["--detach", "--space", job.name, "--name", job.name])
+                .args(["--retention-limit", RETENTION_LIMIT, "--"])
+                .args(workload::build_command(&directory, options.seed, options.step_rate)?)
+                .stdout(log.try_clone()?)
+                .status()
+                .with_context(|| format!("cannot start {:?}", operator.executable))?;
+            ensure!(status.success(), "cannot submit the job {:?} ({status})", job.name);
+        }
+        let child = build_run_command(count, 1)
             .arg("--")
             .args(workload::build_command(&history_directory, options.seed, options.step_rate)?)
             .stdout(log.try_clone()?)
@@ -154,17 +160,22 @@ impl Job {
 
     /// Stops the workload, and requires it to finish and to leave nothing in the cluster.
     pub fn finish(&mut self, operator: &Operator) -> Result<()> {
-        File::create(workload::get_stop_path(&self.history_directory))?;
-        File::create(workload::get_stop_path(&get_coupled_directory(&self.history_directory)))?;
-        let result = wait_until("both jobs have finished", || {
+        for directory in list_job_directories(&self.history_directory) {
+            File::create(workload::get_stop_path(&directory))?;
+        }
+        let result = wait_until("all jobs have finished", || {
+            let jobs = operator.list_jobs()?;
             Ok(self.child.try_wait()?.is_some()
-                && operator.get_job_state(COUPLED_NAME)? == "finished")
+                && jobs.iter().all(|job| job["state"] == "finished"))
         });
         if let Err(error) = result {
             bail!("{error}: {}", operator.run_command(&["status"])?);
         }
         let status = self.child.wait()?;
         ensure!(status.success(), "the job failed ({status}); see job.log");
+        for job in operator.list_jobs()? {
+            operator.run_command(&["job", "delete", &job["id"].to_string()])?;
+        }
         let is_empty = |status: &Value| LEAK_KEYS.iter().all(|key| status[key] == 0);
         operator.wait_for_status("healthy and empty", Duration::ZERO, is_empty).map(drop)
     }
@@ -180,9 +191,10 @@ pub fn get_history_directory(output_directory: &Path) -> PathBuf {
     output_directory.join("history")
 }
 
-/// The coupled job has its own space, and so its own history.
-pub fn get_coupled_directory(history_directory: &Path) -> PathBuf {
-    history_directory.join(COUPLED_NAME)
+/// Lists the directory of the history of each job.
+pub fn list_job_directories(history_directory: &Path) -> Vec<PathBuf> {
+    let coupled_directories = COUPLED_JOBS.iter().map(|job| job.get_directory(history_directory));
+    [history_directory.to_owned()].into_iter().chain(coupled_directories).collect()
 }
 
 /// Polls `condition`, which `description` states, for as long as a healthy cluster may need.

@@ -15,7 +15,8 @@ pub enum CheckpointFormat {
 impl CheckpointFormat {
     /// Each job has processes of every format.
     pub fn from_rank(process: &Process) -> Self {
-        [Self::Bytes, Self::NamedVariables, Self::File][process.rank().unwrap_or(0) as usize % 3]
+        let index = process.rank().unwrap_or(0) + process.stream_index();
+        [Self::Bytes, Self::NamedVariables, Self::File][index as usize % 3]
     }
 
     pub fn save_state(self, process: &mut Process, state: Vec<u8>, waits: bool) -> Result<()> {

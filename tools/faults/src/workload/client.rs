@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::checkpoint_format::CheckpointFormat;
 use super::collectives::run_collective;
+use super::publications::{Publication, check_publication, publish_file};
+use super::streams::{broadcast_value, exchange_value};
 
 const PROMOTION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The tuples with this tag are small enough for the retention limit of the coupled job.
@@ -31,6 +33,7 @@ pub struct State {
     pub archived_count: u32,
     /// The rounds that a process of the coupled job has begun.
     pub round: u64,
+    last_publication: Option<Publication>,
 }
 
 pub struct Client<'a> {
@@ -50,13 +53,16 @@ pub fn create_template(tag: &str, key: Option<i64>) -> Template {
 
 impl<'a> Client<'a> {
     pub fn open(history: &'a mut HistoryFile, options: &OpenOptions, seed: u64) -> Result<Self> {
-        let process = options.open()?;
+        let mut process = options.open()?;
         let restored = CheckpointFormat::from_rank(&process).restore_state(&process)?;
         let state = match &restored {
             // Padding follows the state.
             Some(bytes) => State::deserialize(&mut serde_json::Deserializer::from_slice(bytes))?,
             None => {
-                let random_seed = xxh3_64_with_seed(process.name().as_bytes(), seed);
+                let random_seed = xxh3_64_with_seed(
+                    process.name().as_bytes(),
+                    seed + u64::from(process.stream_index()),
+                );
                 State { random_seed, ..State::default() }
             }
         };
@@ -69,6 +75,10 @@ impl<'a> Client<'a> {
         if is_standby {
             watch_promotion(history.try_clone()?)?;
         }
+        if process.stream_count() > 1 {
+            history.append_event(Event::CompleteRestore)?;
+            process.complete_restore()?;
+        }
         Ok(Self { process, history, is_standby, is_crash_requested: false, state, version: 0 })
     }
 
@@ -79,6 +89,42 @@ impl<'a> Client<'a> {
 
     pub fn get_group_position(&self) -> Result<(u32, u32)> {
         self.process.rank().zip(self.process.size()).context("the worker has no rank")
+    }
+
+    /// Returns the index of the stream, and the number of streams.
+    pub fn get_stream_position(&self) -> (u32, u32) {
+        (self.process.stream_index(), self.process.stream_count())
+    }
+
+    /// Makes every later call depend on all results that the previous stream has seen so far.
+    pub fn exchange_state_hash(&mut self) -> Result<()> {
+        if self.process.stream_count() > 1 {
+            let hash = exchange_value(self.state.random_seed)?;
+            self.state.random_seed = xxh3_64_with_seed(&hash.to_le_bytes(), self.state.random_seed);
+        }
+        Ok(())
+    }
+
+    /// Returns the `value` of stream 0.
+    pub fn broadcast_to_streams(&self, value: u64) -> Result<u64> {
+        Ok(broadcast_value(self.process.stream_index(), self.process.stream_count(), value)?)
+    }
+
+    /// Replaces the output file of this stream in `directory`.
+    pub fn publish_state(&mut self, directory: &Path) -> Result<()> {
+        let name = format!("{}.{}.output", self.process.name(), self.process.stream_index());
+        let path = directory.join(name);
+        self.state.last_publication.map_or(Ok(()), |last| check_publication(&path, last))?;
+        let publication =
+            Publication { round: self.state.round, state_hash: self.state.random_seed };
+        self.state.last_publication = Some(publication);
+        publish_file(&mut self.process, &path, publication)
+    }
+
+    /// Kills the OS process of this stream.
+    pub fn crash_stream(&mut self) -> Result<()> {
+        self.history.append_event(Event::Crash)?;
+        Ok(kill_process(getpid(), Signal::KILL)?)
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -166,7 +212,7 @@ impl<'a> Client<'a> {
 
     /// The choice is not seeded, because incarnations may checkpoint at different calls.
     pub fn checkpoint_occasionally(&mut self) -> Result<()> {
-        if fastrand::u32(..60) != 0 && !self.process.is_checkpoint_due() {
+        if fastrand::u32(..60) != 0 && !self.process.is_checkpoint_due()? {
             return Ok(());
         }
         let padding_length = match fastrand::u32(..50) {
@@ -179,7 +225,8 @@ impl<'a> Client<'a> {
 
     /// The padding slows the flush, so that the process often waits at its retention limit.
     pub fn checkpoint_if_due(&mut self) -> Result<()> {
-        if self.process.is_checkpoint_due() {
+        let is_due = self.process.stream_index() == 0 && self.process.is_checkpoint_due()?;
+        if self.broadcast_to_streams(is_due.into())? == 1 {
             self.save_checkpoint(300 << 10, false)
         } else {
             Ok(())

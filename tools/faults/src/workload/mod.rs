@@ -2,13 +2,15 @@
 //!
 //! Rank 0 is the auditor, the next [`RESPONDER_COUNT`] ranks answer requests, and the others run
 //! random steps until the stop file exists. No process can wait forever in a correct system; each
-//! step says why. A second job is [`coupled`].
+//! step says why. Two more jobs are [`coupled`], one of them with [`streams`].
 
 mod checkpoint_format;
 mod client;
 mod collectives;
 pub mod coupled;
+mod publications;
 mod steps;
+mod streams;
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -21,8 +23,10 @@ use tuplelog_checker::history::{Call, Event, Template, Wait};
 use tuplelog_protocol::job::environment;
 
 use self::client::{Client, create_template};
+use self::coupled::COUPLED_JOBS;
+use self::publications::DeletedStagingDirectory;
+use self::streams::{BrokenRing, launch_streams};
 use crate::clock::get_time_ns;
-use crate::job::COUPLED_NAME;
 use crate::network::get_worker_address;
 
 const RESPONDER_COUNT: u32 = 2;
@@ -30,6 +34,8 @@ const RESPONDER_COUNT: u32 = 2;
 pub const SUPPORT_PROCESS_COUNT: u32 = 1 + RESPONDER_COUNT;
 /// The key of the request that makes a responder finish.
 const STOP_KEY: i64 = -1;
+/// One in this many streams is killed after `finish`.
+const EPILOGUE_CRASH_PERIOD: u32 = 6;
 
 #[derive(Debug, clap::Args)]
 pub struct WorkerOptions {
@@ -39,6 +45,9 @@ pub struct WorkerOptions {
     step_rate: u32,
     /// Makes this a spawned process, which only puts a reply with this key
     reply_key: Option<i64>,
+    /// The stream to open, of several
+    #[arg(long = "stream")]
+    stream_index: Option<u32>,
 }
 
 /// Returns the command of a worker.
@@ -72,13 +81,24 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
         ensure!(!failure_path.exists(), "{failure_path:?} exists");
         open_options = open_options.source_ip(get_worker_address(address).into());
     }
+    let stream_count: u32 = std::env::var(environment::STREAM_COUNT)?.parse()?;
+    match options.stream_index {
+        Some(stream_index) => open_options = open_options.stream(stream_index),
+        None if stream_count > 1 => return launch_streams(stream_count),
+        None => {}
+    }
     let change_path = coupled::get_change_path(&options.history_directory);
-    let (is_coupled, is_changed) = (process.starts_with(COUPLED_NAME), change_path.exists());
+    let is_changed = change_path.exists();
+    let is_coupled = COUPLED_JOBS.iter().any(|job| job.has_worker(&process));
     // The checker reads no subdirectory.
     let directory = options.history_directory.join(if is_changed { "changed-program" } else { "" });
     fs::create_dir_all(&directory)?;
-    let mut history = HistoryFile::create(&directory, &process, get_time_ns)?;
-    history.append_event(Event::Start { process, machine })?;
+    let name = options.stream_index.map_or(process.clone(), |index| format!("{process}.{index}"));
+    let mut history = HistoryFile::create(&directory, &name, get_time_ns)?;
+    history.append_event(Event::Start { process: name, machine })?;
+    if stream_count > 1 {
+        history.append_event(Event::Stream { worker: process, stream_count })?;
+    }
     let result = Client::open(&mut history, &open_options, options.seed).and_then(|mut client| {
         if get_promotion_crash_path(&options.history_directory).exists() {
             client.request_promotion_crash();
@@ -87,7 +107,8 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
             true => coupled::run_rounds(&mut client, options, is_changed)?,
             false => run_role(&mut client, options)?,
         }
-        client.run_call(Call::Finish).map(drop)
+        client.run_call(Call::Finish)?;
+        if fastrand::u32(..EPILOGUE_CRASH_PERIOD) == 0 { client.crash_stream() } else { Ok(()) }
     });
     if let Err(error) = &result {
         history.append_event(describe_error(error))?;
@@ -100,6 +121,7 @@ fn describe_error(error: &anyhow::Error) -> Event {
         Some(tuplelog::Error::Fenced { .. } | tuplelog::Error::AlreadyFinished { .. }) => {
             Event::Fenced
         }
+        _ if error.is::<BrokenRing>() || error.is::<DeletedStagingDirectory>() => Event::Fenced,
         _ => Event::Error(format!("{error:#}")),
     }
 }

@@ -1,0 +1,58 @@
+//! A worker with several streams: one OS process for each, in a ring of pipes, as `mpiexec` starts ranks.
+
+use std::io::{self, Read, Write};
+use std::process::{Child, Command};
+
+use anyhow::{Result, ensure};
+
+/// The error of a stream whose neighbor has ended, which ends their incarnation.
+#[derive(Debug, thiserror::Error)]
+#[error("another stream of the worker has ended: {0}")]
+pub struct BrokenRing(#[from] io::Error);
+
+/// Runs this program once for each stream. It fails only if stream 0 does, so tuplelog must notice the
+/// failure of another.
+pub fn launch_streams(stream_count: u32) -> Result<()> {
+    let pipes = (0..stream_count).map(|_| io::pipe()).collect::<io::Result<Vec<_>>>()?;
+    let (readers, mut writers): (Vec<_>, Vec<_>) = pipes.into_iter().unzip();
+    writers.rotate_left(1);
+    let mut children = Vec::new();
+    for (index, (reader, writer)) in readers.into_iter().zip(writers).enumerate() {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(std::env::args_os().skip(1)).arg(format!("--stream={index}"));
+        children.push(command.stdin(reader).stdout(writer).spawn()?);
+    }
+    let statuses = children.iter_mut().map(Child::wait).collect::<io::Result<Vec<_>>>()?;
+    ensure!(statuses[0].success(), "stream 0 ended with {}", statuses[0]);
+    Ok(())
+}
+
+/// Sends `value` to the next stream, and returns that of the previous one.
+pub fn exchange_value(value: u64) -> Result<u64, BrokenRing> {
+    send_value(value)?;
+    receive_value()
+}
+
+/// Returns the `value` of stream 0, which does not wait for the others.
+pub fn broadcast_value(
+    stream_index: u32,
+    stream_count: u32,
+    value: u64,
+) -> Result<u64, BrokenRing> {
+    let value = if stream_index == 0 { value } else { receive_value()? };
+    if stream_index + 1 < stream_count {
+        send_value(value)?;
+    }
+    Ok(value)
+}
+
+fn send_value(value: u64) -> Result<(), BrokenRing> {
+    io::stdout().write_all(&value.to_le_bytes())?;
+    Ok(io::stdout().flush()?)
+}
+
+fn receive_value() -> Result<u64, BrokenRing> {
+    let mut bytes = [0; 8];
+    io::stdin().read_exact(&mut bytes)?;
+    Ok(u64::from_le_bytes(bytes))
+}
