@@ -41,6 +41,8 @@ pub(crate) struct Submitter {
     /// Whether a request that aborts the job has been sent.
     is_aborting: bool,
     is_space_deleted: bool,
+    /// Whether a request that deletes the finished job, and so frees its last checkpoints, has been sent.
+    is_deleting_job: bool,
 }
 
 impl Submitter {
@@ -56,15 +58,16 @@ impl Submitter {
             abort: environment.scenario.abort.map(|(abort, delay)| (abort, now + delay)),
             is_aborting: false,
             is_space_deleted: false,
+            is_deleting_job: false,
         }
     }
 
-    /// Describes the job, unless the cluster has reported its end.
+    /// Describes the job, unless the cluster has reported its deletion.
     pub fn find_remainder(&self) -> Option<String> {
         let has_ended = if self.is_aborting {
             self.is_space_deleted && self.job.is_none()
         } else {
-            self.job.as_ref().is_some_and(|job| job.state == JobState::Finished)
+            self.is_deleting_job && self.job.is_none()
         };
         (!has_ended).then(|| format!("the job did not end: {:?}", self.job))
     }
@@ -95,6 +98,7 @@ impl Submitter {
         {
             self.switch_version(environment, job);
             let request = self.choose_request(environment, job);
+            self.is_deleting_job |= matches!(request, ControlRequest::DeleteJob { .. });
             self.record_request(environment, job, &request);
             job.is_aborted = self.is_aborting;
             self.router.send(now, ShardId::CONTROL, request.into());
@@ -136,6 +140,9 @@ impl Submitter {
         };
         let abort = self.abort.and_then(|(abort, time)| (time <= now).then_some(abort));
         let change = match (abort, job.state) {
+            (_, JobState::Finished) if !self.is_aborting => {
+                return ControlRequest::DeleteJob { job: job.id };
+            }
             (Some(Abort::Delete), _) | (Some(_), JobState::Cancelled | JobState::Finished) => {
                 return ControlRequest::DeleteSpace { space: SPACE_ID };
             }
@@ -197,6 +204,7 @@ impl Submitter {
 
     fn handle_response(&mut self, result: Result<Response, Refusal>) -> Result<(), Violation> {
         match result {
+            Ok(Response::Done) if self.is_deleting_job => self.job = None,
             Ok(Response::Done) => self.is_space_deleted = true,
             Ok(Response::Control(response)) => {
                 self.job = match *response {
