@@ -24,6 +24,7 @@ mod machine;
 mod operator;
 mod program;
 mod program_change;
+mod program_files;
 mod replayer;
 mod replica_states;
 mod scenario;

@@ -64,6 +64,8 @@ pub(crate) struct Workload {
     pub limits: SpaceLimits,
     /// Whether the operator resumes with a changed program, and then reverts it.
     pub has_program_changes: bool,
+    /// Whether the operator edits the files of the program while the job runs.
+    pub has_edits: bool,
     /// Whether some executions put other payloads, and the operator accepts that divergence (R25).
     pub has_noisy_payloads: bool,
     /// Whether a program polls for a suspension between its rounds, and then stops by itself.
@@ -185,6 +187,7 @@ impl Scenario {
             checkpoint_format: choose(random, CheckpointFormat::ALL),
             limits: SpaceLimits { retention_limit_bytes, ..default_limits },
             has_program_changes,
+has_edits: !has_program_changes && self.seed.is_multiple_of(5),
             has_cooperative_stops: random.u8(..3) == 0,
             has_noisy_payloads: self.agent_count > 0 && !has_program_changes && random.bool(),
             // The small limits suit a few tuples.

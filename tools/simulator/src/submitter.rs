@@ -88,7 +88,7 @@ impl Submitter {
             self.handle_response(completion.result)?;
             let has_failed = self.job.as_ref().is_some_and(|job| job.state == JobState::Failed);
             ensure!(
-                !has_failed || job.installed_version == InstalledVersion::Diverged,
+                !has_failed || job.installed_version == InstalledVersion::Diverged || job.program_files.is_edited(),
                 "the job failed, although its program is correct"
             );
             self.next_request_at = Some(now + environment.draw_duration(POLL_INTERVAL));
@@ -190,6 +190,7 @@ impl Submitter {
                 if is_running
                     && !self.is_aborting
                     && job.installed_version == InstalledVersion::Original
+&& !job.program_files.is_edited()
                 {
                     job.supervision.record_job_resumption();
                 }

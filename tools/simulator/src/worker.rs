@@ -14,6 +14,7 @@ use crate::finish::FinishHistory;
 use crate::history::History;
 use crate::program::{COMMAND_GROUP_NAME, Program, format_process_name};
 use crate::program_change::{InstalledVersion, OriginalCalls};
+use crate::program_files::ProgramFiles;
 use crate::script::{Script, generate_scripts};
 use crate::supervision::SupervisionHistory;
 use crate::{Violation, ensure};
@@ -34,7 +35,6 @@ pub(crate) struct LogicalProcess {
     pub script: Script,
     /// The state of the program after each number of completed calls, from 0.
     pub states: Vec<Program>,
-    is_spawned: bool,
     pub finish: FinishHistory,
     pub original: OriginalCalls,
     /// The noise in the payloads of its newest execution.
@@ -68,6 +68,7 @@ pub(crate) struct Job {
     /// Whether the job may have been cancelled, or its space deleted.
     pub is_aborted: bool,
     pub installed_version: InstalledVersion,
+    pub program_files: ProgramFiles,
     /// Whether a noisy execution has diverged since the operator last accepted that.
     pub needs_acceptance: bool,
 }
@@ -95,9 +96,13 @@ impl Job {
             is_aborted: false,
             needs_acceptance: false,
             installed_version: InstalledVersion::Original,
+program_files: ProgramFiles::default(),
         };
-        (0..environment.scenario.worker_count as usize)
-            .for_each(|index| job.spawn_process(environment, index));
+        if environment.scenario.agent_count == 0 {
+            for index in 0..job.processes.len() {
+                job.start_worker(environment, format_process_name(index), None);
+            }
+        }
         job
     }
 
@@ -160,14 +165,6 @@ impl Job {
             )
         };
         self.executions.values().map(describe).collect()
-    }
-
-    pub fn spawn_process(&mut self, environment: &mut Environment, process_index: usize) {
-        if environment.scenario.agent_count == 0
-            && !std::mem::replace(&mut self.processes[process_index].is_spawned, true)
-        {
-            self.start_worker(environment, format_process_name(process_index), None);
-        }
     }
 
     /// Starts an execution for each stream of the process `name`, and returns the id of the worker.

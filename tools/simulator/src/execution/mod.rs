@@ -75,6 +75,10 @@ impl Job {
         let mut options = SessionOptions::new(SPACE_NAME, name, environment.random.u64(..));
         options.stream_index = stream_index as u32;
         options.syncs_output = true;
+        options.program = assignment.map(|_| self.program_files.load_program(environment).into());
+        if self.program_files.is_edited() {
+            self.supervision.record_job_stop();
+        }
         options.space_settings = build_space_settings(&environment.scenario);
         options.assignment = assignment.map(Assignment::get_id);
         options.standby = assignment.filter(|own| own.is_standby).map(Assignment::get_id);

@@ -86,6 +86,10 @@ impl Job {
             process.finish.record_open(incarnation)?;
             self.supervision.record_open(worker_id, index);
         }
+        if let Some(program) = &execution.session.options().program {
+            let resume_count = execution.session.resume_count().expect("a worker has a job");
+            self.program_files.record_open(resume_count, program)?;
+        }
         if let Some(checkpoint) = &restored_checkpoint {
             environment.increment_count("checkpoint restored");
             let version = execution.program.version;
@@ -169,9 +173,6 @@ impl Job {
         execution.next_call_at = Some(returned_at + compute_time);
         match step {
             Step::Collective { .. } => environment.increment_count("collective completed"),
-            Step::Spawn { process_index: child_index, .. } => {
-                self.spawn_process(environment, child_index)
-            }
             Step::Finish => {
                 ensure!(
                     execution.synced_call_count == execution.invoked_call_count,
@@ -202,6 +203,9 @@ impl Job {
                 }
             }
             Error::AlreadyFinished { .. } if self.is_aborted => {}
+            Error::ProgramChanged { .. } if self.program_files.is_edited() => {
+                environment.increment_count("edited program refused")
+            }
             Error::Divergence { cause: DivergenceCause::DifferentContents, .. }
                 if environment.scenario.workload.has_noisy_payloads =>
             {
