@@ -105,7 +105,7 @@ impl Replay {
                 return Ok(Some("read-only replay lost its log"));
             }
             SessionEvent::Failed(Error::Refused(_))
-                if self.min_call_count == 0 || job.is_aborted =>
+                if self.min_call_count == 0 || job.is_aborted || job.is_deleted =>
             {
                 return Ok(Some("read-only replay found no process"));
             }

@@ -187,7 +187,7 @@ impl Scenario {
             checkpoint_format: choose(random, CheckpointFormat::ALL),
             limits: SpaceLimits { retention_limit_bytes, ..default_limits },
             has_program_changes,
-has_edits: !has_program_changes && self.seed.is_multiple_of(5),
+            has_edits: !has_program_changes && self.seed.is_multiple_of(5),
             has_cooperative_stops: random.u8(..3) == 0,
             has_noisy_payloads: self.agent_count > 0 && !has_program_changes && random.bool(),
             // The small limits suit a few tuples.

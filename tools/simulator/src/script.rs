@@ -152,7 +152,11 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
                 Generator::add_broadcast,
                 Generator::add_moving_tuple,
                 // Only an agent can start a spawned worker.
-                if scenario.agent_count > 0 { Generator::add_spawn } else { Generator::add_halo_exchange },
+                if scenario.agent_count > 0 {
+                    Generator::add_spawn
+                } else {
+                    Generator::add_halo_exchange
+                },
             ],
         );
         let first_indexes = Vec::from_iter(generator.scripts.iter().map(|own| own.steps.len()));

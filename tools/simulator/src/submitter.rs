@@ -88,7 +88,9 @@ impl Submitter {
             self.handle_response(completion.result)?;
             let has_failed = self.job.as_ref().is_some_and(|job| job.state == JobState::Failed);
             ensure!(
-                !has_failed || job.installed_version == InstalledVersion::Diverged || job.program_files.is_edited(),
+                !has_failed
+                    || job.installed_version == InstalledVersion::Diverged
+                    || job.program_files.is_edited(),
                 "the job failed, although its program is correct"
             );
             self.next_request_at = Some(now + environment.draw_duration(POLL_INTERVAL));
@@ -100,7 +102,7 @@ impl Submitter {
             let request = self.choose_request(environment, job);
             self.is_deleting_job |= matches!(request, ControlRequest::DeleteJob { .. });
             self.record_request(environment, job, &request);
-            job.is_aborted = self.is_aborting;
+(job.is_aborted, job.is_deleted) = (self.is_aborting, self.is_deleting_job);
             self.router.send(now, ShardId::CONTROL, request.into());
         }
         let node = Node::Submitter;
@@ -190,7 +192,7 @@ impl Submitter {
                 if is_running
                     && !self.is_aborting
                     && job.installed_version == InstalledVersion::Original
-&& !job.program_files.is_edited()
+                    && !job.program_files.is_edited()
                 {
                     job.supervision.record_job_resumption();
                 }

@@ -67,6 +67,8 @@ pub(crate) struct Job {
     pub supervision: SupervisionHistory,
     /// Whether the job may have been cancelled, or its space deleted.
     pub is_aborted: bool,
+    /// Whether the finished job may have been deleted.
+    pub is_deleted: bool,
     pub installed_version: InstalledVersion,
     pub program_files: ProgramFiles,
     /// Whether a noisy execution has diverged since the operator last accepted that.
@@ -94,9 +96,10 @@ impl Job {
             history: History::new(environment),
             supervision: SupervisionHistory::new(environment),
             is_aborted: false,
+is_deleted: false,
             needs_acceptance: false,
             installed_version: InstalledVersion::Original,
-program_files: ProgramFiles::default(),
+            program_files: ProgramFiles::default(),
         };
         if environment.scenario.agent_count == 0 {
             for index in 0..job.processes.len() {
