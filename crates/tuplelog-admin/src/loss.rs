@@ -6,10 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::Member;
-use tuplelog_protocol::control::{ControlRequest, ServerChange};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
-use tuplelog_protocol::inspect::{ClusterStatus, ServerState, ServerSummary, ShardSummary};
+use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::message::{Refusal, Response, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_transport::RequestError;
@@ -161,14 +160,12 @@ impl Admin {
         if cluster.servers.iter().all(|server| server.descriptor.store != store) {
             return Ok(());
         }
-        if let Some(shard) =
-            find_shard_without_majority(&cluster.servers, &cluster.shards, store, is_running)
-        {
-            return Err(LossError::NoMajority { store, shard });
-        }
-        let change = ServerChange::DeclareLost;
+        let change = ServerChange::DeclareLost { is_running };
         match self.request_control(ControlRequest::ChangeServer { store, change }).await {
             Err(AdminError::Request(RequestError::Refused(Refusal::NotFound(_)))) => return Ok(()),
+            Ok(Some(ControlResponse::NoMajority(shard))) => {
+                return Err(LossError::NoMajority { store, shard });
+            }
             result => result?,
         };
         // Until then, the control shard would wait for the store again after a reboot.
@@ -251,63 +248,4 @@ fn has_control_replica(cluster: &ClusterStatus, store: StoreId) -> bool {
     (placements.filter(|placement| placement.shard == ShardId::CONTROL))
         .flat_map(|placement| placement.members.iter().chain(&placement.retiring))
         .any(|member| member.store == store)
-}
-
-/// Returns a shard of `store` that does not serve without it. A member that is down, declared lost,
-/// replaced or still joining is no part of a majority, and only a leader proves that there is one.
-fn find_shard_without_majority(
-    servers: &[ServerSummary],
-    shards: &[ShardSummary],
-    store: StoreId,
-    is_running: bool,
-) -> Option<ShardId> {
-    let is_usable = |server: &&ServerSummary| server.is_up && server.state != ServerState::Lost;
-    let is_remaining = |member: &&Member| {
-        member.store != store
-            && (servers.iter().filter(is_usable)).any(|own| own.descriptor.store == member.store)
-    };
-    // Such a member may be in the majority of the leader, which then proves nothing of the others.
-    let is_lost_but_running = |member: &&Member| {
-        let is_lost = |own: &&ServerSummary| own.is_up && own.state == ServerState::Lost;
-        (member.store == store && is_running)
-            || servers.iter().filter(is_lost).any(|own| own.descriptor.store == member.store)
-    };
-    let lacks_majority = |summary: &&ShardSummary| {
-        let ShardSummary { placement, leader, voters, current_voters, .. } = summary;
-        let replicas = placement.members.iter().chain(&placement.retiring);
-        let is_voter = |member: &&Member| voters.contains(&member.store);
-        let is_current = |member: &&Member| current_voters.contains(&member.store);
-        let lost_count = replicas.clone().filter(is_lost_but_running).filter(is_current).count();
-        let current_count = current_voters.len().saturating_sub(lost_count);
-        replicas.clone().any(|member| member.store == store)
-            && (leader.is_none_or(|leader| leader == store && !is_running)
-                || (lost_count > 0 && current_count <= voters.len() / 2)
-                || replicas.filter(is_remaining).filter(is_voter).count() <= voters.len() / 2)
-    };
-    shards.iter().find(lacks_majority).map(|shard| shard.placement.shard)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_support::{create_server, create_shard};
-
-    #[test]
-    fn lost_target_of_a_repair_is_not_needed_for_a_majority() {
-        let servers = [1, 2, 3, 4].map(|id| ServerSummary { is_up: id < 3, ..create_server(id) });
-        let mut shard = create_shard(&[1, 2]);
-        shard.placement.members.push(Member { replica: Default::default(), store: StoreId(4) });
-        assert_eq!(find_shard_without_majority(&servers, &[shard], StoreId(4), false), None);
-    }
-
-    #[test]
-    fn replica_that_is_rebuilt_in_place_is_no_part_of_the_majority_without_a_running_store() {
-        let servers = [1, 2, 3].map(create_server);
-        for (current_ids, expected) in
-            [(&[1, 2, 3][..], None), (&[2, 3], None), (&[1, 2], Some(ShardId::CONTROL))]
-        {
-            let shards = [create_shard(current_ids)];
-            assert_eq!(find_shard_without_majority(&servers, &shards, StoreId(1), true), expected);
-        }
-    }
 }

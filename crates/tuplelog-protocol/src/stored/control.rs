@@ -138,8 +138,12 @@ pub enum ServerChange {
     Drain,
     /// Lets a drained server hold replicas again.
     Activate,
-    /// Says that its data is gone for good, so that its replicas are rebuilt at once.
-    DeclareLost,
+    /// Says that its data is gone for good, so that its replicas are rebuilt at once. The response
+    /// is `NoMajority` if a shard needs the server.
+    DeclareLost {
+        /// Whether the server has just answered the sender.
+        is_running: bool,
+    },
     /// Forgets a server that has no replicas.
     Remove,
 }

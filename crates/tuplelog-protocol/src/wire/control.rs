@@ -12,7 +12,7 @@ use crate::flush::FlushRequest;
 use crate::group::Memberships;
 use crate::ids::{
     AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, Sequence,
-    SpaceId, StoreId,
+    ShardId, SpaceId, StoreId,
 };
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{
@@ -172,6 +172,8 @@ pub enum ControlResponse {
     Feed(FeedUpdate),
     /// Everything that is assigned to the agent.
     Assignments(AssignmentList),
+    /// A server was not declared lost, because this shard would have no majority without it.
+    NoMajority(ShardId),
     /// Another agent has registered under the id of the sender, with a higher epoch.
     AgentFenced,
     /// The answer to `CheckProgram`.

@@ -24,6 +24,7 @@ mod proposals;
 mod replacements;
 mod requests;
 mod scheduler;
+mod server_changes;
 mod servers;
 mod standbys;
 mod suspensions;

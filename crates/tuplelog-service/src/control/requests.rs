@@ -7,7 +7,7 @@ use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::MapVersion;
 use tuplelog_protocol::job::{AssignmentId, ExitReport, WorkerHistory};
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
-use tuplelog_state::control::{ClusterCommand, CommitKind, ControlCommand, ControlState};
+use tuplelog_state::control::{CommitKind, ControlCommand, ControlState};
 
 use super::{ControlService, servers, validation};
 use crate::{Leader, Origin};
@@ -43,13 +43,8 @@ impl ControlService {
             Request::PollAssignments { agent, known_version } => {
                 self.handle_poll(leader, origin, agent, known_version);
             }
-            // Without the settings, nothing shows how many servers a drain must leave.
-            Request::ChangeServer { .. } if state.cluster().settings().is_none() => {
-                leader.reply(origin, Err(Refusal::Busy(BusyCause::Initializing)));
-            }
             Request::ChangeServer { store, change } => {
-                let command = ClusterCommand::ChangeServer(store, change);
-                self.propose_cluster_command(leader, command, Some(origin));
+                self.change_server(leader, origin, store, change)
             }
             Request::ServerHeartbeat(heartbeat) if !needs_confirmation(state, &heartbeat) => {
                 self.handle_heartbeat(leader, origin, heartbeat);

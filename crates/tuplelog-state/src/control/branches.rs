@@ -82,9 +82,9 @@ impl ControlState {
 
     fn check_branch(&self, branch: &Branch) -> Result<(), Refusal> {
         let source = self.tables.jobs.get(branch.source)?;
-        let mut copies = self.tables.spaces.get(branch.space)?.names.iter();
+        let copies = self.list_names(self.tables.spaces.get(branch.space)?.space.id);
         // A finished process is the one that has put the tuples, and its name is not that of a member.
-        let is_in_use = |((name, index), id): (&(Arc<str>, u32), &ProcessId)| {
+        let is_in_use = |(id, name, index): &(ProcessId, Arc<str>, u32)| {
             let has_original = self.find_log(source.space, name, *index).is_some();
             match self.tables.logs.get(id) {
                 Some(copy) => copy.job.is_some() || (*index > 0 && !has_original),
@@ -95,7 +95,7 @@ impl ControlState {
             "it was resumed or changed during the copy"
         } else if !matches!(source.state, JobState::Suspended | JobState::Failed) {
             "it is not stopped"
-        } else if copies.any(is_in_use) {
+        } else if copies.iter().any(is_in_use) {
             "the new space is in use"
         } else {
             return Ok(());
@@ -105,7 +105,7 @@ impl ControlState {
 
     /// A program may do something once by opening a name of its own, whose effects the copy has.
     fn copy_finished_names(&mut self, source: SpaceId, target: SpaceId) {
-        for ((name, index), id) in self.tables.spaces.records[&source].names.clone().iter() {
+        for (id, name, index) in &self.list_names(source) {
             let is_finished = !self.tables.logs.contains_key(id);
             if *index == 0 && is_finished && self.find_log(target, name, 0).is_none() {
                 let copy = self.create_log(target, name, 0, Groups::default());
@@ -119,7 +119,7 @@ impl ControlState {
         let is_of_format_3 = self.tables.spaces.get(source)?.is_of_format_3;
         let record = self.tables.spaces.get_mut(target)?;
         (record.is_of_format_3, record.is_reserved) = (is_of_format_3, false);
-        for ((name, index), id) in record.names.clone().iter() {
+        for (id, name, index) in &self.list_names(target) {
             let original = self.find_log(source, name, *index);
             let original = original.and_then(|id| self.tables.logs.get(&id)).cloned();
             let Some(copy) = self.tables.logs.get_mut(id) else { continue };

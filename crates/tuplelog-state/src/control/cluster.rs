@@ -210,7 +210,7 @@ impl Cluster {
         };
         server.state = match change {
             ServerChange::Activate => ServerState::Active,
-            ServerChange::DeclareLost => ServerState::Lost,
+            ServerChange::DeclareLost { .. } => ServerState::Lost,
             ServerChange::Drain if server.state != ServerState::Active => server.state,
             ServerChange::Drain => {
                 self.check_drain(&server.descriptor)?;

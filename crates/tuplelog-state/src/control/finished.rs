@@ -17,11 +17,18 @@ use super::spaces::iterate_ids;
 pub(super) struct FinishedProcess {
     pub space: SpaceId,
     pub name: Arc<str>,
-    pub stream: StreamPosition,
+    /// `None` if it was the only stream, which saves memory: this table grows throughout a run.
+    pub stream: Option<Box<StreamPosition>>,
     pub incarnation: Incarnation,
     pub job: Option<JobId>,
     /// The last committed checkpoint of a stream whose worker has succeeded.
     pub checkpoint: Option<Box<CheckpointManifest>>,
+}
+
+impl FinishedProcess {
+    pub fn get_stream(&self, id: ProcessId) -> StreamPosition {
+        self.stream.as_deref().copied().unwrap_or(StreamPosition::single(id))
+    }
 }
 
 /// What becomes of the last checkpoint of a process that finishes.
@@ -48,7 +55,7 @@ impl ControlState {
         let record = FinishedProcess {
             space: log.space,
             name: log.name,
-            stream,
+            stream: (stream != StreamPosition::single(id)).then(|| Box::new(stream)),
             incarnation: log.incarnation,
             job: log.job,
             checkpoint: checkpoint.map(Box::new),
@@ -72,7 +79,7 @@ impl ControlState {
         for process in iterate_ids(&space.process_ids.clone(), ProcessId(0)) {
             let record = self.tables.finished.get(&process).filter(|record| record.job == Some(id));
             let Some(record) = record else { continue };
-            space.names.remove(&(Arc::clone(&record.name), record.stream.index));
+            space.names.remove(&record.name, record.get_stream(process).index, process);
             space.process_ids.remove(get_id_range(process));
             self.tables.finished.remove(&process);
             self.tables.feed.publish_finish(process);

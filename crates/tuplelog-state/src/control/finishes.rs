@@ -93,7 +93,8 @@ impl ControlState {
             was_awaited = self.remove_from_job_barrier(id);
             self.tables.workers.remove(&id);
         }
-        for (index, stream) in (0..).zip(streams) {
+        for stream in streams {
+            let index = self.tables.logs[&stream].stream_index;
             self.retire_log(stream, StreamPosition { index, ..position }, disposal);
         }
         let Some(job) = job else { return };

@@ -32,7 +32,10 @@ impl ControlState {
         let pending_count: u64 = tables.jobs.records.values().map(|job| job.pending_count).sum();
         assert_eq!(tables.agents.queue.len() as u64, pending_count);
         for (&id, process) in &tables.finished {
-            assert_eq!(self.find_log(process.space, &process.name, process.stream.index), Some(id));
+            assert_eq!(
+                self.find_log(process.space, &process.name, process.get_stream(id).index),
+                Some(id)
+            );
             assert!(tables.feed.is_finished(id), "process {id}");
             let mark = process.checkpoint.as_ref().map(|manifest| manifest.mark);
             assert_eq!(tables.feed.get_checkpoint(id), mark, "process {id}");

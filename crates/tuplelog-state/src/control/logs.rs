@@ -137,22 +137,6 @@ impl Log {
 }
 
 impl ControlState {
-    pub(super) fn find_log(&self, space: SpaceId, name: &str, index: u32) -> Option<ProcessId> {
-        self.tables.spaces.records.get(&space)?.names.get(&(Arc::from(name), index)).copied()
-    }
-
-    /// Returns stream `index` of the process `name` in `space`, finished or not. The streams after
-    /// the first exist from the first open of their worker.
-    pub fn find_stream(&self, space: &str, name: &str, index: u32) -> Option<ProcessId> {
-        self.find_log(self.tables.spaces.find_id(space)?, name, index)
-    }
-
-    /// Returns the name of a process, finished or not.
-    pub fn get_process_name(&self, id: ProcessId) -> Option<Arc<str>> {
-        let name = self.tables.logs.get(&id).map(|log| &log.name);
-        name.or_else(|| Some(&self.tables.finished.get(&id)?.name)).cloned()
-    }
-
     /// Adds the log of an external process, which a job may then adopt.
     pub(super) fn create_log(
         &mut self,
@@ -161,12 +145,12 @@ impl ControlState {
         stream_index: u32,
         groups: Groups,
     ) -> ProcessId {
+        assert!(self.find_log(space, name, stream_index).is_none(), "{name:?} exists");
         let (id, name) = (self.tables.last_process.next(), Arc::<str>::from(name));
         self.tables.last_process = id;
         let record = self.tables.spaces.get_mut(space).expect("the space of a new log exists");
         record.process_ids.insert(get_id_range(id));
-        let previous = record.names.insert((Arc::clone(&name), stream_index), id);
-        assert!(previous.is_none(), "stream {stream_index} of {name:?} exists");
+        record.names.insert(&name, stream_index, id);
         self.tables.logs.insert(id, Log::new(space, name, stream_index, groups));
         id
     }

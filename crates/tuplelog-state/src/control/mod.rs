@@ -24,6 +24,7 @@ mod invariants;
 mod jobs;
 mod logs;
 mod machine;
+mod names;
 mod opens;
 mod processes;
 mod programs;

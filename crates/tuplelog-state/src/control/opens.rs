@@ -173,14 +173,15 @@ impl ControlState {
         process: &FinishedProcess,
     ) -> Result<Opened, Refusal> {
         let checkpoint = *process.checkpoint.as_deref().ok_or(Refusal::Finished)?;
+        let stream = process.get_stream(id);
         let log = Log {
             job: process.job,
             incarnation: process.incarnation,
             stopped_incarnation: process.incarnation,
             checkpoint: Some(checkpoint),
-            ..Log::new(process.space, process.name.clone(), process.stream.index, Groups::default())
+            ..Log::new(process.space, process.name.clone(), stream.index, Groups::default())
         };
-        self.describe_log(id, process.stream, &log)
+        self.describe_log(id, stream, &log)
     }
 
     /// Like [`Self::describe_process`], for the `id` that an open has returned.

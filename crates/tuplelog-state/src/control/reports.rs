@@ -257,7 +257,7 @@ impl ControlState {
             id,
             space: self.tables.spaces.get(process.space).ok()?.space.name.clone(),
             name: process.name.to_string(),
-            stream: process.stream,
+            stream: process.get_stream(id),
             is_unverified: false,
             job: process.job,
             group_position: None,

@@ -1,7 +1,5 @@
 //! Spaces.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::{ControlResponse, SpaceTableVersion};
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
@@ -9,6 +7,7 @@ use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::space::{Space, SpaceLimits, SpaceSettings};
 
 use super::ControlState;
+use super::names::NameIndex;
 use super::table::{Diff, IdRanges, Table};
 use super::workers::WorkerState;
 
@@ -27,8 +26,7 @@ pub(super) struct SpaceRecord {
     pub is_of_format_3: bool,
     /// Whether it is the target of a branch that has no job yet. Nothing else may use it until then.
     pub is_reserved: bool,
-    /// Every process, by name and stream index.
-    pub names: Table<(Arc<str>, u32), ProcessId>,
+    pub names: NameIndex,
 }
 
 impl Spaces {
@@ -125,7 +123,7 @@ impl ControlState {
             process_ids,
             is_of_format_3: true,
             is_reserved: false,
-            names: Table::default(),
+            names: NameIndex::default(),
         };
         spaces.records.insert(id, record);
         Ok(id)

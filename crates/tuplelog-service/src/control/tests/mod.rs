@@ -9,6 +9,7 @@ mod requests;
 mod scheduler;
 mod servers;
 mod standbys;
+mod streams;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -18,8 +19,7 @@ use tuplelog_protocol::cluster::{
     WorkerActivity,
 };
 use tuplelog_protocol::control::{
-    AgentChange, JobChange, Open, OpenGuard, OpenStream, Opened, SpaceTableVersion,
-    SuspensionRequester,
+    JobChange, Open, OpenGuard, OpenStream, Opened, SpaceTableVersion, SuspensionRequester,
 };
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::ids::{

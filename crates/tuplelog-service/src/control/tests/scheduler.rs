@@ -197,7 +197,10 @@ fn failures_without_recovery_reports_also_fail_job() {
 #[test]
 fn job_finishes_although_half_of_its_agents_are_broken() {
     for cause in [CRASH, build_machine_fault(), ExitCause::Signal(9)] {
-        let mut harness = start_job(40, 1000);
+        let (mut harness, mut spec) = (Harness::start(1), build_job(1000));
+        spec.groups[0].stream_count = 0;
+        (0..40).for_each(|agent| harness.start_agent(agent));
+        harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
         for _ in 0..200 {
             let workers = harness.list_workers().into_iter().filter(|(agent, _)| agent % 2 == 0);
             workers.for_each(|(_, worker)| harness.exit_worker(&worker, cause.clone()));

@@ -137,7 +137,7 @@ fn drained_server_is_emptied_and_stays_removed() {
 fn server_that_is_declared_lost_is_published_and_repaired_at_once() {
     let mut harness = Harness::start(4);
     harness.live_servers.remove(&StoreId(3));
-    change_server(&mut harness, 3, ServerChange::DeclareLost).unwrap();
+    change_server(&mut harness, 3, ServerChange::DeclareLost { is_running: false }).unwrap();
     assert_eq!(harness.leader.state.build_map().lost_stores, [StoreId(3)]);
     harness.run_for_seconds(3.0);
     assert_eq!(count_replicas(&harness, 3), 0);
@@ -148,7 +148,7 @@ fn stopped_server_that_is_declared_lost_leaves_the_control_shard_without_a_spare
     let mut harness = Harness::start(3);
     let count_control_members =
         |harness: &mut Harness| harness.get_status().shards[0].placement.members.len();
-    change_server(&mut harness, 2, ServerChange::DeclareLost).unwrap();
+    change_server(&mut harness, 2, ServerChange::DeclareLost { is_running: true }).unwrap();
     harness.run_for_seconds(5.0);
     assert_eq!(count_control_members(&mut harness), 3);
 
@@ -262,4 +262,20 @@ fn store_with_an_unknown_placement_is_refused_only_by_a_confirmed_leader() {
     let expected = HeartbeatReply { abandoned_replica: Some(shard), ..Default::default() };
     assert_eq!(response, ControlResponse::Heartbeat(expected));
     assert!(!harness.leader.state.cluster().servers().contains_key(&store));
+}
+
+#[test]
+fn of_two_concurrent_declarations_that_would_end_a_majority_one_is_refused() {
+    let mut harness = Harness::start(3);
+    harness.run_for_seconds(2.0);
+    let change = ServerChange::DeclareLost { is_running: true };
+    let [first, second] =
+        [1, 2].map(|store| ControlRequest::ChangeServer { store: StoreId(store), change });
+    let origin = Origin { connection: ConnectionId(0), request: RequestId(0) };
+    harness.service.handle_request(&mut harness.leader, origin, first.into());
+
+    assert_eq!(harness.call(second.clone()), Err(Refusal::Busy(BusyCause::Overloaded)));
+
+    assert!(matches!(harness.call_control(second), ControlResponse::NoMajority(_)));
+    assert_eq!(harness.leader.state.build_map().lost_stores, [StoreId(1)]);
 }

@@ -14,6 +14,7 @@ use tuplelog_protocol::space::Space;
 
 use super::agents::{Agent, Agents};
 use super::feed::Feed;
+use super::names::NameIndex;
 use super::spaces::{SpaceRecord, Spaces};
 use super::table::Table;
 use super::{Cluster, ControlState, Tables};
@@ -66,7 +67,7 @@ fn convert_spaces(spaces: &old::spaces::Spaces) -> Spaces {
         process_ids: record.process_ids.iter().cloned().collect(),
         is_of_format_3: record.is_of_format_3,
         is_reserved: record.is_reserved,
-        names: Table::new(),
+        names: NameIndex::default(),
     };
     Spaces {
         last_id: spaces.last_id,

@@ -11,7 +11,7 @@ use tuplelog_migration::types::job::{ExitCause as OldExitCause, ProcessState as 
 use tuplelog_protocol::control::RecoveryProgress;
 use tuplelog_protocol::event::{InterruptionCause, JobEventKind, WorkerSite};
 use tuplelog_protocol::ids::{AgentId, Incarnation, JobId, ProcessId, Sequence, SpaceId};
-use tuplelog_protocol::job::{JobState, StreamPosition};
+use tuplelog_protocol::job::JobState;
 
 use super::jobs::{collect_evidence, convert_exit_cause};
 use super::transcode;
@@ -62,7 +62,7 @@ impl ControlState {
 
     fn add_name(&mut self, id: ProcessId, space: SpaceId, name: &Arc<str>) {
         let record = self.tables.spaces.get_mut(space).expect("the space of a process exists");
-        record.names.insert((Arc::clone(name), 0), id);
+        record.names.insert(name, 0, id);
     }
 
     fn add_finished_process(
@@ -74,7 +74,7 @@ impl ControlState {
         job: Option<JobId>,
     ) {
         self.add_name(id, space, name);
-        let (name, stream) = (Arc::clone(name), StreamPosition::single(id));
+        let (name, stream) = (Arc::clone(name), None);
         let record = FinishedProcess { space, name, stream, incarnation, job, checkpoint: None };
         self.tables.finished.insert(id, record);
         if let Some(job) = job.map(|job| self.get_job_mut(job)) {

@@ -228,3 +228,23 @@ fn branch_keeps_the_groups_of_its_source() {
         .map(|space| state.describe_process(space, "worker-1", 0).unwrap().memberships.unwrap());
     assert_eq!((original["ocean"].rank, &original), (1, &copy));
 }
+
+#[test]
+fn suspension_by_an_operator_replaces_that_of_an_allocation_and_refuses_its_resume() {
+    let (mut state, workers) = start_job(1);
+    state.open_worker(&workers[0]).unwrap();
+    let (timeout, requester) = (Duration::MAX, SuspensionRequester::Allocation);
+    state.change_first_job(JobChange::Suspend { timeout, requester }).unwrap();
+    state.commit_manifest(workers[0].process, build_manifest(1, 1, 1)).unwrap();
+    let JobSummary { revision, suspension_requester, .. } = state.get_job();
+    assert_eq!(suspension_requester, Some(requester));
+
+    state.change_first_job(SUSPEND).unwrap();
+
+    state.change_first_job(JobChange::Suspend { timeout, requester }).unwrap();
+    let resume = ControlCommand::ChangeJob { job: JOB, revision, change: JobChange::Resume };
+    state.run_command(resume).unwrap();
+    let job = state.get_job();
+    assert_eq!(job.state, JobState::Suspended);
+    assert_eq!(job.suspension_requester, Some(SuspensionRequester::Operator));
+}

@@ -1,13 +1,17 @@
 //! Tests of the control state machine.
 
+mod barriers;
 mod cluster;
 mod exits;
 mod feed;
+mod finishes;
 mod jobs;
 mod lineages;
 mod machine;
+mod model;
 mod processes;
 mod spaces;
+mod streams;
 
 use std::collections::BTreeMap;
 
@@ -165,7 +169,12 @@ fn start_job(process_count: u32) -> (ControlState, Vec<Assignment>) {
 
 impl ControlState {
     fn run_command(&mut self, command: ControlCommand) -> Result<Response, Refusal> {
-        self.apply_and_schedule(command).result
+        let result = self.apply_and_schedule(command).result;
+        // The check visits the whole state.
+        if self.tables.last_process.0 < 100 {
+            self.assert_invariants();
+        }
+        result
     }
 
     fn apply_and_schedule(&mut self, command: ControlCommand) -> ControlOutput {
@@ -240,6 +249,30 @@ impl ControlState {
 
     fn open_streams(&mut self, worker: &Assignment) -> Vec<Opened> {
         (0..worker.stream_count).map(|index| self.open_index(worker, index).unwrap()).collect()
+    }
+
+    fn verify_stream(&mut self, opened: &Opened) {
+        self.report_progress(opened, RecoveryProgress::Verified);
+    }
+
+    /// Opens and verifies every stream of `worker`.
+    fn start_worker(&mut self, worker: &Assignment) -> Vec<Opened> {
+        let streams = self.open_streams(worker);
+        streams.iter().for_each(|opened| self.verify_stream(opened));
+        streams
+    }
+
+    fn commit_parts(&mut self, streams: &[Opened], counter: u64) -> Result<Response, Refusal> {
+        let manifests =
+            vec![build_manifest(streams[0].incarnation.0, counter, counter); streams.len()];
+        let (process, kind) = (streams[0].process, CommitKind::Current);
+        self.run_command(ControlCommand::CommitCheckpoint { process, manifests, kind })
+    }
+
+    fn suspend_job_at_once(&mut self) {
+        self.change_first_job(SUSPEND).unwrap();
+        let revision = self.get_job().revision;
+        self.run_command(ControlCommand::EndSuspension { job: JOB, revision }).unwrap();
     }
 
     fn report_progress(&mut self, opened: &Opened, progress: RecoveryProgress) {
