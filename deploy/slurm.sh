@@ -746,6 +746,8 @@ start_agents() {
 # submission continues a job that has failed, or that an operator has suspended.
 start_client() {
     local options=(--json --resume --for-requeue --suspend-timeout "$suspend_timeout_seconds")
+    # `srun` gives the agents those of this allocation. Stored ones would be wrong in the next.
+    options+=(--from-agent "variables,limits")
     if [[ -e $first_start_file ]]; then
         retry_file_operation rm "$first_start_file"
     else

@@ -28,6 +28,11 @@ have 10 MB. So the job has one context, and a list has it once for each job.
 The limits on descriptors, processes and locked memory stay the agent's. A login shell's 1,024 descriptors would lower
 what workers have today, and its locked memory is too small for InfiniBand.
 
+The first version had no way to opt out, and let the Slurm script store its variables too. That was wrong twice. A site's
+`ulimit -t` on a login node would kill every worker, and the user cannot raise it. And a variable of the site, such as a
+scratch directory with the job id in its name, would be stale after a requeue. Hence `--from-agent`, which the script
+passes: `srun` already gives its agents the context of each allocation.
+
 ## Standard input
 
 A pipe from a slow producer cannot be told from one that a CI job has left open.
@@ -55,4 +60,4 @@ synced, and `process history` loads whole tuples, also from chunks.
 `sbatch` exports the variables of its caller, so a job that an array element submitted took the parent's array id for its
 own, and asked `squeue` for it for ever. `SLURM_RESTART_COUNT` and `SLURM_MEM_PER_*` are inherited in the same way. The script now
 trusts only `SLURM_JOB_ID`. It also inferred who had suspended the job from three kinds of marker files, with two known
-races. The control shard now stores the requester; with the child jobs, that took the script from 1,182 lines to 923.
+races. The control shard now stores the requester; with the child jobs, that took the script from 1,182 lines to 925.

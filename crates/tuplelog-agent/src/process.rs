@@ -20,6 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::job::ExitCause;
 
+use crate::context::ProcessSettings;
 use crate::procfs::{
     Identity, ProcessStat, has_variables, list_process_trees, list_processes, read_boot_id,
     read_if_present,
@@ -41,14 +42,23 @@ impl ProcessHandle {
         record_path: &Path,
         metadata: &impl Serialize,
     ) -> io::Result<Self> {
-        Self::spawn_with_record(command, create_record(record_path, metadata)?)
+        Self::spawn_with_record(command, create_record(record_path, metadata)?, None)
     }
 
     /// Starts `command` in a new session, and completes the `record` from [`create_record`].
-    pub(crate) fn spawn_with_record(mut command: Command, record: File) -> io::Result<Self> {
+    pub(crate) fn spawn_with_record(
+        mut command: Command,
+        record: File,
+        settings: Option<ProcessSettings>,
+    ) -> io::Result<Self> {
+        let prepare_child = move || {
+            // The record may be longer than the limit on files in `settings`.
+            record_own_process(&record)?;
+            settings.iter().try_for_each(ProcessSettings::apply_to_process)
+        };
         // SAFETY: the closure makes only system calls, on a stack buffer, so it is
         // async-signal-safe.
-        unsafe { command.pre_exec(move || record_own_process(&record)) };
+        unsafe { command.pre_exec(prepare_child) };
         let mut child = command.spawn()?;
         let stat = ProcessStat::read(Pid::from_child(&child).as_raw_pid());
         let stat = stat.and_then(|stat| stat.ok_or_else(|| io::ErrorKind::NotFound.into()));

@@ -14,7 +14,7 @@ use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::{self, deserialize_path, expand_home};
 
 use crate::space_options::{LimitOptions, SpaceOptions};
-use crate::submitter_environment::is_local_variable;
+use crate::submitter_context::is_local_variable;
 
 /// These belong to the command of a group, and are replaced with it.
 pub const SEARCH_PATH_VARIABLES: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];

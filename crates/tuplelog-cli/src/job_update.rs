@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use tuplelog_admin::Admin;
-use tuplelog_agent::context::read_process_context;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{JobSpec, Launch};
@@ -18,8 +17,7 @@ use crate::job_file::{
     resolve_variables,
 };
 use crate::output_directory::choose_directory;
-use crate::report::print_notice;
-use crate::submitter_environment::SubmitterEnvironment;
+use crate::submitter_context::{ContextOptions, report_omitted_secrets};
 use crate::submitter_input::read_input_file;
 
 #[derive(Debug, Default, PartialEq, clap::Args)]
@@ -42,6 +40,8 @@ pub struct JobUpdate {
     /// those of this command
     #[arg(long)]
     replace_context: bool,
+    #[command(flatten)]
+    context_options: ContextOptions,
     /// The standard input of every worker
     #[arg(long, value_name = "FILE")]
     input: Option<PathBuf>,
@@ -118,7 +118,7 @@ impl JobUpdate {
                 }
             }
         }
-        self.change_context(&mut spec.context)?;
+        self.change_context(spec)?;
         spec.max_failure_count = self.max_failures.map_or(spec.max_failure_count, NonZeroU32::get);
         spec.progress_timeout =
             self.progress_timeout.or(spec.progress_timeout).filter(|_| !self.no_progress_timeout);
@@ -126,17 +126,17 @@ impl JobUpdate {
         Ok(())
     }
 
-    fn change_context(&self, context: &mut SubmitterContext) -> anyhow::Result<()> {
+    fn change_context(&self, spec: &mut JobSpec) -> anyhow::Result<()> {
         if self.replace_context {
-            let SubmitterEnvironment { variables, secret_names } = SubmitterEnvironment::read()?;
-            if !secret_names.is_empty() {
-                print_notice!(
-                    "tuplelog: the job does not store {secret_names:?}, which may be secrets"
-                );
-            }
-            let input = context.input.clone();
-            *context = SubmitterContext { environment: variables, input, ..read_process_context() };
+            let (context, secret_names) = self.context_options.read_context()?;
+            report_omitted_secrets(spec, &secret_names);
+            spec.context = SubmitterContext { input: spec.context.input.clone(), ..context };
         }
+        ensure!(
+            self.replace_context || self.context_options == ContextOptions::default(),
+            "--from-agent needs --replace-context"
+        );
+        let context = &mut spec.context;
         if let Some(path) = &self.input {
             context.input = read_input_file(path)?.into();
         }

@@ -22,7 +22,7 @@ mod report;
 mod setup;
 mod signals;
 mod space_options;
-mod submitter_environment;
+mod submitter_context;
 mod submitter_input;
 mod worker_output;
 

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy
+import tuplelog
 
 from audit.cluster import kill_processes, pause_processes
 from audit.probes.space import Space, expect_error, fork_client
@@ -69,7 +70,9 @@ def probe_restart_without_open(space: Space) -> None:
     result = space.run_job("--", "sh", "-c", script, marker, *command)
     assert result.returncode == 1, result
     assert "finish" in result.stderr, result
-    assert space.open("worker-0").restored_checkpoint == b"state"
+    cluster_file = space.cluster.client_file
+    process = tuplelog.open(cluster=cluster_file, space=space.name, name="worker-0", read_only=True)
+    assert process.restored_checkpoint == b"state"
 
 
 def probe_output(space: Space) -> None:
@@ -78,7 +81,7 @@ def probe_output(space: Space) -> None:
     for text in ("line before the checkpoint", "error before the checkpoint", "partial line"):
         assert first.stdout.count(text) == 1, first
     space.cluster.run_checked("space", "delete", space.name)
-    second = space.run_job(*options, "echo", "second")
+    second = space.run_job("--stream-count", "0", *options, "echo", "second")
     assert second.stdout == "[worker-0] second\n", second
     assert space.cluster.run_checked("job", "logs", space.name) == second.stdout
 

@@ -104,7 +104,12 @@ pub fn run_shim() -> io::Result<()> {
             {
                 rustix::fs::sync();
             }
-            cause
+            // Whoever signals every process may have reached the worker before the shim.
+            if cause == ExitCause::Code(0) && events.take_stop_signal() {
+                ExitCause::Stopped
+            } else {
+                cause
+            }
         }
         Ok(Err(cause)) => cause,
         Err(error) => ExitCause::MachineFault(format!("cannot start a thread: {error}")),

@@ -100,14 +100,13 @@ fn spawn_worker(
     if let Some(directory) = &launch.working_directory {
         command.current_dir(directory).env("PWD", directory);
     }
-    let prepare_child = move || {
-        settings.apply_to_process()?;
+    let prepare_child = || {
         SigSet::empty().thread_set_mask()?;
         Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?)
     };
     // SAFETY: the closure makes only async-signal-safe calls.
     unsafe { command.pre_exec(prepare_child) };
-    ProcessHandle::spawn_with_record(command, record.try_clone()?)
+    ProcessHandle::spawn_with_record(command, record.try_clone()?, Some(settings))
 }
 
 fn check_working_directory(launch: &Launch) -> Result<(), String> {

@@ -11,7 +11,6 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use rustix::process::Signal;
 use tuplelog_admin::{Admin, AdminError};
-use tuplelog_agent::context::read_process_context;
 use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
@@ -33,7 +32,7 @@ use crate::output_directory::{
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code, is_broken_pipe};
 use crate::space_options::SpaceOptions;
-use crate::submitter_environment::SubmitterEnvironment;
+use crate::submitter_context::{ContextOptions, report_omitted_secrets};
 use crate::submitter_input::{peek_standard_input, read_input_file};
 
 const DEFAULT_MAX_FAILURE_COUNT: u32 = 5;
@@ -74,6 +73,8 @@ pub struct Arguments {
     /// those of this machine, session or Slurm step
     #[arg(long = "env", value_name = "NAME[=VALUE]")]
     environment: Vec<String>,
+    #[command(flatten)]
+    context_options: ContextOptions,
     /// The standard input of every worker, of at most 64 KiB [default: that of this command, if it is a
     /// file or a pipe that ends]
     #[arg(long, value_name = "FILE")]
@@ -128,7 +129,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
     }
     // The agent of a temporary cluster inherits every variable.
     if global.cluster.is_some() {
-        request.report_omitted_secrets();
+        report_omitted_secrets(&request.spec, &request.secret_names);
     }
     let mut signals = StopSignals::install()?;
     let temporary_cluster =
@@ -216,22 +217,6 @@ struct JobRequest {
     resume_mode: ResumeMode,
 }
 
-impl JobRequest {
-    fn report_omitted_secrets(&self) {
-        let is_set = |name: &String| {
-            let mut variables = self.spec.groups.iter().flat_map(|group| &group.launch.environment);
-            variables.any(|(other, _)| other == name)
-        };
-        let names = Vec::from_iter(self.secret_names.iter().filter(|name| !is_set(name)));
-        if !names.is_empty() {
-            print_notice!(
-                "tuplelog: the job does not store {names:?}, which may be secrets, so workers have \
-                 the values of their agents; to store one, pass --env NAME"
-            );
-        }
-    }
-}
-
 /// Which stopped job of its space `run` continues.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ResumeMode {
@@ -277,15 +262,10 @@ impl Arguments {
         let output_directory = self.output_dir.as_ref().or(file.output_directory.as_ref());
         let max_failure_count = self.max_failures.or(file.max_failure_count);
         let space_options = file.merge_space_options(self.space_options.clone());
-        let SubmitterEnvironment { variables, secret_names } = SubmitterEnvironment::read()?;
+        let (context, secret_names) = self.context_options.read_context()?;
         let input = match self.input.as_ref().or(file.input.as_ref()) {
             Some(path) => read_input_file(path)?,
             None => peek_standard_input()?,
-        };
-        let context = SubmitterContext {
-            environment: variables,
-            input: input.into(),
-            ..read_process_context()
         };
         let spec = JobSpec {
             space,
@@ -295,7 +275,7 @@ impl Arguments {
             max_failure_count: max_failure_count.map_or(DEFAULT_MAX_FAILURE_COUNT, NonZeroU32::get),
             progress_timeout: self.progress_timeout.or(file.progress_timeout),
             uses_standbys: self.standby || file.standby,
-            context,
+            context: SubmitterContext { input: input.into(), ..context },
         };
         let named_variables = (self.environment.iter())
             .map(|argument| argument.split_once('=').map_or(&**argument, |(name, _)| name).into())

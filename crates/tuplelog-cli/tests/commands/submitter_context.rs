@@ -31,12 +31,15 @@ fn worker_has_the_directory_umask_and_limits_of_its_submitter() {
     let cluster = TestCluster::start(1);
     let directory = fs::canonicalize(cluster.0.directory()).unwrap().join("experiment");
     fs::create_dir(&directory).unwrap();
-    let script = "cd experiment; umask 027; ulimit -S -s 4096 -t 5000
+    let script = "cd experiment; umask 027; ulimit -S -s 4096 -t 5000 -f 1
         $RUN -- printenv PWD; $RUN -- bash -c 'echo $(umask) $(ulimit -s) $(ulimit -t)'";
 
     let (stdout, _) = run_shell(&cluster, script, 0);
 
     assert_eq!(stdout, format!("[worker-0] {}\n[worker-0] 0027 4096 5000\n", directory.display()));
+    let script =
+        "ulimit -S -t 5000; $RUN --from-agent limits -- bash -c 'test $(ulimit -t) != 5000'";
+    run_shell(&cluster, script, 0);
 }
 
 #[test]
@@ -56,6 +59,7 @@ fn worker_has_the_variables_of_its_submitter_except_secrets_and_local_ones() {
     assert_eq!(print_variables("--env MODEL_* --env DEPTH=*"), ("p,*,t,,0".into(), false));
     assert_eq!(print_variables("--env *"), ("p,d,t,,0".into(), false));
     assert_eq!(print_variables("--env SLURM_TEST_STEP"), ("p,d,,s,0".into(), true));
+    assert_eq!(print_variables("--from-agent variables"), ("p,,,,0".into(), false));
     assert!(cluster.expect_exit("run --env UNSET_NAME -- true", 1).1.contains("UNSET_NAME"));
     let mut command = cluster.build_command("run -- true");
     let output = command.env("LATIN_1", OsStr::from_bytes(b"\xe9")).output().unwrap();

@@ -1,15 +1,19 @@
-//! Chooses the variables of the submitter that a job stores for its workers.
+//! Chooses what a job stores of its submitter for its workers, besides the input.
 
+use std::collections::BTreeMap;
 use std::env;
 
 use anyhow::bail;
-use tuplelog_protocol::job::environment;
+use tuplelog_agent::context::read_process_context;
+use tuplelog_protocol::context::SubmitterContext;
+use tuplelog_protocol::job::{JobSpec, environment};
 
 use crate::job_file::SEARCH_PATH_VARIABLES;
+use crate::report::print_notice;
 
 /// The variables that describe the machine, the account, the login session or the batch step of the
 /// submitter. They would be wrong for a worker, which gets those of its agent instead.
-const LOCAL_NAMES: [&str; 27] = [
+const LOCAL_NAMES: &[&str] = &[
     "_",
     "CUDA_VISIBLE_DEVICES",
     "DBUS_SESSION_BUS_ADDRESS",
@@ -27,6 +31,7 @@ const LOCAL_NAMES: [&str; 27] = [
     "NOTIFY_SOCKET",
     "NVIDIA_VISIBLE_DEVICES",
     "OLDPWD",
+    "OMPI_UNIVERSE_SIZE",
     "PWD",
     "ROCR_VISIBLE_DEVICES",
     "SHLVL",
@@ -38,7 +43,7 @@ const LOCAL_NAMES: [&str; 27] = [
     "XDG_RUNTIME_DIR",
     "ZE_AFFINITY_MASK",
 ];
-const LOCAL_PREFIXES: [&str; 13] = [
+const LOCAL_PREFIXES: &[&str] = &[
     "HYDI_",
     "LSB_",
     "MPI_LOCAL",
@@ -69,35 +74,60 @@ fn is_secret_variable(name: &str) -> bool {
     name.split('_').any(|word| SECRET_WORDS.iter().any(|secret| word.eq_ignore_ascii_case(secret)))
 }
 
-/// The environment of this process, without its local variables. The groups of a job have the search paths.
-#[derive(Default)]
-pub struct SubmitterEnvironment {
-    /// Sorted by name.
-    pub variables: Vec<(String, String)>,
-    /// The names of the variables that are left out as secrets.
-    pub secret_names: Vec<String>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum ContextPart {
+    Variables,
+    Limits,
 }
 
-impl SubmitterEnvironment {
-    pub fn read() -> anyhow::Result<Self> {
-        let mut environment = Self::default();
-        for (name, value) in env::vars_os() {
+#[derive(Debug, Default, PartialEq, clap::Args)]
+pub struct ContextOptions {
+    /// Give the workers the variables or the resource limits of their agents, and not those of this command
+    #[arg(long, value_name = "PARTS", value_delimiter = ',')]
+    from_agent: Vec<ContextPart>,
+}
+
+impl ContextOptions {
+    /// Returns the context of this process without an input, and the names of the secrets that it omits.
+    /// The groups of a job have the search paths.
+    pub fn read_context(&self) -> anyhow::Result<(SubmitterContext, Vec<String>)> {
+        let (mut context, mut secret_names) = (read_process_context(), Vec::new());
+        if self.from_agent.contains(&ContextPart::Limits) {
+            context.resource_limits.clear();
+        }
+        if self.from_agent.contains(&ContextPart::Variables) {
+            return Ok((context, secret_names));
+        }
+        for (name, value) in BTreeMap::from_iter(env::vars_os()) {
             let text = name.to_string_lossy();
             if is_local_variable(&text) || SEARCH_PATH_VARIABLES.contains(&&*text) {
                 continue;
             }
             match (name.to_str(), value.into_string()) {
-                _ if is_secret_variable(&text) => environment.secret_names.push(text.into()),
-                (Some(name), Ok(value)) => environment.variables.push((name.into(), value)),
+                _ if is_secret_variable(&text) => secret_names.push(text.into()),
+                (Some(name), Ok(value)) => context.environment.push((name.into(), value)),
                 _ => bail!(
                     "the variable {name:?} is not UTF-8, so a job cannot pass it to its workers; \
                      remove it with `env -u`"
                 ),
             }
         }
-        environment.variables.sort();
-        environment.secret_names.sort();
-        Ok(environment)
+        Ok((context, secret_names))
+    }
+}
+
+/// Names those of `secret_names` that no group of `spec` sets.
+pub fn report_omitted_secrets(spec: &JobSpec, secret_names: &[String]) {
+    let is_set = |name: &String| {
+        let mut variables = spec.groups.iter().flat_map(|group| &group.launch.environment);
+        variables.any(|(other, _)| other == name)
+    };
+    let names = Vec::from_iter(secret_names.iter().filter(|name| !is_set(name)));
+    if !names.is_empty() {
+        print_notice!(
+            "tuplelog: the job does not store {names:?}, which may be secrets, so workers have the \
+             values of their agents; to store one, pass --env NAME"
+        );
     }
 }
 
