@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import os
 import pickle
 import shutil
 import stat

@@ -5,8 +5,7 @@ import sys
 from pathlib import Path
 
 import numpy
-import pytest
-from conftest import Opener, run_job
+from conftest import Opener
 
 
 def run_program(cluster: Path, space: str, program: str) -> str:

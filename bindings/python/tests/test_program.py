@@ -51,7 +51,8 @@ def test_changed_file_fails_the_job_before_any_effect_until_it_is_resumed(
 ) -> None:
     command = [sys.executable, write_program(tmp_path, EDITING_WORKER), edit]
     result = run_program(job_cluster, space, "--program-file=input.nml", "--", *command)
-    assert result.returncode == 1 and name in result.stderr, result.stderr
+    assert result.returncode == 1, result.stderr
+    assert name in result.stderr
     assert list_tuples(job_cluster, space, "incarnation", int) == []
 
     for action in ("resume", "attach"):
@@ -93,7 +94,8 @@ def test_module_that_only_a_later_incarnation_loads_is_pinned_too(
     result = run_program(
         job_cluster, space, "--max-failures=9", "--", sys.executable, "-c", program
     )
-    assert result.returncode == 1 and "module physics" in result.stderr, result.stderr
+    assert result.returncode == 1, result.stderr
+    assert "module physics" in result.stderr
 
 
 def test_spawned_worker_cannot_run_an_edited_copy_of_its_parent(
@@ -110,7 +112,8 @@ def test_spawned_worker_cannot_run_an_edited_copy_of_its_parent(
     """
     Path("other.py").write_text("import tuplelog\nwith tuplelog.open() as p: p.put(('other',))")
     result = run_program(job_cluster, space, "--", sys.executable, write_program(tmp_path, program))
-    assert result.returncode == 1 and "module physics" in result.stderr, result.stderr
+    assert result.returncode == 1, result.stderr
+    assert "module physics" in result.stderr
     assert "copy" in result.stderr
 
 
@@ -135,7 +138,8 @@ def test_file_that_changes_between_its_load_and_the_open_is_not_pinned(
             process.put(("gravity", physics.GRAVITY))
     """
     result = run_program(job_cluster, space, "--", sys.executable, "-c", program)
-    assert result.returncode == 0 and "since this OS process started" in result.stdout
+    assert result.returncode == 0, result.stderr
+    assert "since this OS process started" in result.stdout
     assert list_tuples(job_cluster, space, "gravity", float) == [("gravity", 1.0)]
 
 

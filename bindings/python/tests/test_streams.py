@@ -19,8 +19,8 @@ from conftest import (
 
 import tuplelog
 
-# Each stream adds its steps to a sum, through the space. Stream 1 kills the first incarnation, after
-# two checkpoints. The first argument selects threads or OS processes, and the second the checkpoint.
+# Each stream adds its steps to a sum, through the space. Stream 1 kills the first incarnation after
+# two checkpoints. The arguments select threads or OS processes, and variables or a file.
 STREAMS = """
 import json, multiprocessing, os, signal, sys, threading, time, tuplelog
 
@@ -75,7 +75,8 @@ def test_streams_restore_their_parts_of_one_checkpoint(
 
     restores = [line.split()[-2:] for line in output.splitlines() if "restored" in line]
     steps = [int(step) for incarnation, step in restores if incarnation == "2"]
-    assert len(steps) == 3 and len(set(steps)) == 1 and steps[0] > 0, output
+    assert steps == [steps[0]] * 3, output
+    assert steps[0] > 0
     expected = [("total", index, sum(range(300))) for index in range(3)]
     assert list_tuples(job_cluster, space, "total", int, int) == expected
     assert list_tuples(job_cluster, space, "term", int, int) == []
@@ -148,7 +149,8 @@ def test_replay_waits_for_every_stream_and_changes_nothing(
     assert run_tuplelog(job_cluster, *replay, "logged").returncode == 0
     for sample, cause in [("changed", "diverged"), ("external", "`read_only`")]:
         result = run_tuplelog(job_cluster, *replay, sample)
-        assert result.returncode == 1 and cause in result.stderr, result.stderr
+        assert result.returncode == 1, result.stderr
+        assert cause in result.stderr
     assert len(list_tuples(job_cluster, space, "sample", int, str)) == 2
 
 
@@ -158,7 +160,8 @@ def test_worker_opens_another_name_space_or_cluster_only_as_external(
     program = """if True:
         import pytest, sys, tuplelog
         with tuplelog.open() as process:
-            for target in ({"name": "a"}, {"space": process.space + "-b"}, {"cluster": sys.argv[1]}):
+            space = process.space + "-b"
+            for target in ({"name": "a"}, {"space": space}, {"cluster": sys.argv[1]}):
                 with pytest.raises(tuplelog.ConfigurationError, match="`stream`.*`external`"):
                     tuplelog.open(**target)
                 other = tuplelog.open(**{"name": "a", **target}, external=True)
@@ -220,11 +223,11 @@ def test_inspecting_script_cannot_finish_a_suspended_worker(
     wait_until(lambda: list_tuples(job_cluster, space, "started"))
     run_command("job", "suspend", job, "--cluster", job_cluster)
 
-    with pytest.raises(tuplelog.Error, match="read.only"):
+    with pytest.raises(tuplelog.Error, match=r"read.only"):
         tuplelog.open(job_cluster, space, "worker-0")
     with tuplelog.open(job_cluster, space, "worker-0", read_only=True) as process:
         assert process.restore_variables() == {"step": 5}
-        with pytest.raises(ValueError, match="read.only"):
+        with pytest.raises(ValueError, match=r"read.only"):
             process.put(("step", 0))
 
     run_command("job", "resume", job, "--cluster", job_cluster)

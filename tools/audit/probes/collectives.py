@@ -27,7 +27,7 @@ calls = {
 process = tuplelog.open()
 value, first_rank = int(sys.argv[1]), int(sys.argv[2])
 def run_member(name, rank, size):
-    with tuplelog.open(name=f"{process.name}-{name}-{rank}-{size}") as member:
+    with tuplelog.open(name=f"{process.name}-{name}-{rank}-{size}", external=True) as member:
         group = tuplelog.Group(f"{name}-{size}", rank, size)
         member.barrier(group)
         if rank < first_rank:

@@ -110,31 +110,31 @@ def probe_branches(space: Space) -> None:
     verify_results(second, [2, 5])
 
 
-def probe_handles_of_a_branch(space: Space) -> None:
+def probe_streams_of_a_branch(space: Space) -> None:
     program = """
-import contextlib, time, tuplelog
-process, second = tuplelog.open(), tuplelog.open(name="second")
-with contextlib.suppress(tuplelog.AlreadyFinishedError), tuplelog.open(name="setup") as setup:
-    setup.put(("result", "setup"))
+import threading, time, tuplelog
+process, second = tuplelog.open(stream=0), tuplelog.open(stream=1)
+process.complete_restore()
+second.complete_restore()
 if process.restored_checkpoint is None:
     while not process.is_suspend_requested():
         print("waiting", flush=True)
         time.sleep(0.1)
-    second.checkpoint(b"second", wait=True)
+    threading.Thread(target=second.suspend, args=[b"second"]).start()
     process.suspend(b"first")
 for handle in (second, process):
     handle.put(("result", handle.restored_checkpoint.decode()))
     handle.finish()
 """
-    space.submit_job(*create_command(program))
+    space.submit_job("--stream-count=2", *create_command(program))
     space.wait_for_output("waiting", 1)
     space.control_job("suspend")
-    space.control_job("branch", "handles")
-    for own in (space, Space(space.cluster, "handles")):
+    space.control_job("branch", "streams")
+    for own in (space, Space(space.cluster, "streams")):
         own.control_job("resume")
         own.wait_for_job()
         results = [text for _, text in own.read_all(("result", str))]
-        assert results == ["first", "second", "setup"], f"{own.name} has {results}"
+        assert results == ["first", "second"], f"{own.name} has {results}"
 
 
 def probe_job_events(space: Space) -> None:

@@ -16,10 +16,6 @@ version, gate, delay, *actions = sys.argv[1:]
 process = tuplelog.open()
 rank = process.rank
 assert process.restored_checkpoint in (None, b"old"), process.restored_checkpoint
-def put_from_child(tag):
-    child = tuplelog.open(name=f"child-{rank}")
-    child.put((tag, rank, version))
-    return child
 if rank == 0:
     process.put(("ready", rank))
     time.sleep(float(delay))
@@ -42,29 +38,28 @@ ACTIONS = (
     "process.checkpoint(version.encode())",
     "version == 'new' and process.suspend(b'new')",
     "version == 'new' and (process.finish(), sys.exit())",
-    "process.spawn('spawned', [sys.executable, '-c', f'print({version!r}, 1)'])",
+    "process.spawn('spawned', [sys.executable, '-c', f'print({version!r}, 1)'], 0)",
     "process.start_exchange([('edge', rank, version)], [('edge', rank, str)]); "
     "process.wait_exchange()",
     "process.try_take((version,))",
-    "put_from_child('child').finish()",
 )
 LEASE_SECONDS = 10
 
-#: Only the second handle of rank 0 has a log.
-TWO_HANDLE_PROGRAM = """
+#: Only the second stream of rank 0 has a log.
+TWO_STREAM_PROGRAM = """
 import os, sys, time, tuplelog
 version, gate = sys.argv[1:]
-with tuplelog.open() as process:
+with tuplelog.open(stream=0) as process, tuplelog.open(stream=1) as second:
+    process.complete_restore()
+    second.complete_restore()
     if process.rank == 0:
         time.sleep(1)
-        second = tuplelog.open(name="second")
         second.put(("second", version))
     print("waiting", flush=True)
     while not os.path.exists(gate):
         time.sleep(0.1)
     process.put(("first", version))
     process.barrier()
-    process.rank or second.finish()
 """
 #: Every log is empty.
 RAISING_PROGRAM = """
@@ -140,9 +135,9 @@ def probe_changed_program_with_faults(space: Space) -> None:
     try_changed_program(space, inject_faults, "--standby")
 
 
-def revert_change(space: Space, program: str) -> None:
+def revert_change(space: Space, program: str, *options: str) -> None:
     gate = space.create_directory() / "gate"
-    space.submit_job("-n", "2", *create_command(program, "old", gate))
+    space.submit_job("-n", "2", *options, *create_command(program, "old", gate))
     space.wait_for_output("waiting", 2)
     space.control_job("suspend", "--timeout", "0s")
     gate.touch()
@@ -153,8 +148,8 @@ def revert_change(space: Space, program: str) -> None:
         assert (tuples := space.read_all((str, "new"))) == [], f"the failed version put {tuples}"
 
 
-def probe_changed_second_handle(space: Space) -> None:
-    revert_change(space, TWO_HANDLE_PROGRAM)
+def probe_changed_second_stream(space: Space) -> None:
+    revert_change(space, TWO_STREAM_PROGRAM, "--stream-count=2")
 
 
 def probe_change_that_fails_before_a_call(space: Space) -> None:

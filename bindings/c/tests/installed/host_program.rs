@@ -94,15 +94,17 @@ fn suspend_deletes_the_restart_directory() {
 
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
-fn program_that_is_killed_before_its_open_is_restarted_although_its_launcher_exits_with_0() {
+fn program_that_is_killed_before_its_open_fails_its_job_although_its_launcher_exits_with_0() {
     let cluster = TestCluster::start();
-    for library in ["shared", "static"] {
-        let program = format!("programs/initialization-{library}");
-        fs::write(BUILD_DIRECTORY.join("kill-once"), "").unwrap();
+    fs::write(BUILD_DIRECTORY.join("kill-once"), "").unwrap();
+    let start_command = |arguments: &[&str]| {
         let mut command = cluster.create_command("../prefix/bin/tuplelog", "run");
-        command.args(["run", "--space", library, "--", "sh", "-c"]).current_dir(&*BUILD_DIRECTORY);
-        command.arg(format!("{program} kill-once | cat"));
+        Program::start(command.args(arguments).current_dir(&*BUILD_DIRECTORY))
+    };
+    let script = "programs/initialization-c kill-once | cat";
 
-        assert!(Program::start(&mut command).expect_success().contains("opened"));
-    }
+    start_command(&["run", "--space", "test", "--", "sh", "-c", script]).expect_exit(1);
+
+    start_command(&["job", "resume", "test"]).expect_success();
+    cluster.wait_for_report(r#""state":"finished""#);
 }

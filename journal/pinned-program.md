@@ -1,0 +1,46 @@
+# The pinned program
+
+## Problem
+
+Editing a script and killing one worker gave a finished job with results of both versions. The replay notices only a change that alters a
+logged call, and the hold that followed a crash had timers. Editing an imported module is the common form, so the main file is not enough.
+
+## Design
+
+A `CheckProgram` request precedes the open of each stream. It has the main file and one digest of the list of the other files. The control
+shard keeps, for each group, the main file of each stream, the union of the lists, and the digests of the lists that it has accepted. A stop of
+the job clears that.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Part of the open? | A request of its own. A known program costs one round trip and no commit, and a standby uses the same request. | A field of the open: every retry would carry the list, and a standby does not open. |
+| One digest for the whole program? | Only as a cache key. Files are compared by name, and new ones are added. | Ranks and restored incarnations import different modules. |
+| Names | The role for the main file, the module name, the file name of a library. | Paths differ between machines. File names of extension modules collide between packages. |
+| A list for each stream index? | One for each main file of a group. | 64 streams would store 64 equal lists. |
+| Spawned workers | By the path of the main file, within the group of the parent. | By group: they run different programs. By command: the arguments differ. By worker: a late one runs the edit. |
+| 6,400 first opens at once | The leader asks one worker for a new list, and answers `Busy` to the others. | Asking all: at about 50 bytes for each of 1,000 modules, that is 300 MB by calculation. |
+| `python -c` | A constant digest: the code is a part of the command. | Hashing the code refuses a wrapper that inserts the rank. |
+
+## Hashing what was loaded
+
+- The build id is read from memory, so it describes the loaded file at no cost. An executable without one is read through `/proc/self/exe`.
+- Hashing the loaded segments instead misses initialized data, which the program has changed by then.
+- Python does not keep the source of a module, and a `.pyc` is shared with workers that started later. So a file whose change time is after
+  the start of the OS process is refused, and the restart loads it again.
+- Linux does not record the time of an `exec`, only that of the `fork`. A wrapper that copies a script and then calls `exec` looks like an edit,
+  and so does a library that generates a module. Files in a directory of `TMPDIR` that is newer than the process are therefore trusted.
+- Not detected: a directory or a symbolic link in the path of a module that is swapped between the import and the open, for a file that is older than the process.
+
+## Cost
+
+Identification alone, in a debug build on a heavily loaded machine with a warm page cache. The first process of a machine fills the cache of files
+of 1 MiB or more in the directory of the agent; the others wait for its lock.
+
+| Imports | Modules | First process | Later processes |
+|---|---|---|---|
+| none | 87 | 1.1 MB read | 1.5 to 1.7 ms, 1.1 MB |
+| NumPy | 191 | 21 ms, 29 MB | 3.5 to 4.2 ms, 3.5 MB |
+| and three SciPy packages (NumPy's libraries were cached) | 715 | 51 ms, 20 MB | 14 to 19 ms, 13 MB |
+| and JAX (SciPy's were cached) | 1,043 | 163 ms, 372 MB | 27 ms, 21 MB |
+
+The guess that build ids would cover every large library was wrong: 350 MB of JAX's have none, so the cache is needed.
