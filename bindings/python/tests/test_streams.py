@@ -82,6 +82,24 @@ def test_streams_restore_their_parts_of_one_checkpoint(
     assert list_tuples(job_cluster, space, "term", int, int) == []
 
 
+def test_call_may_follow_the_finish_of_another_stream(job_cluster: Path, space: str) -> None:
+    program = """if True:
+        import threading, tuplelog
+        def run_task():
+            with tuplelog.open(stream=1) as stream:
+                stream.complete_restore()
+                stream.put(("result", 1))
+        with tuplelog.open(stream=0) as process:
+            process.complete_restore()
+            (thread := threading.Thread(target=run_task)).start()
+            thread.join()
+            process.put(("result", 0))
+            assert process.incarnation > 1
+    """
+    run_job(job_cluster, space, "--stream-count=2", "--", sys.executable, "-c", program)
+    assert list_tuples(job_cluster, space, "result", int) == [("result", 0), ("result", 1)]
+
+
 def test_misuse_of_streams_is_refused_without_an_effect(job_cluster: Path, space: str) -> None:
     program = """if True:
         import pytest, tuplelog
