@@ -212,7 +212,7 @@ impl<'a> Client<'a> {
 
     /// The choice is not seeded, because incarnations may checkpoint at different calls.
     pub fn checkpoint_occasionally(&mut self) -> Result<()> {
-        if fastrand::u32(..60) != 0 && !self.process.is_checkpoint_due()? {
+        if fastrand::u32(..60) != 0 && !self.process.is_checkpoint_due() {
             return Ok(());
         }
         let padding_length = match fastrand::u32(..50) {
@@ -225,7 +225,7 @@ impl<'a> Client<'a> {
 
     /// The padding slows the flush, so that the process often waits at its retention limit.
     pub fn checkpoint_if_due(&mut self) -> Result<()> {
-        let is_due = self.process.stream_index() == 0 && self.process.is_checkpoint_due()?;
+        let is_due = self.process.stream_index() == 0 && self.process.is_checkpoint_due();
         if self.broadcast_to_streams(is_due.into())? == 1 {
             self.save_checkpoint(300 << 10, false)
         } else {
