@@ -7,13 +7,14 @@ Without arguments, it is the worker of the jobs, and `model.rs` makes the same c
 - `test` is suspended. Its workers have checkpoints, logs, a group, and further handles that are
   unfinished, retained and finished.
 - `held` has been resumed, and its hold waits for a worker that has not opened its process.
-- `running` runs. Two of its workers are promoted standbys.
+- `running` runs. One of its workers is a promoted standby.
 - `plain` runs a command that never opens.
 - `parent` runs, and has spawned the job in `child` through a further handle.
 """
 
 import json
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -76,7 +77,11 @@ def run_command(arguments: str, *command: str) -> str:
 
 
 def start_job(space: str, count: int, options: str = "") -> None:
-    run_command(f"run --detach --space {space} -n {count} {options} --", *COMMAND)
+    """Submit with a working directory and a PATH that exist on every machine."""
+    arguments = f"run --detach --space {space} -n {count} {options} --".split()
+    environment = {"PATH": "/usr/bin:/bin", "TUPLELOG_CLUSTER": os.environ["TUPLELOG_CLUSTER"]}
+    command = [str(shutil.which("tuplelog")), *arguments, *COMMAND]
+    subprocess.run(command, check=True, cwd="/", env=environment)
 
 
 def wait_for_workers(space: str, count: int) -> None:
