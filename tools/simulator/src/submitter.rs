@@ -102,7 +102,7 @@ impl Submitter {
             let request = self.choose_request(environment, job);
             self.is_deleting_job |= matches!(request, ControlRequest::DeleteJob { .. });
             self.record_request(environment, job, &request);
-(job.is_aborted, job.is_deleted) = (self.is_aborting, self.is_deleting_job);
+            (job.is_aborted, job.is_deleted) = (self.is_aborting, self.is_deleting_job);
             self.router.send(now, ShardId::CONTROL, request.into());
         }
         let node = Node::Submitter;

@@ -96,7 +96,7 @@ impl Job {
             history: History::new(environment),
             supervision: SupervisionHistory::new(environment),
             is_aborted: false,
-is_deleted: false,
+            is_deleted: false,
             needs_acceptance: false,
             installed_version: InstalledVersion::Original,
             program_files: ProgramFiles::default(),

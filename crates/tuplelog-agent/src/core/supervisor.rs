@@ -48,6 +48,16 @@ enum WorkerState {
     Reported(Instant),
 }
 
+impl WorkerState {
+    fn build_unknown_exit(AssignmentId { process, epoch }: AssignmentId, now: Instant) -> Self {
+        let (cause, output_tail) = (ExitCause::Unknown, String::new());
+        Self::Exited {
+            report: ExitReport { process, epoch, cause, output_tail },
+            send_at: Some(now),
+        }
+    }
+}
+
 pub(super) struct Supervisor {
     pub target: Target,
     /// The assignment of the last worker that was started.
@@ -66,9 +76,9 @@ impl Supervisor {
 
     /// Starts the first worker of a newly assigned process.
     pub fn start_worker(context: &mut Context, assignment: Assignment) -> Self {
-        let supervisor =
+        let mut supervisor =
             Self::adopt_worker(context.now, assignment.get_id(), assignment.placement_token);
-        context.spawn_worker(assignment.clone());
+        supervisor.launch_worker(context, assignment.clone());
         Self { target: Target::Assigned(assignment), ..supervisor }
     }
 
@@ -195,14 +205,7 @@ impl Supervisor {
             }
             // Restored servers have reused an epoch that ended here. The report makes them advance it.
             (WorkerState::Reported(deadline), Target::Assigned(listed)) if *deadline <= now => {
-                let AssignmentId { process, epoch } = listed.get_id();
-                let report = ExitReport {
-                    process,
-                    epoch,
-                    cause: ExitCause::Unknown,
-                    output_tail: String::new(),
-                };
-                self.state = WorkerState::Exited { report, send_at: Some(now) };
+                self.state = WorkerState::build_unknown_exit(listed.get_id(), now);
                 self.reconcile_worker(context);
             }
             (WorkerState::Restarting { .. } | WorkerState::Reported(_), _) => {}
@@ -216,7 +219,16 @@ impl Supervisor {
             "an epoch starts at most once"
         );
         (self.worker, self.placement_token) = (assignment.get_id(), assignment.placement_token);
-        self.state = WorkerState::Running { started_at: context.now, sent_signal: None };
-        context.spawn_worker(assignment);
+        self.launch_worker(context, assignment);
+    }
+
+    /// A power loss can erase the record of a worker, whose epoch must still start only once.
+    fn launch_worker(&mut self, context: &mut Context, assignment: Assignment) {
+        if assignment.is_opened {
+            self.state = WorkerState::build_unknown_exit(assignment.get_id(), context.now);
+        } else {
+            self.state = WorkerState::Running { started_at: context.now, sent_signal: None };
+            context.spawn_worker(assignment);
+        }
     }
 }

@@ -20,6 +20,7 @@ fn build_assignment(epoch: u64) -> Assignment {
         size: 1,
         launch: Launch::default(),
         output_directory: None,
+        is_opened: false,
         is_spawned: false,
         is_standby: false,
         uses_standbys: false,
@@ -95,6 +96,18 @@ fn epoch_in_both_a_list_and_a_reply_starts_once() {
         [Action::Spawn(build_assignment(2), Default::default())]
     );
     assert_eq!(fixture.set_target(Target::Assigned(build_assignment(2))), []);
+}
+
+#[test]
+fn opened_epoch_without_a_record_is_reported_and_not_started_again() {
+    let mut fixture = Fixture::new();
+    let opened = Assignment { is_opened: true, ..build_assignment(1) };
+
+    fixture.supervisor = Supervisor::start_worker(&mut fixture.context, opened);
+
+    assert_eq!(fixture.take_actions(), []);
+    let expected = Action::Spawn(build_assignment(2), Default::default());
+    assert_eq!(fixture.reply_with_restart(2), [expected]);
 }
 
 #[test]

@@ -130,6 +130,9 @@ pub struct Assignment {
     pub placement_token: u64,
     /// The incarnation of the process when the list was read.
     pub incarnation: Incarnation,
+    /// Whether a worker had opened a stream under this assignment by then. An agent that has lost its
+    /// record of that worker starts no other: its exit could finish the process with the marks of the first.
+    pub is_opened: bool,
     /// The job of the process.
     pub job: JobId,
     /// The name of the space.

@@ -192,8 +192,9 @@ impl ControlState {
 
     /// Returns the assignment of a worker, if it has an agent.
     pub(super) fn build_assignment(&self, id: ProcessId) -> Option<Assignment> {
-        let epoch = self.tables.assignments.get(&id)?.epoch;
-        Some(Assignment { epoch, ..self.build_next_assignment(id)? })
+        let AssignmentRecord { epoch, state, .. } = *self.tables.assignments.get(&id)?;
+        let is_opened = state != AssignmentState::Starting;
+        Some(Assignment { epoch, is_opened, ..self.build_next_assignment(id)? })
     }
 
     /// Returns the next assignment of a worker.
@@ -213,6 +214,7 @@ impl ControlState {
             // The placeholder has the longest encoding, because the scheduler measures this value.
             placement_token: current.map_or(u64::MAX, |assignment| assignment.placement_token),
             incarnation: log.incarnation,
+            is_opened: false,
             job: worker.job,
             space: self.tables.spaces.records[&log.space].space.name.clone(),
             name: log.name.to_string(),

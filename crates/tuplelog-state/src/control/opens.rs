@@ -97,8 +97,7 @@ impl ControlState {
             Some(current) if current == token => {}
             None => self.get_log_mut(stream).open(token),
             // The leader fails the worker when it sees this refusal of a current assignment.
-            Some(_) if stream_count > 1 => return Err(fenced),
-            Some(_) if log.state == LogState::Marked => return Err(Refusal::Finished),
+            Some(_) if stream_count > 1 || log.state == LogState::Marked => return Err(fenced),
             Some(_) if log.incarnation != expected_incarnation => {
                 return Ok(ControlResponse::IncarnationChanged(log.incarnation));
             }

@@ -82,7 +82,8 @@ fn marked_stream_is_not_opened_again_under_its_assignment() {
     let (mut state, workers) = start_job(1);
     state.open_worker(&workers[0]).unwrap();
     state.request_finish(workers[0].process, 1).unwrap();
-    assert_eq!(state.open_worker(&workers[0]), Err(Refusal::Finished));
+    assert!(matches!(state.open_worker(&workers[0]), Err(Refusal::Fenced { .. })));
+    assert!(state.list_assignments(1)[0].is_opened);
 }
 
 #[test]
