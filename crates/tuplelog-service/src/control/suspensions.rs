@@ -23,7 +23,8 @@ struct Progress {
     /// When this leader first saw the suspension.
     started_at: Uptime,
     last_progress_at: Uptime,
-    /// The awaited processes at the last tick. A decrease is progress.
+    /// The awaited processes whose checkpoints count as progress. None is added after the timeout,
+    /// because workers may be spawned or restarted without end.
     tracked: BTreeSet<ProcessId>,
     /// After the timeout: the last checkpoint of each tracked process, and how many more of its flushes
     /// count as progress.
@@ -110,7 +111,11 @@ impl Suspensions {
                 progress.pending_changed_at = now;
             }
             let previous_count = progress.tracked.len();
-            progress.tracked.retain(|id| awaited.contains(id));
+            if now >= progress.timeout_at {
+                progress.tracked.retain(|id| awaited.contains(id));
+            } else {
+                progress.tracked = awaited.iter().copied().collect();
+            }
             if progress.tracked.len() < previous_count {
                 progress.last_progress_at = now;
             } else if progress.check_flushes(state, flushes, now) {

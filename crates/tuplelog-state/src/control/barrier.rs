@@ -105,9 +105,13 @@ impl ControlState {
         Ok(self.is_barrier_closed(id))
     }
 
-    /// Awaits every stream of a new incarnation, unless the worker `id` has only one.
-    pub(super) fn close_worker_barrier(&mut self, id: ProcessId) {
-        let streams = self.list_streams(id);
+    /// Awaits the streams of a new incarnation of the worker `id`. The barrier of its job does so again
+    /// even if it has verified an earlier one, which may have failed just after its frontier.
+    pub(super) fn await_incarnation(&mut self, id: ProcessId) {
+        let (job, streams) = (self.tables.workers[&id].job, self.list_streams(id));
+        if self.is_job_barrier_closed(job) && self.tables.logs[&id].incarnation > Incarnation(1) {
+            self.get_job_mut(job).barrier.awaited_streams.extend(streams.iter().copied());
+        }
         if streams.len() > 1 {
             self.get_assignment_mut(id).barrier.awaited_streams = streams.into_iter().collect();
         }
@@ -137,8 +141,7 @@ impl ControlState {
         self.exempt_from_job_barrier(self.tables.workers[&worker].job, streams);
     }
 
-    /// Makes the barrier of `job` stop waiting for `streams`. They stay verified through restarts,
-    /// because their program is pinned until the next resume.
+    /// Makes the barrier of `job` stop waiting for `streams`.
     pub(super) fn exempt_from_job_barrier(&mut self, job: JobId, streams: &[ProcessId]) {
         if self.is_job_barrier_closed(job) && self.get_job_mut(job).barrier.remove_streams(streams)
         {

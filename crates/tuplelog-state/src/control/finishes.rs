@@ -25,10 +25,12 @@ impl ControlState {
             self.finish_process(id);
             return Ok(());
         };
-        self.check_barrier_is_open(id)?;
+        // A `finish` is not logged, so a logged call of another stream may depend on it. It therefore
+        // waits for no barrier, and the success of the worker is deferred instead.
         self.get_log_mut(id).state = LogState::Marked;
-        // The report of the frontier call may still be on its way.
+        // It follows the frontier call (R9), whose reports may still be on their way.
         self.record_recovery(worker);
+        self.record_verification(worker, &[id]);
         let is_marked = |stream| self.tables.logs[stream].state == LogState::Marked;
         if self.tables.workers[&worker].streams.iter().all(is_marked) {
             self.end_standby(worker);

@@ -87,7 +87,7 @@ impl ControlState {
             WorkerState::Queued | WorkerState::Assigned => job.is_active(),
             WorkerState::Suspended => job.state == JobState::Suspending,
             WorkerState::Failed => matches!(job.state, JobState::Suspending | JobState::Failed),
-            WorkerState::Exited => declared_count == 0 && self.is_job_barrier_closed(worker.job),
+            WorkerState::Exited => self.is_job_barrier_closed(worker.job),
         };
         assert!(is_possible, "worker {id} is {:?} in a job that is {:?}", worker.state, job.state);
     }
@@ -104,7 +104,8 @@ impl ControlState {
         let incarnation = self.tables.logs[&id].incarnation;
         assert!(logs.clone().all(|log| log.incarnation == incarnation), "worker {id}");
         let is_marked = |log: &Log| log.state == LogState::Marked;
-        assert!(!(self.is_barrier_closed(id) && logs.clone().any(is_marked)), "worker {id} (R26)");
+        let mut unverified = worker.streams.iter().filter(|&&stream| self.is_unverified(stream));
+        assert!(!unverified.any(|stream| is_marked(&self.tables.logs[stream])), "worker {id}");
         let is_finishing = assignment.state == AssignmentState::Finishing;
         assert_eq!(is_finishing, logs.all(is_marked), "worker {id}");
     }

@@ -128,7 +128,8 @@ impl ControlState {
             self.get_log_mut(stream).raise_incarnation(previous.next());
         }
         self.set_assignment_state(id, AssignmentState::Open);
-        self.close_worker_barrier(id);
+        self.await_incarnation(id);
+        self.await_checkpoint(job, id);
         self.record_start(id);
         let job = self.tables.jobs.get_mut(job).expect("the job of a worker exists");
         job.restart_count += u64::from(previous > Incarnation(0));

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use tuplelog_protocol::ids::{JobId, ProcessId};
 
 use super::ControlState;
+use super::assignments::AssignmentState;
 use super::workers::WorkerState;
 
 impl ControlState {
@@ -20,9 +21,11 @@ impl ControlState {
         let awaited = streams.filter_map(|stream| self.tables.logs[stream].worker);
         let get_queued = |id| (self.tables.workers[&id].state == WorkerState::Queued).then_some(id);
         let borrowers: Option<BTreeSet<_>> = awaited.map(get_queued).collect();
-        // A worker without streams does not wait for the barrier, and would lose its work.
+        // A worker without unmarked streams does not wait for the barrier, and would lose its work.
         let lenders = record.remaining.iter().copied().filter(|&id| {
-            self.has_usable_slot(id) && self.count_declared_streams(&self.tables.workers[&id]) > 0
+            self.has_usable_slot(id)
+                && self.tables.assignments[&id].state != AssignmentState::Finishing
+                && self.count_declared_streams(&self.tables.workers[&id]) > 0
         });
         borrowers.into_iter().flatten().zip(lenders).collect()
     }

@@ -49,6 +49,13 @@ impl ControlState {
         }
     }
 
+    /// Makes a suspension of `job` wait for `worker`, which has been opened since it began.
+    pub(super) fn await_checkpoint(&mut self, job: JobId, worker: ProcessId) {
+        if let Some(suspension) = self.tables.jobs.suspensions.get_mut(&job) {
+            suspension.awaited.insert(worker);
+        }
+    }
+
     pub(super) fn stop_awaiting_checkpoint(&mut self, job: JobId, process: ProcessId) {
         let Some(suspension) = self.tables.jobs.suspensions.get_mut(&job) else { return };
         suspension.awaited.remove(&process);

@@ -43,7 +43,7 @@ pub(super) enum WorkerState {
     Suspended,
     /// It has failed its job.
     Failed,
-    /// It has no streams, and has exited with 0. It finishes when the replay barrier of its job opens.
+    /// It has succeeded, and finishes when the replay barrier of its job opens.
     Exited,
 }
 

@@ -32,7 +32,6 @@ fn stream_changes_nothing_until_every_declared_stream_is_verified() {
     state.report_progress(&second, RecoveryProgress::Live);
 
     assert!(first.is_barrier_closed && must_wait(&state, &first) == Ok(true));
-    assert_eq!(state.request_finish(first.process, 1), Err(BUSY));
     assert_eq!(state.run_command(build_spawn(first.process, 1, 1, "child")), Err(BUSY));
     assert_eq!(state.commit_parts(&[first.clone(), second.clone()], 1), Err(BUSY));
 
@@ -75,10 +74,10 @@ fn resume_awaits_the_workers_with_a_history_and_stops_all() {
     state.report_frontier(&opened[0], 0);
     state.report_frontier(&opened[1], 5);
     assert_eq!(state.get_job().unverified_names, ["worker-1"]);
-    assert_eq!(state.request_finish(opened[2].process, 1), Err(BUSY));
+    assert_eq!(state.commit_parts(&opened[2..], 1), Err(BUSY));
 
     state.verify_stream(&opened[1]);
-    state.request_finish(opened[2].process, 1).unwrap();
+    state.commit_parts(&opened[2..], 1).unwrap();
 }
 
 #[test]
@@ -166,5 +165,20 @@ fn worker_without_streams_finishes_only_if_the_barrier_opens() {
     state.exit_worker(&workers[1], SUCCESS);
     state.start_worker(&workers[0]);
 
+    assert_eq!(state.get_job().finished_count, 1);
+}
+
+#[test]
+fn finish_waits_for_no_barrier_and_the_success_of_its_worker_is_deferred() {
+    let (mut state, workers) = resume_job(start_stream_job(2, 2, 2), 2);
+    for opened in state.open_streams(&workers[0]) {
+        state.request_finish(opened.process, 2).unwrap();
+    }
+    assert_eq!(state.get_job().unverified_count, 2);
+
+    assert_eq!(state.exit_worker(&workers[0], SUCCESS), None);
+
+    assert_eq!(state.get_job().finished_count, 0);
+    state.start_worker(&workers[1]);
     assert_eq!(state.get_job().finished_count, 1);
 }

@@ -120,6 +120,11 @@ impl Model {
         let Ok(Response::Control(response)) = result else { return };
         let ControlResponse::Opened(opened) = *response else { return };
         assert!(self.is_current(id));
+        let mut known = self.executions[&id].streams.values();
+        let is_new = known.all(|known| known.incarnation < opened.incarnation);
+        if is_new && opened.incarnation > Incarnation(1) && !self.unverified.is_empty() {
+            self.unverified.extend(self.state.list_streams(id.process));
+        }
         assert_eq!(opened.is_barrier_closed, {
             let Execution { assignment, verified, .. } = &self.executions[&id];
             let count = assignment.stream_count;
@@ -150,12 +155,16 @@ impl Model {
 
     fn finish_stream(&mut self, id: AssignmentId, index: u32) {
         let Opened { process, incarnation, .. } = self.executions[&id].streams[&index];
-        let is_repetition = self.state.get_process(process).is_none();
-        if self.run(ControlCommand::Finish { process, incarnation }).is_ok() && !is_repetition {
-            assert!(self.is_current(id));
-            self.check_effect(id);
-            self.executions.get_mut(&id).unwrap().marked.insert(index);
+        let is_accepted = self.is_current(id);
+        if is_accepted {
+            let execution = self.executions.get_mut(&id).unwrap();
+            execution.verified.insert(index);
+            execution.marked.insert(index);
+            self.unverified.remove(&process);
         }
+        let is_repetition = self.state.get_process(process).is_none();
+        let result = self.run(ControlCommand::Finish { process, incarnation });
+        assert!(is_repetition || result.is_ok() == is_accepted);
     }
 
     fn commit_checkpoint(&mut self, id: AssignmentId, incarnation: Incarnation) {

@@ -79,20 +79,7 @@ fn verify_first_worker() -> (Cluster, Client, Vec<Assignment>) {
 }
 
 #[test]
-fn r26_restart_of_the_cluster_at_the_barrier_voids_what_was_verified() {
-    let (mut cluster, first, assignments) = verify_first_worker();
-    cluster.crash_client(first);
-    cluster.change_all_leaders();
-
-    let second = open_worker(&mut cluster, &assignments[1]);
-    cluster.put_tuple(second, &make_item(1));
-
-    start_blocked_put(&mut cluster, second);
-    assert_eq!(get_job(&mut cluster).unverified_names, ["worker-0"]);
-}
-
-#[test]
-fn r26_verified_worker_that_outlives_a_leader_confirms_only_its_own_log() {
+fn r26_verification_outlasts_a_leader() {
     let (mut cluster, first, assignments) = verify_first_worker();
     start_blocked_put(&mut cluster, first);
     cluster.change_all_leaders();

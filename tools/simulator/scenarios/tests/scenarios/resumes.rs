@@ -101,11 +101,11 @@ fn r26_process_without_a_slot_borrows_that_of_a_verified_one() {
     poll_agent(&mut cluster, AGENT, 1);
     change_job(&mut cluster, JobChange::Resume);
     let [first] = start_workers(&mut cluster);
-    start_blocked_put(&mut cluster, first);
+    cluster.start_call(first, make_put(make_item(2)));
 
-    wait_for_seconds(&mut cluster, 31, 1);
+    wait_for_seconds(&mut cluster, 1, 1);
 
-    assert_eq!(cluster.poll_output(first), None);
+    assert!(matches!(cluster.poll_output(first), Some(Err(Error::Fenced { .. }))));
     cluster.crash_client(first);
     let [second] = start_workers(&mut cluster);
     cluster.put_tuple(second, &make_item(1));

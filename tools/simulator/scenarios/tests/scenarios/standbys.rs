@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{AgentId, Incarnation, LogIndex, ProcessId, ShardId};
@@ -61,6 +62,16 @@ fn start_standby(cluster: &mut Cluster) -> Client {
     let standby = start_standby_open(cluster);
     assert!(matches!(cluster.poll_event(standby), Some(Event::Opened { .. })));
     standby
+}
+
+/// Opens the process again under the assignment of `agent`, and returns the restored checkpoint.
+fn reopen_worker(cluster: &mut Cluster, agent: AgentId) -> Option<Bytes> {
+    let assignment = Some(list_assignments(cluster, agent)[0].get_id());
+    let worker = cluster.start_open_with(NAME, |options| options.assignment = assignment);
+    match cluster.poll_event(worker) {
+        Some(Event::Opened { restored_checkpoint }) => restored_checkpoint,
+        event => panic!("expected `Opened`, got {event:?}"),
+    }
 }
 
 fn list_applied_indexes(cluster: &Cluster) -> Vec<LogIndex> {
@@ -200,7 +211,7 @@ fn r22_promotion_is_refused_if_anything_has_happened_to_the_process() {
         |cluster, _| {
             (0..6).for_each(|_| report_heard_agents(cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]))
         },
-        |cluster, _| _ = cluster.open_process(NAME),
+        |cluster, _| _ = reopen_worker(cluster, ORIGINAL_AGENT),
         |cluster, original| _ = cluster.run_call(original, Call::Finish).unwrap(),
         |cluster, _| {
             let ProcessSummary { id: process, epoch, .. } = get_summary(cluster);
@@ -269,7 +280,7 @@ fn r23_fence_keeps_a_checkpoint_that_committed_after_the_gather() {
     cluster.put_tuple(standby, &make_item(1));
     cluster.put_tuple(standby, &make_item(2));
 
-    assert_eq!(cluster.recover_process(NAME).1.unwrap(), "after the gather");
+    assert_eq!(reopen_worker(&mut cluster, STANDBY_AGENT).unwrap(), "after the gather");
 }
 
 #[test]
@@ -307,7 +318,7 @@ fn r24_finish_promotes_first_and_is_checked_against_the_fenced_log() {
 
         assert_eq!(matches!(result, Err(Error::Divergence { .. })), has_late_call);
         let summary = get_summary(&mut cluster);
-        assert_eq!(summary.state != ProcessState::Finished, has_late_call);
+        assert_eq!(summary.state != ProcessState::Finishing, has_late_call);
         assert_eq!(summary.incarnation, Incarnation(2));
     }
 }
@@ -324,7 +335,7 @@ fn r24_waiting_checkpoint_promotes_only_past_the_frontier() {
     cluster.run_promotion(standby).unwrap();
     cluster.commit_checkpoint(standby, "promoted");
 
-    assert_eq!(cluster.recover_process(NAME).1.unwrap(), "promoted");
+    assert_eq!(reopen_worker(&mut cluster, STANDBY_AGENT).unwrap(), "promoted");
 }
 
 #[test]
