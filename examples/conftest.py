@@ -1,6 +1,7 @@
 """A local cluster that can lose a rack or its power. It needs root and a loop device."""
 
 import contextlib
+import ctypes
 import fcntl
 import json
 import os
@@ -16,6 +17,7 @@ import psutil
 import pytest
 
 RACK_COUNT: Final = 3
+CLONE_NEWNS: Final = 0x20000
 # From fs/ext4/ext4.h: ends all I/O of a file system, and discards its journal and dirty pages.
 EXT4_IOC_SHUTDOWN: Final = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH: Final = 2
@@ -115,6 +117,9 @@ class FaultyCluster:
 def faulty_cluster() -> Iterator[FaultyCluster]:
     if os.geteuid() != 0 or not Path("/dev/loop-control").exists():
         pytest.skip("mounting a file system needs root and a loop device")
+    # A mount namespace that another test creates meanwhile would keep the file system mounted.
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     # A short path, because agents create sockets below it.
     with tempfile.TemporaryDirectory(prefix="power-") as directory:
         cluster = FaultyCluster(Path(directory))

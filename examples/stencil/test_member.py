@@ -1,0 +1,74 @@
+"""Compares the output files of a disturbed MPI ensemble with those of an undisturbed one.
+
+pkg-config must find the Fortran client.
+"""
+
+import hashlib
+import shlex
+import subprocess
+from pathlib import Path
+
+import pytest
+
+EXAMPLE_DIRECTORY = Path(__file__).parent
+MEMBER_COUNT, RANK_COUNT = 2, 2
+STEP_COUNT, EXTENT, STEPS_PER_FILE = 12_000, 200, 100
+FILE_COUNT = MEMBER_COUNT * RANK_COUNT * STEP_COUNT // STEPS_PER_FILE
+
+
+@pytest.fixture
+def program(tmp_path):
+    sources = [EXAMPLE_DIRECTORY / name for name in ["model.f90", "stencil_member.f90"]]
+    flags = subprocess.check_output(
+        ["pkg-config", "--cflags", "--libs", "tuplelog-fortran"], text=True
+    )
+    command = ["mpifort", *sources, "-o", "member", *shlex.split(flags)]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    return tmp_path / "member"
+
+
+def start_job(cluster, program, space):
+    directory = cluster.create_directory(space)
+    options = ["--detach", "--space", space, "-n", MEMBER_COUNT, "--stream-count", RANK_COUNT]
+    command = ["mpiexec", "-n", RANK_COUNT, program, STEP_COUNT, EXTENT, directory]
+    cluster.run_command("run", *options, "--", *command)
+    return directory
+
+
+def hash_files(directory):
+    return {path.name: hashlib.sha256(path.read_bytes()).digest() for path in directory.iterdir()}
+
+
+@pytest.mark.timeout(600)
+def test_output_after_a_rack_loss_and_a_power_loss_equals_that_of_an_undisturbed_run(
+    program, faulty_cluster
+):
+    cluster, run_command = faulty_cluster, faulty_cluster.run_command
+    directory = start_job(cluster, program, "actual")
+
+    def count_files():
+        return len(list(directory.glob("field.*")))
+
+    def wait_for_further_files():
+        expected_count = count_files() + 10 * MEMBER_COUNT * RANK_COUNT
+        cluster.wait_until(lambda: count_files() >= expected_count)
+
+    cluster.wait_until(
+        lambda: run_command("process", "inspect", "worker-1")["held_checkpoint_sequence"]
+    )
+    cluster.kill_rack_of("worker-1")
+    wait_for_further_files()
+    assert cluster.get_incarnations() == {"worker-0": 1, "worker-1": 2}, run_command(
+        "job", "events", "actual"
+    )
+    cluster.cycle_power()
+    assert count_files() < FILE_COUNT
+    assert run_command("job", "attach", "actual")["state"] == "finished"
+
+    expected_directory = start_job(cluster, program, "expected")
+    assert run_command("job", "attach", "expected")["restart_count"] == 0
+    expected = hash_files(expected_directory)
+    assert len(expected) == FILE_COUNT
+    # The members converge, but each step of each rank has other contents.
+    assert len(set(expected.values())) > FILE_COUNT // MEMBER_COUNT
+    assert hash_files(directory) == expected
