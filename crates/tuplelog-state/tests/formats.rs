@@ -80,6 +80,11 @@ fn control_logs_of_format_6_apply_as_released() {
 }
 
 #[test]
+fn control_logs_of_format_7_apply_as_released() {
+    replay_logs::<ControlState>(include_bytes!("../testdata/format-7/control.bin"));
+}
+
+#[test]
 fn tuple_logs_of_format_5_apply_as_released() {
     let logs = include_bytes!("../testdata/format-5/tuple.bin");
     replay_logs::<TupleState>(logs);
@@ -119,6 +124,7 @@ fn control_replicas_agree_after_an_upgrade_whichever_snapshot_they_restored() {
         include_bytes!("../testdata/format-4/control.bin"),
         include_bytes!("../testdata/format-5/control.bin"),
         include_bytes!("../testdata/format-6/control.bin"),
+        include_bytes!("../testdata/format-7/control.bin"),
     ];
     let decode_logs = |fixture| codec::decode::<Vec<Vec<Segment>>>(&Bytes::from_static(fixture));
     for segments in fixtures.into_iter().flat_map(|fixture| decode_logs(fixture).unwrap()) {

@@ -3,7 +3,7 @@
 
 #[allow(dead_code)]
 #[path = "../format-5/generate_control.rs"]
-mod format_5;
+pub mod format_5;
 
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::{control::ControlResponse, ids::StoreId, job::Assignment};
@@ -11,7 +11,7 @@ use tuplelog_state::control::*;
 
 use self::format_5::{choose, draw, draw_id};
 
-fn draw_control_command(state: &ControlState, step: u64) -> ControlCommand {
+pub fn draw_control_command(state: &ControlState, step: u64) -> ControlCommand {
     use ControlCommand as Command;
     let lists = state.agents().values().map(|agent| state.build_assignment_list(agent));
     let standbys = lists.flat_map(|list| list.assignments).filter(|row| row.is_standby);
