@@ -1,7 +1,7 @@
 //! Installs the C and Fortran clients, and runs programs that use them on a local cluster.
 //!
 //! The tests need CMake, pkg-config, gfortran, MPI, a C++ compiler and the Python client, so plain
-//! `cargo test` skips them.
+//! `cargo test` skips them. `FC` selects another Fortran compiler.
 
 #[path = "installed/fortran_arguments.rs"]
 mod fortran_arguments;
@@ -36,14 +36,14 @@ static BUILD_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
         cc "$1/c/examples/ring.c" -o programs/ring-c $(pkg-config --cflags --libs tuplelog)
         cc -DHAS_THREAD_LOCAL_DATA "$1/c/tests/programs/host.c" -o programs/thread-local-c -lm \
             $(pkg-config --cflags --libs tuplelog)
-        gfortran -c "$1/fortran/tests/strings.f90" $(pkg-config --cflags tuplelog-fortran)
-        gfortran -Ofast "$1/fortran/tests/values.f90" -o programs/values-fortran \
+        ${FC:-gfortran} -c "$1/fortran/tests/strings.f90" $(pkg-config --cflags tuplelog-fortran)
+        ${FC:-gfortran} -Ofast "$1/fortran/tests/values.f90" -o programs/values-fortran \
             $(pkg-config --cflags --libs tuplelog-fortran)
-        gfortran -ffree-line-length-none "$1/fortran/tests/properties.F90" \
+        ${FC:-gfortran} -ffree-line-length-none "$1/fortran/tests/properties.F90" \
             -o programs/properties-fortran $(pkg-config --cflags --libs tuplelog-fortran)
-        gfortran "$1/../examples/stencil/model.f90" "$1/../examples/stencil/stencil.f90" \
+        ${FC:-gfortran} "$1/../examples/stencil/model.f90" "$1/../examples/stencil/stencil.f90" \
             -o programs/stencil $(pkg-config --cflags --libs tuplelog-fortran)
-        gfortran "$1/fortran/examples/ring.f90" -o programs/ring-fortran \
+        ${FC:-gfortran} "$1/fortran/examples/ring.f90" -o programs/ring-fortran \
             $(pkg-config --cflags --libs tuplelog-fortran)"#;
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("bindings");
     let _ = fs::remove_dir_all(&directory);

@@ -7,6 +7,9 @@ subroutine BY_DESCRIPTOR(append)(tuple, descriptor)
   implicit none
   type(tuplelog_tuple), intent(inout) :: tuple
   type(gfortran_descriptor), intent(in) :: descriptor
+#ifdef PUTS_WITHOUT_COPY
+  if (.not. check_span(descriptor, RANK, "array")) return
+#endif
   call forward_append(RANKED(add), tuple, descriptor)
 end subroutine
 
@@ -20,6 +23,9 @@ subroutine BY_DESCRIPTOR(put)(process, key, descriptor, stat)
   type(tuplelog_tuple), intent(in), target :: key
   type(gfortran_descriptor), intent(in) :: descriptor
   integer, intent(out), optional :: stat
+#ifdef PUTS_WITHOUT_COPY
+  if (.not. check_span(descriptor, RANK, "array", stat)) return
+#endif
   call forward_put(RANKED(put), process, key, descriptor, stat)
 end subroutine
 

@@ -9,9 +9,12 @@
     subroutine BY_DESCRIPTOR(append)(tuple, array)
       import
       type(tuplelog_tuple), intent(inout) :: tuple
-      ELEMENT, intent(in), contiguous :: array(DIMENSIONS)
+      ELEMENT, PUT_INTENT :: array(DIMENSIONS)
     end subroutine
     module procedure RANKED(append_pointer)
+#ifdef PUTS_WITHOUT_COPY
+    module procedure RANKED(append_allocated)
+#endif
   end interface
 
   interface tuplelog_put
@@ -19,10 +22,13 @@
       import
       type(tuplelog_process), intent(inout) :: process
       type(tuplelog_tuple), intent(in), target :: key
-      ELEMENT, intent(in), contiguous :: array(DIMENSIONS)
+      ELEMENT, PUT_INTENT :: array(DIMENSIONS)
       integer, intent(out), optional :: stat
     end subroutine
     module procedure RANKED(put_pointer)
+#ifdef PUTS_WITHOUT_COPY
+    module procedure RANKED(put_allocated)
+#endif
   end interface
 
   ! An array that a call overwrites is not `contiguous`, because the caller would then copy an

@@ -36,37 +36,44 @@
   end function
 
   subroutine RANKED(append_pointer)(tuple, array)
-    class(*), intent(inout) :: tuple(..)
+    class(*), intent(inout), target :: tuple(..)
     ELEMENT, pointer :: array(DIMENSIONS), view(DIMENSIONS)
     ELEMENT, allocatable, target :: copy(DIMENSIONS)
-    select rank (tuple)
-    rank (0)
-      select type (tuple)
-      type is (tuplelog_tuple)
-        if (RANKED(view_pointer)(array, "array", copy, view)) call RANKED(add)(tuple, view)
-        return
-      end select
-    end select
-    call stop_with_error("tuple must be a scalar tuplelog_tuple")
+    type(tuplelog_tuple), pointer :: scalar
+    call cast_to_tuple(tuple, scalar)
+    if (RANKED(view_pointer)(array, "array", copy, view)) call RANKED(add)(scalar, view)
   end subroutine
 
   subroutine RANKED(put_pointer)(process, key, array, stat)
-    class(*), intent(inout) :: process(..)
+    class(*), intent(inout), target :: process(..)
     type(tuplelog_tuple), intent(in), target :: key
     ELEMENT, pointer :: array(DIMENSIONS), view(DIMENSIONS)
     integer, intent(out), optional :: stat
     ELEMENT, allocatable, target :: copy(DIMENSIONS)
-    select rank (process)
-    rank (0)
-      select type (process)
-      type is (tuplelog_process)
-        if (RANKED(view_pointer)(array, "array", copy, view, stat)) &
-          call RANKED(put)(process, key, view, stat)
-        return
-      end select
-    end select
-    call stop_with_error("process must be a scalar tuplelog_process")
+    type(tuplelog_process), pointer :: scalar
+    call cast_to_process(process, scalar)
+    if (RANKED(view_pointer)(array, "array", copy, view, stat)) call RANKED(put)(scalar, key, view, stat)
   end subroutine
+
+#ifdef PUTS_WITHOUT_COPY
+  subroutine RANKED(append_allocated)(tuple, array)
+    class(*), intent(inout), target :: tuple(..)
+    ELEMENT, allocatable, intent(in) :: array(DIMENSIONS)
+    type(tuplelog_tuple), pointer :: scalar
+    call cast_to_tuple(tuple, scalar)
+    call RANKED(add)(scalar, array)
+  end subroutine
+
+  subroutine RANKED(put_allocated)(process, key, array, stat)
+    class(*), intent(inout), target :: process(..)
+    type(tuplelog_tuple), intent(in), target :: key
+    ELEMENT, allocatable, intent(in) :: array(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    type(tuplelog_process), pointer :: scalar
+    call cast_to_process(process, scalar)
+    call RANKED(put)(scalar, key, array, stat)
+  end subroutine
+#endif
 
   subroutine ADD_POINTER(process, name, array, stat)
     type(tuplelog_process), intent(inout) :: process

@@ -5,6 +5,7 @@
 !> leaves `span` undefined in an array that `a = reshape(...)` has allocated, and copies it from there
 !> to pointers and `associate` names.
 module tuplelog_descriptors
+  use, intrinsic :: iso_c_binding, only: c_f_pointer, c_loc, c_ptr
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use tuplelog_calls, only: tuplelog_process
   use tuplelog_collectives, only: tuplelog_group
@@ -13,7 +14,7 @@ module tuplelog_descriptors
   use tuplelog_tuples, only: tuplelog_tuple
   implicit none
   private
-  public :: has_component_span, check_component_pointer, check_span
+  public :: has_component_span, check_component_pointer, check_span, cast_to_tuple, cast_to_process
   public :: forward_append, forward_put, forward_copy, forward_collective, forward_reduce
 
   !> The layout of gfortran 8 and later. Each dimension is a stride, a lower and an upper bound.
@@ -77,6 +78,32 @@ contains
       'component, which gfortran passes with the wrong stride; pass a pointer or a copy', stat)
   end function
 
+  !> Does the work of `select rank` and `select type`, of which gfortran has the first from version 10.
+  subroutine cast_to_tuple(argument, tuple)
+    class(*), intent(inout), target :: argument(..)
+    type(tuplelog_tuple), pointer, intent(out) :: tuple
+    type(tuplelog_tuple) :: mold
+    if (rank(argument) /= 0 .or. .not. same_type_as(argument, mold)) &
+      call stop_with_error("tuple must be a scalar tuplelog_tuple")
+    call c_f_pointer(get_address(argument), tuple)
+  end subroutine
+
+  !> Like `cast_to_tuple`.
+  subroutine cast_to_process(argument, process)
+    class(*), intent(inout), target :: argument(..)
+    type(tuplelog_process), pointer, intent(out) :: process
+    type(tuplelog_process) :: mold
+    if (rank(argument) /= 0 .or. .not. same_type_as(argument, mold)) &
+      call stop_with_error("process must be a scalar tuplelog_process")
+    call c_f_pointer(get_address(argument), process)
+  end subroutine
+
+  !> `c_loc` accepts no polymorphic argument.
+  type(c_ptr) function get_address(argument)
+    type(*), target :: argument(..)
+    get_address = c_loc(argument)
+  end function
+
   integer function convert_integer(value, name)
     class(*), intent(in) :: value
     character(*), intent(in) :: name
@@ -90,7 +117,7 @@ contains
   end function
 
   !> Calls `add_array`, whose second argument is the assumed-shape array that `descriptor` describes.
-  !> The caller has copied an array whose `span` matters.
+  !> The caller has copied or refused an array whose `span` matters.
   subroutine forward_append(add_array, tuple, descriptor)
     external :: add_array
     type(tuplelog_tuple), intent(inout) :: tuple

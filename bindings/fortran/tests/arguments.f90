@@ -1,7 +1,7 @@
 ! Arguments that gfortran passes in unusual ways, and calls that are refused. It runs the case that its
 ! argument names.
 module argument_cases
-  use, intrinsic :: iso_fortran_env, only: error_unit, int8, int32, int64, real32, real64
+  use, intrinsic :: iso_fortran_env, only: compiler_version, error_unit, int8, int32, int64, real32, real64
   use tuplelog
   implicit none
   type :: cell
@@ -63,7 +63,14 @@ contains
     call tuplelog_take(process, tuplelog_fields("heights"), copy)
     call expect_true(all(copy == cells%height), "put")
     call tuplelog_add(tuple, heights)
-    call tuplelog_add(tuple, heights(2:3))
+    call tuplelog_put(process, tuplelog_fields("edge"), heights(2:3), stat)
+    if (index(compiler_version(), "GCC version 8.") == 1) then
+      call expect_true(stat == tuplelog_status_invalid_argument, "a put of a section is refused")
+      call tuplelog_add(tuple, cells(2:3)%height)
+    else
+      call expect_put([2, 3], "put of a section")
+      call tuplelog_add(tuple, heights(2:3))
+    end if
     call tuplelog_add_variable(process, "heights", heights)
     call tuplelog_add_variable(process, "section", heights(2:3), stat)
     call expect_true(stat == tuplelog_status_invalid_argument, "a section is refused")

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Runs the Fortran tests with the oldest supported compiler, which micromamba installs from conda-forge
+# into the directory in the first argument.
+set -euo pipefail
+cd "$(dirname "$0")/../../.."
+prefix=$(realpath --canonicalize-missing "${1:-target/gfortran-8}")
+compiler=$prefix/bin/x86_64-conda-linux-gnu-gfortran
+[ -x "$compiler" ] || micromamba create --yes --quiet --prefix "$prefix" -c conda-forge gfortran_linux-64=8.5
+
+# The C library was linked against the glibc of this system, which is newer than that of conda-forge.
+export FC="$compiler --sysroot=/ -B/usr/bin -B/usr/lib/x86_64-linux-gnu"
+# The skipped test expects a defect of later compilers.
+cargo test --workspace --test installed -- --ignored fortran_ every_call_works \
+  --skip put_of_a_section_of_a_pointer_with_an_undefined_span
