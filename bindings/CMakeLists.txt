@@ -11,6 +11,7 @@ project(tuplelog VERSION ${version} LANGUAGES C)
 option(TUPLELOG_FORTRAN "Build the Fortran module, for the compiler in FC" ON)
 option(TUPLELOG_DEBUG "Use the dev profile of cargo, and check bounds in Fortran" OFF)
 set(TUPLELOG_TARGET_DIRECTORY ${workspace_directory}/target CACHE PATH "Where cargo builds")
+set(TUPLELOG_CARGO_TARGETS --package tuplelog-c --package tuplelog-cli CACHE STRING "What cargo builds")
 find_program(CARGO cargo REQUIRED)
 
 if(TUPLELOG_DEBUG)
@@ -24,7 +25,7 @@ else()
 endif()
 
 add_custom_target(tuplelog_cargo ALL
-  COMMAND ${CARGO} build --package tuplelog-c --package tuplelog-cli --profile ${cargo_profile}
+  COMMAND ${CARGO} build ${TUPLELOG_CARGO_TARGETS} --profile ${cargo_profile}
           --target-dir ${TUPLELOG_TARGET_DIRECTORY}
   WORKING_DIRECTORY ${workspace_directory}
   USES_TERMINAL VERBATIM)

@@ -39,12 +39,8 @@ pub fn run_command(command: &mut Command) -> Result<()> {
     Ok(())
 }
 
-pub fn run_cargo(arguments: &str) -> Result<()> {
-    run_command(&mut create_command("cargo", arguments))
-}
-
 /// Builds with the features of `cargo test --workspace`. Fewer packages or targets would select
 /// other features of the dependencies, and so compile them again.
-pub fn build_workspace() -> Result<()> {
-    run_cargo("build --workspace --all-targets")
+pub fn create_build_command() -> Command {
+    create_command("cargo", "build --workspace --all-targets")
 }

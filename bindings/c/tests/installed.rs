@@ -27,7 +27,8 @@ const BINDINGS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
 /// The directory that has the installation in `prefix`, and the programs in `programs`.
 static BUILD_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
     const SCRIPT: &str = r#"
-        cmake -S "$1" -B build -DTUPLELOG_DEBUG=ON -DTUPLELOG_TARGET_DIRECTORY="$PWD/../.."
+        cmake -S "$1" -B build -DTUPLELOG_DEBUG=ON -DTUPLELOG_TARGET_DIRECTORY="$PWD/../.." \
+            -DTUPLELOG_CARGO_TARGETS="--workspace;--all-targets"
         cmake --build build
         cmake --install build --prefix "$PWD/prefix"
         cmake -S "$1/c/tests/programs" -B programs -DCMAKE_PREFIX_PATH="$PWD/prefix"
@@ -50,6 +51,12 @@ static BUILD_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
     fs::create_dir_all(&directory).unwrap();
     let mut command = Command::new("sh");
     command.args(["-ec", SCRIPT, "sh", BINDINGS_DIRECTORY]).current_dir(&directory);
+    // The build script of ring watches these, so the nested Cargo would rebuild the whole workspace.
+    let is_set_by_cargo =
+        |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+    command
+        .env_clear()
+        .envs(env::vars_os().filter(|(name, _)| !is_set_by_cargo(&name.to_string_lossy())));
     Program::start(&mut command).expect_success();
     directory
 });

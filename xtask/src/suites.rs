@@ -1,0 +1,68 @@
+//! The stages of `cargo xtask test`. The reserved cores of the test stages add up to 32.
+
+use std::path::Path;
+
+use crate::command::{
+    create_build_command, create_command, get_target_directory, get_workspace_root,
+};
+use crate::python::Python;
+use crate::stages::Stage;
+
+pub fn define_lints(python: &Python) -> Stage {
+    let mut commands = vec![create_command("cargo", "fmt --all --check")];
+    let python_lints = ["ruff format --check", "ruff check", "mypy"];
+    commands.extend(python_lints.map(|arguments| python.create_module_command(arguments)));
+    // In a directory of its own, it does not wait for the lock of the build.
+    let mut clippy = create_command("cargo", "clippy --workspace --all-targets --target-dir");
+    clippy.arg(get_target_directory().join("clippy")).args(["--", "-D", "warnings"]);
+    commands.push(clippy);
+    Stage { name: "lints", core_count: 0, commands }
+}
+
+pub fn define_build() -> Stage {
+    Stage { name: "build", core_count: 0, commands: vec![create_build_command()] }
+}
+
+pub fn define_wheel(python: &Python) -> Stage {
+    Stage { name: "wheel", core_count: 0, commands: vec![python.create_wheel_command()] }
+}
+
+pub fn define_rust_tests() -> Stage {
+    let commands = ["nextest run --workspace", "test --workspace --doc"];
+    let commands = commands.map(|arguments| create_command("cargo", arguments)).into();
+    Stage { name: "rust", core_count: 32, commands }
+}
+
+/// Uses the `dev` profile, which is optimized and keeps the debug assertions.
+pub fn define_faults(name: &'static str, arguments: &[String]) -> Stage {
+    let mut command = create_command(get_target_directory().join("debug/tuplelog-faults"), "run");
+    command.args(arguments);
+    Stage { name, core_count: 4, commands: vec![command] }
+}
+
+pub fn define_python_tests(python: &Python) -> Stage {
+    let commands = ["mypy.stubtest tuplelog._native", "pytest --numprocesses 6 --durations 10"];
+    let commands = commands.map(|arguments| python.create_module_command(arguments)).into();
+    Stage { name: "python", core_count: 6, commands }
+}
+
+pub fn define_deployment_tests(python: &Python) -> Stage {
+    let commands = vec![python.create_module_command("pytest -rs deploy")];
+    Stage { name: "deployment", core_count: 8, commands }
+}
+
+pub fn define_binding_tests(python: &Python) -> Stage {
+    let command = python.create_command("cargo", "test --workspace --test installed -- --ignored");
+    Stage { name: "bindings", core_count: 6, commands: vec![command] }
+}
+
+pub fn define_audit(wheel: &Path) -> Stage {
+    let mut command = create_command(get_workspace_root().join("tools/audit/run.sh"), "");
+    command.arg(wheel).args(["--only", "short", "--seed", "1"]);
+    Stage { name: "audit", core_count: 4, commands: vec![command] }
+}
+
+pub fn define_known_issues(python: &Python) -> Stage {
+    let commands = vec![python.create_module_command("pytest -rsxX tools/known_issues")];
+    Stage { name: "known-issues", core_count: 0, commands }
+}
