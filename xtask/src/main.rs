@@ -24,7 +24,7 @@ enum Task {
     Python,
     /// Run only the tests of the Slurm script and the alert rules.
     Deployment,
-    /// Run only the tests of the installed C and Fortran clients.
+    /// Run only the tests of the installed C and Fortran clients, and of the examples.
     Bindings,
     /// Build the wheel, install it, and audit it under a short fault schedule.
     Audit,

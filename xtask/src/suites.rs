@@ -52,8 +52,15 @@ pub fn define_deployment_tests(python: &Python) -> Stage {
 }
 
 pub fn define_binding_tests(python: &Python) -> Stage {
-    let command = python.create_command("cargo", "test --workspace --test installed -- --ignored");
-    Stage { name: "bindings", core_count: 6, commands: vec![command] }
+    let installation =
+        python.create_command("cargo", "test --workspace --test installed -- --ignored");
+    // They use the Fortran client that the first command has installed.
+    let mut examples = python.create_module_command("pytest -rs examples --ignore examples/veros");
+    examples
+        .env("PKG_CONFIG_PATH", get_target_directory().join("tmp/bindings/prefix/lib/pkgconfig"));
+    let old_compiler = python
+        .create_command(get_workspace_root().join("bindings/fortran/tests/gfortran-8.sh"), "");
+    Stage { name: "bindings", core_count: 6, commands: vec![installation, examples, old_compiler] }
 }
 
 pub fn define_audit(wheel: &Path) -> Stage {

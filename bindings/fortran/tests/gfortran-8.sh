@@ -5,6 +5,10 @@ set -euo pipefail
 cd "$(dirname "$0")/../../.."
 prefix=$(realpath --canonicalize-missing "${1:-target/gfortran-8}")
 compiler=$prefix/bin/x86_64-conda-linux-gnu-gfortran
+if [ ! -x "$compiler" ] && ! hash micromamba 2>/dev/null; then
+  echo "skipped the tests with gfortran 8.5: micromamba is not installed" >&2
+  exit 0
+fi
 [ -x "$compiler" ] || micromamba create --yes --quiet --prefix "$prefix" -c conda-forge gfortran_linux-64=8.5
 
 # The C library was linked against the glibc of this system, which is newer than that of conda-forge.

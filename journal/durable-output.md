@@ -1,0 +1,54 @@
+# Output files that outlast a power loss
+
+The manual said: write under a random name, and rename. After a power loss, 20 of 30 such files were empty or missing, and the job
+exited with 0. A checkpoint had reached a holder or the servers while the files before it were still in the page cache, and no replay
+writes those again. The same holds for the files that a worker writes after its last call: once it is finished, nothing repeats them.
+
+There are two problems. Existing programs must become safe unchanged. And a rename by the program has faults that no sync removes: a replay
+sets `latest.nc` back to an older step, a fenced incarnation can do so after the job has ended, and a tuple can announce a file that is not durable.
+
+## Which file systems to sync
+
+| Option | Verdict |
+|---|---|
+| `fsync` the files that the program wrote | The client cannot know them. MPI ranks, NetCDF and child processes write without it, and `fanotify` needs root. |
+| `syncfs` of the working directory | It misses an absolute output path on another file system, which is the usual layout (`$HOME` and `$SCRATCH`). |
+| `syncfs` of every mount in `mountinfo` | It reports write errors, which `sync` does not. But it opens every mount point, so an idle, hung NFS mount blocks it, and it misses the mounts of a container that the worker starts. |
+| Skip the sync if `/proc/self/io` shows no write | A guess: that counts neither renames nor running children. |
+| `sync` | Chosen. It is complete by construction, across mount namespaces, and is one call. |
+
+The sync runs on a thread of its own, and the checkpoint leaves the process after it (R32), so the program does not pause. The shim syncs
+once more before it reports exit code 0. On a machine that was compiling in eight directories, six calls of `sync` a second apart took 2,177, 70, 8, 21,
+4 and 9 ms: the cost is the dirty data of others. A program that needs no sync declares that with `TUPLELOG_SYNC_OUTPUT=false`, as the load
+generator of the benchmarks and the `tuple` commands do.
+
+What remains outside: `sync` reports no write error of the output file system, and data that the program still buffers is not in the kernel.
+`publish` has neither limit. Not measured: thousands of workers on one machine, each with its own sync. One sync for each agent would bound that.
+
+## `publish`
+
+| Design | Fault |
+|---|---|
+| Check the fence, then rename | An incarnation that is paused between the two replaces a newer file. |
+| Rename, then log | A fenced incarnation renames. |
+| Log, then rename, and rename again in a replay | A replay makes no request, so a fenced one is never stopped, and it sets a reused path back. |
+| Log the **name of the staged file**, then rename that | Chosen. |
+
+A rename consumes its source. So whichever incarnation comes first publishes the logged file, and all others get `ENOENT`. That is exactly once,
+and fenced by the file system itself. The call is an ordinary `record`, so no shard changed. The staged file and both directories are synced before the call, because
+otherwise a power loss would leave a logged name without a file, which looks like a completed publication.
+
+The first interface was `publish(source, destination)`. It left the uniqueness of `source` and a rename across file systems to the program. With
+`create_staging_path` neither can go wrong. The staged file is in a hidden directory and not under a hidden name, because libraries choose
+formats by the file name, and `pathlib`'s `glob("*.nc")` matches hidden files.
+
+A replay could also supply every file that is missing. That recreates what an archiver has moved away, and with a reused path it would keep the oldest
+version. It does so only at the frontier call, where the file may really be unpublished, as on the local disk of a lost machine, and it uses `link`, which replaces nothing.
+
+## Tests
+
+`examples/test_power_loss.py` puts a whole cluster and its output on a loop device, and shuts that file system down without a writeback. On 0.6.0 it lost
+the files before a checkpoint, from step 0, and all 30 files that were written after `finish`.
+
+The fixture first mounted in the namespace of the machine, and a remount sometimes gave `EIO`. The likely cause is another test that had created a mount namespace meanwhile, which
+kept the dead superblock alive. It now has a namespace of its own.
