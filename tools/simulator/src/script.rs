@@ -215,7 +215,11 @@ impl Generator {
     fn add_messages(&mut self, first_indexes: &[usize]) {
         let is_sent_first = self.random.bool();
         for (Script { steps, .. }, &first_index) in self.scripts.iter_mut().zip(first_indexes) {
-            let index = self.random.usize(first_index..=steps.len());
+            let mut index = self.random.usize(first_index..=steps.len());
+            // The sender may still need the counter for the previous round.
+            while matches!(steps.get(index), Some(Step::Record | Step::PutCounter)) {
+                index += 1;
+            }
             let (send_index, receive_index) =
                 if is_sent_first { (first_index, index) } else { (index, steps.len()) };
             steps.insert(receive_index, Step::Local(LocalStep::Receive));

@@ -84,6 +84,7 @@ struct WorkerHistory {
     executions: Range<usize>,
     /// The streams that renew the lease: those that have opened, and not ended.
     open_executions: BTreeSet<usize>,
+    opened_stream_count: usize,
     silence: Silence,
     /// Its start, or the end of the last new call of any of its streams.
     progressed_at: Instant,
@@ -159,6 +160,7 @@ impl SupervisionHistory {
             phase,
             executions: executions.clone(),
             open_executions: BTreeSet::new(),
+opened_stream_count: 0,
             silence: self.machines[machine_index].agent_silence,
             progressed_at: self.sampled_at,
             has_waited_at_barrier: false,
@@ -209,6 +211,7 @@ impl SupervisionHistory {
         if let Some(worker) = self.workers.get_mut(&worker_id) {
             worker.phase = WorkerPhase::Open;
             worker.open_executions.insert(index);
+worker.opened_stream_count += 1;
         }
     }
 
@@ -349,6 +352,9 @@ impl SupervisionHistory {
         if self.is_job_stopping
             || self.failing_processes.contains(&assignment.process)
             || is_recent(self.job_stopping_at.max(worker.stoppable_at))
+            // A stream may lack its part of the peer checkpoint, and then the worker restarts.
+            || worker.executions.len() > 1 && worker.opened_stream_count < worker.executions.len()
+                && environment.scenario.peer_checkpoint_period.is_some()
             // The exit of an earlier worker has finished the process.
             || phase == WorkerPhase::Opening && self.finishing_processes.contains(&assignment.process)
         {
@@ -439,6 +445,7 @@ mod tests {
                 phase: WorkerPhase::Open,
                 executions: 0..1,
                 open_executions: BTreeSet::from([0]),
+opened_stream_count: 1,
                 silence: history.machines[0].agent_silence,
                 progressed_at: environment.now,
                 has_waited_at_barrier: false,
