@@ -48,7 +48,10 @@ fn check_replay_barrier(opened: &[(&Process, &Incarnation)], report: &mut Report
     for &(stream, incarnation) in opened {
         let earlier = stream.iterate_earlier_incarnations(incarnation.number);
         let first_new_index = earlier.map(|own| own.get_end_index(NEVER)).max().unwrap_or(0);
-        let new_call = incarnation.iterate_calls().find(|&(index, ..)| index >= first_new_index);
+        // A `finish` only marks the stream.
+        let new_call = incarnation.iterate_calls().find(|&(index, ..)| {
+            index >= first_new_index && stream.calls[&index].call != Call::Finish
+        });
         if let Some((index, _, return_ns)) = new_call.filter(|call| call.2 < barrier_ns) {
             let description = format!(
                 "incarnation {} of {:?} completed the new call {index} at {return_ns} ns, before \

@@ -91,7 +91,7 @@ fn is_write(message: &ClientMessage) -> bool {
         Request::Control(request) => matches!(
             **request,
             ControlRequest::Spawn { .. }
-                | ControlRequest::Finish { .. }
+                | ControlRequest::CommitParts { .. }
                 | ControlRequest::CommitCheckpoint { .. }
         ),
         request => matches!(

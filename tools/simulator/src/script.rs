@@ -181,6 +181,12 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
         let template = template![RESIDENT_TAG, RESIDENT_KEY, ANY, ANY];
         generator.add(0, Step::Take { template, count: RESIDENT_COUNT as u64 });
     }
+    // The last stream sends a message after its `finish`, which is not logged. A logged call depends on it.
+    for script in &mut generator.scripts {
+        if script.has_siblings() && script.stream_index == 0 && generator.random.bool() {
+            script.steps.extend([Step::Local(LocalStep::Receive), Step::Record]);
+        }
+    }
     generator.scripts.iter_mut().for_each(|script| script.steps.push(Step::Finish));
     generator.scripts
 }

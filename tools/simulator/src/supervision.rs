@@ -160,7 +160,7 @@ impl SupervisionHistory {
             phase,
             executions: executions.clone(),
             open_executions: BTreeSet::new(),
-opened_stream_count: 0,
+            opened_stream_count: 0,
             silence: self.machines[machine_index].agent_silence,
             progressed_at: self.sampled_at,
             has_waited_at_barrier: false,
@@ -211,7 +211,7 @@ opened_stream_count: 0,
         if let Some(worker) = self.workers.get_mut(&worker_id) {
             worker.phase = WorkerPhase::Open;
             worker.open_executions.insert(index);
-worker.opened_stream_count += 1;
+            worker.opened_stream_count += 1;
         }
     }
 
@@ -445,7 +445,7 @@ mod tests {
                 phase: WorkerPhase::Open,
                 executions: 0..1,
                 open_executions: BTreeSet::from([0]),
-opened_stream_count: 1,
+                opened_stream_count: 1,
                 silence: history.machines[0].agent_silence,
                 progressed_at: environment.now,
                 has_waited_at_barrier: false,

@@ -36,11 +36,7 @@ impl Job {
         let (program, mailbox) = (&mut execution.program, &mut execution.mailbox);
         let mut durability = None;
         match step {
-            LocalStep::Send => {
-                let hash = program.result_hash;
-                let receiver = if index + 1 == siblings.end { siblings.start } else { index + 1 };
-                self.deliver_message(environment, receiver, |own| own.hashes.push_back(hash));
-            }
+            LocalStep::Send => self.send_hash(environment, index),
             LocalStep::Receive if let Some(hash) = mailbox.hashes.pop_front() => {
                 program.absorb_message(hash)
             }
@@ -73,6 +69,15 @@ impl Job {
         let Some(durability) = durability else { return Ok(()) };
         environment.increment_count("part of a checkpoint saved");
         self.save_checkpoint(environment, index, durability)
+    }
+
+    /// Sends a message from the execution `index` to the next stream.
+    pub(super) fn send_hash(&mut self, environment: &mut Environment, index: usize) {
+        let execution = &self.executions[&index];
+        let (hash, siblings) =
+            (execution.program.result_hash, &self.workers[&execution.worker_id].executions);
+        let receiver = if index + 1 == siblings.end { siblings.start } else { index + 1 };
+        self.deliver_message(environment, receiver, |own| own.hashes.push_back(hash));
     }
 
     fn deliver_message(

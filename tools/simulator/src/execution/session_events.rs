@@ -178,6 +178,7 @@ impl Job {
                     execution.synced_call_count == execution.invoked_call_count,
                     "R32: process {process_index} finished before its output was synced"
                 );
+                self.send_hash(environment, index);
                 self.finish_execution(environment, index)?;
             }
             _ => {}
