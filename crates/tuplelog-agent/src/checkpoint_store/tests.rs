@@ -385,3 +385,35 @@ fn slow_download_gives_way_once_to_the_other_holder_and_is_repeated_if_that_fail
     assert!(store.context.actions.contains(&build_fetch(1)));
     assert!(report_download(&mut store, header, 5));
 }
+
+fn receive_part(store: &mut Store, counter: u64) -> bool {
+    let (now, mut header) = (store.context.now, build_copy(1, counter, 0).header);
+    header.label.previous_id = Some(build_id(counter - 1));
+    store.begin_reception(now, &header).then(|| store.end_reception(now, header, Some(0))).is_some()
+}
+
+fn list_counters(store: &Store) -> Vec<u64> {
+    store.list_headers().iter().map(|header| header.label.id.counter).collect()
+}
+
+#[test]
+fn holder_keeps_a_part_until_the_next_checkpoint_is_complete() {
+    let mut store = create_store();
+    assert!((1..=3).all(|counter| receive_part(&mut store, counter)));
+    assert_eq!(list_counters(&store), [2, 3]);
+    let query = CopyQuery { min_id: build_id(2), end_id: build_id(3), ..build_query() };
+    assert_eq!(store.find_copy(&query).unwrap().header.label.id, build_id(2));
+
+    let plan =
+        HolderPlan { processes: Vec::new(), obsolete_copies: vec![(ProcessId(1), build_id(3))] };
+    store.apply_plan(store.context.now, plan);
+
+    assert_eq!(list_counters(&store), [2]);
+}
+
+#[test]
+fn full_holder_refuses_a_part_instead_of_dropping_the_complete_one() {
+    let mut store = Store::new(Instant::now(), StoreConfig::new(150), build_holder(0));
+    assert!(receive_part(&mut store, 1) && !receive_part(&mut store, 2));
+    assert_eq!(list_counters(&store), [1]);
+}

@@ -1,14 +1,19 @@
 //! Drives a session with scripted responses and a simulated clock.
 
+mod barrier;
 mod calls;
 mod checkpoints;
 mod faults;
+mod finishes;
+mod parts;
 mod payloads;
 mod peer_checkpoints;
 mod quota;
+mod read_only;
 mod replay;
 mod rollback;
 mod scatter;
 mod script;
 mod standbys;
 mod supervision;
+mod worker;

@@ -23,13 +23,13 @@ use crate::script::{
 };
 
 /// A first incarnation, and what its shards have logged.
-struct Recording {
+pub struct Recording {
     script: Script,
     pages: BTreeMap<ShardId, Gathered>,
 }
 
 impl Recording {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { script: Script::open(), pages: BTreeMap::new() }
     }
 
@@ -41,7 +41,7 @@ impl Recording {
     }
 
     /// Runs a call that has one part. A take, read or `record` matches `bodies`.
-    fn run_call(&mut self, call: Call, bodies: Vec<MatchBody>) {
+    pub fn run_call(&mut self, call: Call, bodies: Vec<MatchBody>) {
         self.script.start_call(call);
         let part = self.script.take_request();
         self.log_row(&part);
@@ -54,7 +54,14 @@ impl Recording {
         self.script.take_output();
     }
 
-    fn get_page(&self, shard: ShardId) -> Gathered {
+    /// Starts a call that blocks on its shard.
+    pub fn start_unanswered_call(&mut self, call: Call) {
+        self.script.start_call(call);
+        let part = self.script.take_request();
+        self.log_row(&part);
+    }
+
+    pub fn get_page(&self, shard: ShardId) -> Gathered {
         self.pages.get(&shard).cloned().unwrap_or_default()
     }
 
@@ -66,11 +73,11 @@ impl Recording {
     }
 }
 
-fn put(number: i64) -> Call {
+pub fn put(number: i64) -> Call {
     Call::Put(vec![tuple!["cell", number]])
 }
 
-fn take() -> Call {
+pub fn take() -> Call {
     create_take(template!["cell", ANY], None)
 }
 

@@ -12,6 +12,7 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{
     CheckpointId, Incarnation, ProcessId, ShardId, SpaceId, StoreId, Term, TupleId,
 };
+use tuplelog_protocol::job::StreamPosition;
 use tuplelog_protocol::message::{
     ClientMessageBody, Refusal, Request, RequestId, Response, ServerMessage, ServerRequest,
 };
@@ -98,9 +99,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         checkpoint: None,
         last_call,
         is_barrier_closed: false,
-        stream: tuplelog_protocol::job::StreamPosition::single(tuplelog_protocol::ids::ProcessId(
-            1,
-        )),
+        stream: StreamPosition::single(PROCESS),
         complete_checkpoint: None,
         last_format_7_call: Some(tuplelog_protocol::ids::Sequence(0)),
     }

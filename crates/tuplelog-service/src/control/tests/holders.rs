@@ -12,7 +12,7 @@ type Plans = BTreeMap<ProcessId, (u64, Vec<AgentId>)>;
 
 const AGENT_COUNT: u64 = 100;
 
-fn build_report(agent: u64) -> CopyReport {
+pub(super) fn build_report(agent: u64) -> CopyReport {
     let sender = Holder { agent: AgentId(agent), address: ([127, 0, 0, 1], 1).into() };
     let (copies, local_processes, holders, failed_holders, problem, push_failure) =
         Default::default();
@@ -29,7 +29,7 @@ fn build_report(agent: u64) -> CopyReport {
     }
 }
 
-fn build_header(process: ProcessId, counter: u64) -> CopyHeader {
+pub(super) fn build_header(process: ProcessId, counter: u64) -> CopyHeader {
     let id = CheckpointId { incarnation: Incarnation(1), counter };
     let (last_call, part_counts, untrimmed_log) = Default::default();
     CopyHeader::compute(
@@ -67,7 +67,7 @@ impl Harness {
         (harness, plans)
     }
 
-    fn send_report(&mut self, report: CopyReport) -> Option<HolderPlan> {
+    pub(super) fn send_report(&mut self, report: CopyReport) -> Option<HolderPlan> {
         let Ok(Response::Control(response)) = self.call(ControlRequest::ReportCopies(report))
         else {
             return None;

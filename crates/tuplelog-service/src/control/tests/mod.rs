@@ -5,6 +5,7 @@ mod formations;
 mod health;
 mod holders;
 mod leases;
+mod parts;
 mod requests;
 mod scheduler;
 mod servers;

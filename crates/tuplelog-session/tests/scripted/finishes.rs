@@ -1,0 +1,153 @@
+//! What a `finish` and a checkpoint wait for: the last flush (R31) and the sync of the output (R32).
+
+use bytes::Bytes;
+use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::message::{BusyCause, Refusal, Response};
+use tuplelog_session::{Call, CallOutput, Durability, Error, Event, SessionOptions};
+
+use crate::payloads::accept_chunks;
+use crate::script::{Script, create_opened, create_options};
+use crate::worker::create_worker_options;
+
+fn save_checkpoint(script: &mut Script, data: impl Into<Bytes>, durability: Durability) {
+    script.session.start_checkpoint(script.now, data.into(), durability).unwrap();
+}
+
+/// Returns the length of the checkpoint.
+fn commit_flush(script: &mut Script) -> u64 {
+    accept_chunks(script);
+    let commit = script.take_request();
+    script.reply(&commit, Response::Done);
+    match *commit.get_control_request() {
+        ControlRequest::CommitCheckpoint { manifest, .. }
+        | ControlRequest::CommitDeferredCheckpoint { manifest, .. }
+        | ControlRequest::CommitFinalCheckpoint { manifest, .. } => manifest.length,
+        _ => panic!("{commit:?}"),
+    }
+}
+
+#[track_caller]
+fn assert_finishes(script: &mut Script) {
+    let finish = script.take_request();
+    assert!(matches!(finish.get_control_request(), ControlRequest::Finish { .. }), "{finish:?}");
+    script.reply(&finish, Response::Done);
+    assert_eq!(script.take_output(), CallOutput::Done);
+}
+
+fn open_with_sync(options: SessionOptions) -> Script {
+    Script::open_with(SessionOptions { syncs_output: true, ..options }, create_opened(1))
+}
+
+#[track_caller]
+fn answer_sync(script: &mut Script) {
+    assert!(script.take_events().contains(&Event::SyncOutput));
+    script.session.handle_output_sync(script.now, Ok(()));
+}
+
+#[test]
+fn worker_flushes_its_peer_checkpoint_before_its_finish_and_an_external_process_does_not() {
+    for is_worker in [true, false] {
+        let mut options = create_worker_options(0);
+        options.assignment.take_if(|_| !is_worker);
+        let mut script = Script::open_with(options, create_opened(1));
+        save_checkpoint(&mut script, "state", Durability::Eventual);
+        script.assert_no_request();
+        script.start_call(Call::Finish);
+        if is_worker {
+            assert_eq!(commit_flush(&mut script), 5);
+        }
+        assert_finishes(&mut script);
+    }
+}
+
+#[test]
+fn finish_drops_its_flush_only_if_no_room_can_come() {
+    let no_room = BusyCause::NoCheckpointRoom { length: 2, room_bytes: 1 };
+    for (cause, pressure, is_dropped) in [
+        (no_room, Pressure::Normal, true),
+        (BusyCause::Full, Pressure::Depleted, true),
+        (BusyCause::Full, Pressure::High, false),
+    ] {
+        let mut script = Script::open_with(create_worker_options(0), create_opened(1));
+        save_checkpoint(&mut script, vec![0; 1 << 20], Durability::Eventual);
+        script.start_call(Call::Finish);
+        let admission = script.take_request();
+        assert!(
+            matches!(admission.get_control_request(), ControlRequest::AdmitFlush(request) if request.is_optional)
+        );
+
+        script.pressure = pressure;
+        script.deliver(admission.id, Err(Refusal::Busy(cause)));
+
+        assert_eq!(script.session.poll_warning().is_some(), is_dropped);
+        match is_dropped {
+            true => assert_finishes(&mut script),
+            false => script.assert_no_request(),
+        }
+    }
+}
+
+#[test]
+fn checkpoint_leaves_the_process_only_after_the_sync_and_calls_continue() {
+    let mut script = open_with_sync(create_worker_options(0));
+    save_checkpoint(&mut script, "state", Durability::Eventual);
+    assert_eq!(script.session.poll_agent_request(), None);
+    script.start_call(crate::replay::put(1));
+    let put = script.take_request();
+    script.reply(&put, Response::Done);
+
+    answer_sync(&mut script);
+
+    assert!(script.session.poll_agent_request().is_some());
+}
+
+#[test]
+fn checkpoints_that_are_faster_than_syncs_are_each_covered_by_a_later_sync() {
+    let mut script = open_with_sync(create_options());
+    for length in 1..=3 {
+        save_checkpoint(&mut script, vec![0; length], Durability::Eventual);
+    }
+    script.assert_no_request();
+    answer_sync(&mut script);
+    assert_eq!(commit_flush(&mut script), 1);
+    script.assert_no_request();
+    answer_sync(&mut script);
+    assert_eq!(commit_flush(&mut script), 3);
+    assert!(!script.take_events().contains(&Event::SyncOutput));
+}
+
+#[test]
+fn finish_and_suspend_wait_for_a_sync_that_starts_after_them() {
+    for is_finish in [true, false] {
+        let mut script = open_with_sync(create_worker_options(0));
+        save_checkpoint(&mut script, "a", Durability::Eventual);
+        match is_finish {
+            true => script.start_call(Call::Finish),
+            false => save_checkpoint(&mut script, "ab", Durability::Final),
+        }
+        answer_sync(&mut script);
+        if is_finish {
+            assert_eq!(commit_flush(&mut script), 1);
+        }
+        script.assert_no_request();
+
+        answer_sync(&mut script);
+
+        if is_finish {
+            assert_finishes(&mut script);
+        } else {
+            assert_eq!(commit_flush(&mut script), 2);
+            assert!(matches!(script.take_failure(), Error::Suspended { .. }));
+        }
+    }
+}
+
+#[test]
+fn failed_sync_is_fatal() {
+    let mut script = open_with_sync(create_options());
+    script.start_call(Call::Finish);
+    script.session.handle_output_sync(script.now, Err("disk error".into()));
+    assert_eq!(script.take_failure(), Error::OutputSync("disk error".into()));
+    script.assert_no_request();
+}
