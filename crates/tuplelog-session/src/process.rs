@@ -563,7 +563,8 @@ impl Process {
         }
         self.checkpointer.advance(context)?;
         if let Stage::PreparingFinish(sync) = self.stage
-            && !context.is_barrier_closed
+            // The replay of another stream may continue only after this `finish`.
+            && (!context.is_barrier_closed || context.has_other_streams())
             && context.is_output_synced(sync)
             && self.checkpointer.poll_finish(context)
         {

@@ -161,7 +161,7 @@ impl Coordinator {
     /// Ignores a stream that has yet to learn of the last commit, which may have met its need.
     fn create_goal(&self, parts: &[PartSummary], due_deadline: Duration) -> Option<FlushGoal> {
         let is_current = |report: &&PartReport| {
-            report.parts.iter().all(|part| part.counter > self.durable_counter)
+            report.manifest.is_none_or(|manifest| manifest.mark.id.counter > self.durable_counter)
         };
         let urgency = self.reports.iter().filter(is_current).map(|report| report.urgency).max()?;
         let (deadline, blocked_bytes) = match urgency {

@@ -158,3 +158,17 @@ fn stream_count_of_a_spawn_is_part_of_its_hash() {
     });
     assert!(hashes[0] != hashes[1] && hashes[1] != hashes[2] && hashes[0] != hashes[2]);
 }
+
+#[test]
+fn one_of_several_streams_finishes_behind_the_barrier() {
+    let opened = Opened { is_barrier_closed: true, ..create_stream_opened(1, 1) };
+    let mut script = Script::open_with(create_worker_options(1), opened);
+    script.session.complete_restore(script.now).unwrap();
+    script.start_call(Call::Finish);
+    let requests = script.take_requests();
+    assert!(
+        requests
+            .iter()
+            .any(|sent| matches!(sent.get_control_request(), ControlRequest::Finish { .. }))
+    );
+}

@@ -42,7 +42,7 @@ impl ControlState {
                 worker.failures.record_progress(manifest.mark.sequence);
             }
         } else {
-            self.record_complete_checkpoint(id, manifests[0].mark.id)?;
+            self.record_complete_checkpoint(id, manifests[0].mark.id);
         }
         parts.for_each(|(stream, manifest)| self.replace_part(stream, manifest));
         if self.tables.workers.contains_key(&id) {
@@ -98,20 +98,27 @@ impl ControlState {
         self.tables.feed.publish_checkpoint(id, mark);
     }
 
-    /// Records that holders or servers have every part of `checkpoint` of the worker `id`. That is the
-    /// only progress of a worker with several streams.
-    pub(super) fn record_complete_checkpoint(
+    /// Records that holders have every part of `checkpoint` of the worker `id`, unless a stream has finished.
+    pub(super) fn complete_checkpoint(
         &mut self,
         id: ProcessId,
         checkpoint: CheckpointId,
     ) -> Result<(), Refusal> {
-        let durable_id = self
-            .check_incarnation(id, checkpoint.incarnation)?
-            .checkpoint
-            .map(|manifest| manifest.mark.id);
-        // After a stop of the job, no peer checkpoint of the stopped incarnation may be restored (R19).
-        if checkpoint >= self.tables.logs[&id].get_min_peer_checkpoint()
-            && let Some(worker) = self.tables.workers.get_mut(&id)
+        self.check_opener(id, checkpoint.incarnation)?;
+        if self
+            .list_streams(id)
+            .iter()
+            .all(|stream| self.tables.logs[stream].state != LogState::Marked)
+        {
+            self.record_complete_checkpoint(id, checkpoint);
+        }
+        Ok(())
+    }
+
+    /// A complete checkpoint is the only progress of a worker with several streams.
+    fn record_complete_checkpoint(&mut self, id: ProcessId, checkpoint: CheckpointId) {
+        let durable_id = self.tables.logs[&id].checkpoint.map(|manifest| manifest.mark.id);
+        if let Some(worker) = self.tables.workers.get_mut(&id)
             && worker.complete_checkpoint < Some(checkpoint)
         {
             // An incarnation that resumes from holders saves that state again, as its first checkpoint.
@@ -121,7 +128,15 @@ impl ControlState {
                 worker.failures.record_checkpoint(checkpoint);
             }
         }
-        Ok(())
+    }
+
+    /// Forgets a complete checkpoint of the worker `id` that a `finish` has not flushed, for lack of disk
+    /// space. A successor that restored it would flush it in that `finish`, behind a replay barrier that may
+    /// await a later call (R31).
+    pub(super) fn abandon_unflushed_checkpoint(&mut self, id: ProcessId) {
+        let durable_id = self.tables.logs[&id].checkpoint.map(|manifest| manifest.mark.id);
+        let complete_id = &mut self.get_worker_mut(id).complete_checkpoint;
+        *complete_id = durable_id.min(*complete_id);
     }
 
     /// Restarts the worker of `stream` from its durable checkpoint, because the other streams may have

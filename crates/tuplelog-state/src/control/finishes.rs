@@ -28,6 +28,7 @@ impl ControlState {
         // A `finish` is not logged, so a logged call of another stream may depend on it. It therefore
         // waits for no barrier, and the success of the worker is deferred instead.
         self.get_log_mut(id).state = LogState::Marked;
+        self.abandon_unflushed_checkpoint(worker);
         // It follows the frontier call (R9), whose reports may still be on their way.
         self.record_recovery(worker);
         self.record_verification(worker, &[id]);

@@ -159,7 +159,7 @@ impl ControlState {
                 self.commit_checkpoint(process, &manifests, kind)?;
             }
             Command::CompleteCheckpoint(worker, checkpoint) => {
-                self.record_complete_checkpoint(worker, checkpoint)?;
+                self.complete_checkpoint(worker, checkpoint)?;
             }
             Command::DiscardCheckpoint { process, incarnation, id } => {
                 self.discard_complete_checkpoint(process, incarnation, id)?;

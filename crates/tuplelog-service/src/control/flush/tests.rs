@@ -289,3 +289,34 @@ fn put_fails_only_without_room_and_if_its_process_pins_the_quota() {
         assert_eq!(admission.check_put_quota(MIB, pinned_bytes).is_err(), is_refused);
     }
 }
+
+#[test]
+fn flush_before_a_finish_is_told_whether_room_can_come() {
+    let refuse = |fixture: &mut Fixture, length| {
+        let request = FlushRequest {
+            process: ProcessId(9),
+            incarnation: Incarnation(1),
+            length,
+            part_count: 1,
+            stored_bytes: None,
+            growth_bytes: 0,
+            is_awaited: true,
+            blocked_bytes: None,
+            is_optional: true,
+            deadline: Duration::ZERO,
+        };
+        let origin = Origin { connection: ConnectionId(9), request: RequestId::default() };
+        fixture.admission.handle_request(origin, request, fixture.now);
+        let replies = std::iter::from_fn(|| fixture.admission.poll_reply(fixture.now));
+        replies.last().unwrap().1.unwrap_err()
+    };
+    let (may_fit, is_final) = (Refusal::Busy(BusyCause::Full), |refusal| {
+        matches!(refusal, Refusal::Busy(BusyCause::NoCheckpointRoom { .. }))
+    });
+    assert_eq!(refuse(&mut Fixture::new(0, 0), 50 * MIB), may_fit);
+    let mut fixture = Fixture::new(3, 60 * MIB);
+    assert!(is_final(refuse(&mut fixture, 70 * MIB)));
+    fixture.send_request(1, 30 * MIB, Some(0), 0);
+    assert_eq!(refuse(&mut fixture, 50 * MIB), may_fit);
+    assert!(is_final(refuse(&mut fixture, 70 * MIB)));
+}

@@ -281,3 +281,13 @@ fn streams_share_their_holders_which_keep_the_complete_checkpoint() {
     harness.open_verified_streams();
     assert_eq!(list_obsolete(&mut harness), [1, 3]);
 }
+
+#[test]
+fn checkpoint_that_a_finish_has_not_flushed_is_not_restored() {
+    let (mut harness, streams) = Harness::start_streams();
+    harness.complete_checkpoint(streams[0], create_id(1, 1));
+    harness.call(ControlRequest::Finish { process: streams[1], incarnation: FIRST }).unwrap();
+    harness.complete_checkpoint(streams[0], create_id(1, 2));
+    harness.crash_worker();
+    assert_eq!(harness.open_verified_streams()[0].complete_checkpoint, None);
+}
