@@ -12,10 +12,10 @@ from local_cluster import LocalCluster, SetupError, run_main, wait_until
 MODEL = """
     import os, sys, time, tuplelog
     with tuplelog.open() as process:
-        member = tuplelog.Group(f"member-{process.rank // 2}", process.rank % 2, 2)
+        member = tuplelog.Group("member", [process.rank & ~1, process.rank | 1])
         process.barrier(member)
         time.sleep(float(sys.argv[1]) if process.rank == 3 else 0)
-        operation = "max" if member.rank == 0 and "IS_CORRECTED" not in os.environ else "sum"
+        operation = "max" if process.rank % 2 == 0 and "IS_CORRECTED" not in os.environ else "sum"
         process.put(("total", process.rank, process.allreduce(1, operation, member)))
 """
 

@@ -32,7 +32,6 @@ SCRIPTS = [
     "batch_exceeds_free_space",
     "forked_pool_keeps_restart_file_open",
     "rebooted_majority_blocks",
-    "equal_ranks_form_arbitrary_groups",
     "mismatch_in_several_groups_not_resumable",
     "copies_of_different_ages",
     "killed_child_voids_replay",

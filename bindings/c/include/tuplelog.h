@@ -166,15 +166,17 @@ typedef struct {
   tuplelog_storage *storage;
 } tuplelog_matches;
 
-// The members of a collective. Each gives the same `name` and `size`, and its own `rank`. A null
-// group is that of the process in its job.
+// The members of a collective, as an ordered list that each of them gives. The rank of a member is its
+// index. A null group is that of the process in its job.
 typedef struct {
   // The name of the group.
   const char *name;
-  // The index of the caller, from 0.
-  int64_t rank;
+  // The ranks of the members in the job of the caller, or null.
+  const int64_t *job_ranks;
+  // The names of the members, if `job_ranks` is null.
+  const char *const *process_names;
   // The number of members.
-  int64_t size;
+  size_t size;
 } tuplelog_group;
 
 // What to open. A null string stands for its `TUPLELOG_*` environment variable.
@@ -353,6 +355,11 @@ tuplelog_status tuplelog_restart_path(tuplelog_process *process,
 tuplelog_status tuplelog_restore_file(tuplelog_process *process,
                                       const char *path,
                                       bool *is_restored);
+
+// Returns the index of the process in `group`, or -1 if it is no member or `group` is invalid. It makes
+// no call.
+int64_t tuplelog_get_group_rank(const tuplelog_process *process,
+                                const tuplelog_group *group);
 
 // Declares the type of the variable for the result of the next collective, and of an array also its
 // element type and shape. If that is a broadcast or a reduction with another result, all members abort

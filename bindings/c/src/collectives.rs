@@ -24,16 +24,52 @@ pub enum OperationCode {
     Or = 5,
 }
 
-/// The members of a collective. Each gives the same `name` and `size`, and its own `rank`. A null
-/// group is that of the process in its job.
+/// The members of a collective, as an ordered list that each of them gives. The rank of a member is its
+/// index. A null group is that of the process in its job.
 #[repr(C)]
 pub struct GroupView {
     /// The name of the group.
     pub name: *const c_char,
-    /// The index of the caller, from 0.
-    pub rank: i64,
+    /// The ranks of the members in the job of the caller, or null.
+    pub job_ranks: *const i64,
+    /// The names of the members, if `job_ranks` is null.
+    pub process_names: *const *const c_char,
     /// The number of members.
-    pub size: i64,
+    pub size: usize,
+}
+
+impl GroupView {
+    unsafe fn copy_group(&self) -> Result<Group> {
+        let Self { name, job_ranks, process_names, size } = *self;
+        let limit = tuplelog::limits::MAX_GROUP_SIZE as usize;
+        // SAFETY: the contract covers the name and the members of a group.
+        unsafe {
+            let name = borrow_text(name, "the name of the group")?;
+            if job_ranks.is_null() {
+                let names = borrow_slice(process_names, size, limit, "process_names")?.iter();
+                let names = names.map(|&name| borrow_text(name, "the name of a member"));
+                return Group::new(name, names.collect::<Result<Vec<_>>>()?);
+            }
+            let ranks = borrow_slice(job_ranks, size, limit, "job_ranks")?.iter();
+            let ranks = ranks.map(|&rank| convert_rank(rank, "a job rank"));
+            Group::new(name, ranks.collect::<Result<Vec<_>>>()?)
+        }
+    }
+}
+
+/// Returns the index of the process in `group`, or -1 if it is no member or `group` is invalid. It makes
+/// no call.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_get_group_rank(
+    process: Option<&Handle>,
+    group: Option<&GroupView>,
+) -> i64 {
+    let find_rank = |Handle { process, .. }: &Handle| match group {
+        // SAFETY: the contract is the same.
+        Some(group) => process.get_group_rank(&unsafe { group.copy_group() }.ok()?).ok(),
+        None => process.rank(),
+    };
+    process.and_then(find_rank).map_or(-1, i64::from)
 }
 
 fn convert_rank(number: i64, name: &str) -> Result<u32> {
@@ -51,11 +87,8 @@ unsafe fn run_collective(
     let layout = handle.as_mut().and_then(|handle| handle.result_layout.take());
     run_matching_call(handle, matches, |process| {
         let group = match group {
-            Some(&GroupView { name, rank, size }) => {
-                // SAFETY: the contract covers the name of a group.
-                let name = unsafe { borrow_text(name, "the name of the group") }?;
-                Group::new(name, convert_rank(rank, "rank")?, convert_rank(size, "size")?)?
-            }
+            // SAFETY: the contract is the same.
+            Some(group) => unsafe { group.copy_group() }?,
             None => process.default_group()?,
         };
         let group = layout.into_iter().fold(group, Group::with_result_layout);
@@ -107,7 +140,8 @@ pub unsafe extern "C" fn tuplelog_broadcast(
     unsafe {
         run_collective(process, group, matches, |process, group| {
             let root = convert_rank(root, "root")?;
-            let value = (group.rank() == root).then(|| value.copy_value()).transpose()?;
+            let value =
+                (process.get_group_rank(group)? == root).then(|| value.copy_value()).transpose()?;
             Ok(vec![process.broadcast(value, root, Some(group))?])
         })
     }
@@ -261,7 +295,7 @@ pub unsafe extern "C" fn tuplelog_scatter(
     unsafe {
         run_collective(process, group, matches, |process, group| {
             let root = convert_rank(root, "root")?;
-            let value_count = if group.rank() == root { value_count } else { 0 };
+            let value_count = if process.get_group_rank(group)? == root { value_count } else { 0 };
             Ok(vec![process.scatter(copy_values(values, value_count)?, root, Some(group))?])
         })
     }

@@ -121,8 +121,12 @@ impl TestCluster {
     }
 
     fn open_process(&self) -> Process {
+        self.open_named_process("rust")
+    }
+
+    fn open_named_process(&self, name: &str) -> Process {
         let options = OpenOptions::new().cluster(self.0.cluster_file()).deadline(TIMEOUT);
-        options.space("test").name("rust").open().unwrap()
+        options.space("test").name(name).open().unwrap()
     }
 
     /// Returns a command for `program` as rank 0 of 2, under the process name `name`.
@@ -389,7 +393,7 @@ fn group_of_every_language_completes_its_collectives_after_sigkill() {
         })
     };
     let (members, mut process) = (start_members(), cluster.open_process());
-    let group = Group::new("languages", 3, 4).unwrap();
+    let group = Group::new("languages", ["c", "fortran", "python", "rust"]).unwrap();
     let group = Some(&group);
     assert_eq!(process.broadcast(None, 0, group), Ok(create_grid().into()));
     assert_eq!(process.broadcast(None, 1, group), Ok(42.into()));
@@ -493,8 +497,9 @@ fn ensemble_member_resumes_after_one_of_its_mpi_ranks_is_killed() {
     let script =
         "exec mpiexec -n 1 ./member 800 50 : -n 1 sh -c 'echo $$ >pid; exec ./member 800 50'";
     command.args(["-c", script]).envs(OPEN_MPI_VARIABLES).current_dir(&directory);
-    let (mut member, mut process) = (Program::start(&mut command), cluster.open_process());
-    let group = Group::new("worker", 1, 2).unwrap();
+    let (mut member, mut process) =
+        (Program::start(&mut command), cluster.open_named_process("worker-1"));
+    let group = Group::new("worker", ["worker-0", "worker-1"]).unwrap();
     for (index, line) in output.lines().enumerate() {
         if index == 5 {
             let mut kill = Command::new("sh");

@@ -33,7 +33,7 @@ module tuplelog
 
   public :: tuplelog_group, tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce
   public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter, tuplelog_alltoall
-  public :: tuplelog_reduce, tuplelog_minloc, tuplelog_maxloc
+  public :: tuplelog_reduce, tuplelog_minloc, tuplelog_maxloc, tuplelog_get_group_rank
   public :: tuplelog_operation_sum, tuplelog_operation_product, tuplelog_operation_min
   public :: tuplelog_operation_max, tuplelog_operation_and, tuplelog_operation_or
 

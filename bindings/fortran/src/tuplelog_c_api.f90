@@ -90,8 +90,9 @@ module tuplelog_c_api
 
   type, bind(c) :: c_group
     type(c_ptr) :: name = c_null_ptr
-    integer(c_int64_t) :: rank = 0
-    integer(c_int64_t) :: size = 0
+    type(c_ptr) :: job_ranks = c_null_ptr
+    type(c_ptr) :: process_names = c_null_ptr
+    integer(c_size_t) :: size = 0
   end type
 
   abstract interface
@@ -138,6 +139,11 @@ module tuplelog_c_api
   procedure(c_group_query), bind(c, name="tuplelog_stream_count") :: c_stream_count
 
   interface
+    integer(c_int64_t) function c_get_group_rank(process, group) bind(c, name="tuplelog_get_group_rank")
+      import
+      type(c_ptr), value :: process, group
+    end function
+
     integer(c_int) function c_open(options, process) bind(c, name="tuplelog_open")
       import
       type(c_options), intent(in) :: options

@@ -5,20 +5,15 @@ module tuplelog_collectives
   use tuplelog_c_api
   use tuplelog_calls
   use tuplelog_errors
+  use tuplelog_groups
   use tuplelog_tuples
   implicit none
   private
+  public :: tuplelog_group, tuplelog_get_group_rank
   public :: tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce
   public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter
   public :: tuplelog_reduce, tuplelog_minloc, tuplelog_maxloc, tuplelog_alltoall
   public :: broadcast_field, allreduce_field, reduce_field, expect_result
-
-  !> Each member gives the same `name` and `size`, and its own `rank`, from 0.
-  type, public :: tuplelog_group
-    ! A name that does not fit is refused for its length, instead of being truncated to a valid one.
-    character(256) :: name
-    integer :: rank, size
-  end type
 
   !> Replaces a value or an array with that of rank `root`.
   interface tuplelog_broadcast
@@ -34,11 +29,6 @@ module tuplelog_collectives
   interface tuplelog_reduce
     module procedure reduce_value
   end interface
-
-  type :: group_storage
-    type(c_string) :: name
-    type(c_group) :: view
-  end type
 
 contains
 
@@ -60,7 +50,7 @@ contains
     type(tuplelog_tuple), target :: tuple
     type(c_field) :: field
     type(c_matches) :: matches
-    if (get_rank(process, group) == root) field = view_value(value, tuple)
+    if (tuplelog_get_group_rank(process, group) == root) field = view_value(value, tuple)
     call expect_result(process, describe_variable(value))
     call broadcast_field(process, field, [root], matches, group, stat)
     call receive_value(process, matches, value, stat)
@@ -277,21 +267,4 @@ contains
     call copy_only_value(matches, value, stat)
     call close_after_failed_copy(process, tuplelog_status_collective, stat)
   end subroutine
-
-  integer function get_rank(process, group)
-    type(tuplelog_process), intent(in) :: process
-    type(tuplelog_group), intent(in), optional :: group
-    get_rank = tuplelog_rank(process)
-    if (present(group)) get_rank = group%rank
-  end function
-
-  !> Returns null without `group`, and otherwise its form in C, which `storage` holds.
-  type(c_ptr) function convert_group(group, storage)
-    type(tuplelog_group), intent(in), optional :: group
-    type(group_storage), intent(out), target :: storage
-    convert_group = c_null_ptr
-    if (.not. present(group)) return
-    storage%view = c_group(convert_string(group%name, storage%name), group%rank, group%size)
-    convert_group = c_loc(storage%view)
-  end function
 end module

@@ -15,6 +15,12 @@ module argument_cases
 
 contains
 
+  type(tuplelog_group) function create_single_group() result(group)
+    character(64) :: name
+    call get_environment_variable("TUPLELOG_PROCESS", name)
+    group = tuplelog_group("self", [name])
+  end function
+
   subroutine expect_true(condition, description)
     logical, intent(in) :: condition
     character(*), intent(in) :: description
@@ -197,7 +203,7 @@ contains
     call tuplelog_put(process, tuplelog_fields("depths"), holder%view, stats(1))
     call tuplelog_add_variable(process, "depths", holder%view, stats(2))
     call tuplelog_copy_array(tuple, 1, holder%view, stats(3))
-    call tuplelog_broadcast(process, holder%view, 0, tuplelog_group("self", 0, 1), stats(4))
+    call tuplelog_broadcast(process, holder%view, 0, create_single_group(), stats(4))
     call expect_true(all(stats == tuplelog_status_invalid_argument), "the pointer is refused")
     call expect_true(all(depths == 1), "the array is unchanged")
   end subroutine
@@ -310,7 +316,7 @@ contains
     call tuplelog_add(tuple, field(first:last, first:last))
     call tuplelog_copy_array(tuple, 1, ice)
     call tuplelog_allreduce(process, field(first:last, :), tuplelog_operation_sum, &
-                            tuplelog_group("self", 0, 1))
+                            create_single_group())
     call tuplelog_add_allocatable(process, "ice", ice)
     call tuplelog_add_variable(process, "section", field(first:last, :0))
     call tuplelog_add_variable(process, "view", view)
@@ -349,7 +355,7 @@ contains
     call tuplelog_checkpoint(process, spread(0_int8, 1, 8), stat=stats(4))
     call expect_true(all(stats(:4) == tuplelog_status_invalid_argument), "the statuses")
     call tuplelog_scatter(process, tuplelog_fields(2_int64**40), number, 0, &
-                          tuplelog_group("self", 0, 1), stats(5))
+                          create_single_group(), stats(5))
     call tuplelog_finish(process, stats(6))
     call expect_true(stats(5) == tuplelog_status_collective .and. stats(6) /= 0, "a collective")
   end subroutine

@@ -13,7 +13,7 @@ program group_member
   call tuplelog_open(process)
   select case (case_name)
   case ("collectives")
-    call run_collectives(tuplelog_group("languages", 1, 4))
+    call run_collectives(tuplelog_group("languages", [character(8) :: "c", "fortran", "python", "rust"]))
   case ("variables")
     call check_and_store_variables()
   case ("suspend")
@@ -48,6 +48,7 @@ contains
     real(real64) :: parts(3)
     logical :: flags(2)
     integer :: number, rank
+    if (tuplelog_get_group_rank(process, group) /= 1) error stop "the rank differs"
     grid = 0
     call tuplelog_broadcast(process, grid, 0, group)
     if (any(grid /= expected_grid)) error stop "broadcast differs"
@@ -68,7 +69,7 @@ contains
     call tuplelog_allreduce(process, parts(::2), tuplelog_operation_sum, group)
     if (any(parts /= [4, 7, 2])) error stop "allreduce of a strided section differs"
     flags = [.true., .false.]
-    call tuplelog_allreduce(process, flags, tuplelog_operation_or, tuplelog_group("self", 0, 1))
+    call tuplelog_allreduce(process, flags, tuplelog_operation_or, tuplelog_group("self", ["fortran"]))
     if (.not. flags(1) .or. flags(2)) error stop "allreduce of logicals differs"
     call tuplelog_barrier(process, group)
     values = tuplelog_fields(1, 11, 21, 31)
@@ -84,7 +85,7 @@ contains
     call tuplelog_maxloc(process, number, rank, group)
     if (number /= 13 .or. rank /= 3) error stop "maxloc differs"
 
-    call tuplelog_broadcast(process, grid, 0, tuplelog_group("pair", 1, 2), stat)
+    call tuplelog_broadcast(process, grid, 0, tuplelog_group("pair", ["python ", "fortran"]), stat)
     if (stat /= tuplelog_status_collective) error stop "an array of another type is accepted"
     call tuplelog_finish(process, stat)
     if (stat == tuplelog_status_ok) error stop "finish freed a value that the program never got"

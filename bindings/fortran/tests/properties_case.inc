@@ -13,7 +13,7 @@ block
   call expect_true(EQUAL(copy, part), "take")
   if (tuplelog_rank(process) == 1) local(SECTION) = reshape(cshift(pack(part, .true.), 1), shape(part))
   call tuplelog_broadcast(process, local(SECTION), 0)
-  call tuplelog_allreduce(process, local(SECTION), OPERATION, tuplelog_group("self", 0, 1))
+  call tuplelog_allreduce(process, local(SECTION), OPERATION, tuplelog_group("self", [tuplelog_rank(process)]))
   call expect_true(EQUAL(local, saved), "collective")
 
   call tuplelog_add_variable(process, "saved", saved)

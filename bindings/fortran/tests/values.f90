@@ -55,6 +55,12 @@ program values
 
 contains
 
+  type(tuplelog_group) function create_single_group() result(group)
+    character(64) :: name
+    call get_environment_variable("TUPLELOG_PROCESS", name)
+    group = tuplelog_group("self", [name])
+  end function
+
   subroutine save_state()
     character(8) :: name
     integer :: i
@@ -118,7 +124,7 @@ contains
     bits = 1
     total = transfer(bits, total)
     call tuplelog_allreduce(process, total, tuplelog_operation_sum, &
-                            tuplelog_group("pair", tuplelog_rank(process), 2))
+                            tuplelog_group("pair", [0, 1]))
     if (transfer(total, bits) /= 2) error stop "the sum of subnormals is wrong"
   end subroutine
 
@@ -126,7 +132,7 @@ contains
   subroutine overwrite_assumed_shape(cells)
     real(real64), intent(inout) :: cells(:, :)
     type(tuplelog_group) :: group
-    group = tuplelog_group("self", 0, 1)
+    group = create_single_group()
     call tuplelog_allreduce(process, cells, tuplelog_operation_sum, group)
     call tuplelog_reduce(process, cells, tuplelog_operation_sum, 0, group)
     call tuplelog_broadcast(process, cells, 0, group)

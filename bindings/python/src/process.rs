@@ -201,6 +201,10 @@ impl Process {
         self.begin_call(py)?.run(py, call, |value| convert_value(py, &value))
     }
 
+    fn find_rank(&self, py: Python<'_>, group: &tuplelog::Group) -> PyResult<u32> {
+        self.lock_process(py)?.get_group_rank(group).map_err(|error| convert_error(py, &error))
+    }
+
     fn resolve_group(&self, py: Python<'_>, group: Option<&Group>) -> PyResult<tuplelog::Group> {
         match group {
             Some(Group(group)) => Ok(group.clone()),
@@ -368,6 +372,11 @@ impl Process {
         self.run_batch(py, tuplelog::Process::wait_exchange)
     }
 
+    /// Return the index of this process in `group`. It makes no call.
+    fn get_group_rank(&self, py: Python<'_>, group: &Group) -> PyResult<u32> {
+        self.find_rank(py, &group.0)
+    }
+
     /// Return once every member of `group` has called it. None is the group in the job.
     #[pyo3(signature = (group=None))]
     fn barrier(&self, py: Python<'_>, group: Option<&Group>) -> PyResult<()> {
@@ -385,7 +394,8 @@ impl Process {
     ) -> PyResult<Object<'py>> {
         let py = value.py();
         let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
-        let value = (group.rank() == root).then(|| extract_value(value)).transpose()?;
+        let value =
+            (self.find_rank(py, &group)? == root).then(|| extract_value(value)).transpose()?;
         self.run_value_call(py, |process| process.broadcast(value, root, Some(&group)))
     }
 
@@ -494,8 +504,11 @@ impl Process {
     ) -> PyResult<Object<'py>> {
         let py = values.py();
         let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
-        let values =
-            if group.rank() == root { extract_each(values, extract_value)? } else { Vec::new() };
+        let values = if self.find_rank(py, &group)? == root {
+            extract_each(values, extract_value)?
+        } else {
+            Vec::new()
+        };
         self.run_value_call(py, |process| process.scatter(values, root, Some(&group)))
     }
 

@@ -80,7 +80,7 @@ def compute_results(array: Any) -> list[bytes]:
 
 def send_array(process: Process, rank: int, array: Any) -> list[Any]:
     """Return `array` as each call returns it. The other rank of the pair must call this too."""
-    pair = Group("pair", rank, 2)
+    pair = Group("pair", ["worker", "peer"])
     process.put(("array", rank, array))
     gathered = process.gather(array, 0, pair) or [array, array]
     operation: Any = "or" if array.dtype.kind == "b" else "sum"
@@ -89,7 +89,7 @@ def send_array(process: Process, rank: int, array: Any) -> list[Any]:
         process.broadcast(array, 1, pair),
         *gathered,
         process.allgather(array, pair)[1],
-        process.allreduce(array, operation, Group("single", 0, 1)),
+        process.allreduce(array, operation, Group("single", [process.name])),
     ]
 
 

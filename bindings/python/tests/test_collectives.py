@@ -31,7 +31,7 @@ def run_step(process, step):
     for value in values:
         total += value
     yield process.allreduce(values[rank]) == total
-    pair = tuplelog.Group(f"pair-{rank // 2}", rank % 2, 2)
+    pair = tuplelog.Group("pair", [rank & ~1, rank | 1])
     yield process.allreduce(rank + step, "max", pair) == (rank | 1) + step
     yield (process.broadcast(numpy.full(5000, values[rank]), root) == values[root]).all()
     yield process.gather(values[rank], root) == (values if rank == root else None)
@@ -58,7 +58,8 @@ RESUMED_WORKER = """
 import os, numpy, tuplelog
 
 with tuplelog.open() as process:
-    group, cells = tuplelog.Group("ocean", process.rank, {}), numpy.ones(3)
+    group = tuplelog.Group("ocean", [f"worker-{{rank}}" for rank in range({})])
+    cells = numpy.ones(3)
     for step in range(3):
         is_wrong = (step, process.rank) == ({}, 2)
         cells = process.{} if is_wrong else process.allreduce(cells, "sum", group)
@@ -69,10 +70,14 @@ with tuplelog.open() as process:
 """
 
 
+def create_group(size: int) -> Group:
+    return Group("test", [f"member-{rank}" for rank in range(size)])
+
+
 def run_group(open_process: Opener, size: int, program: Callable[[Process, Group], None]) -> None:
     def run_member(rank: int) -> None:
         with contextlib.closing(open_process(f"member-{rank}")) as process:
-            program(process, Group("test", rank, size))
+            program(process, create_group(size))
 
     with ThreadPoolExecutor(size) as executor:
         list(executor.map(run_member, range(size)))
@@ -92,7 +97,7 @@ def test_job_gets_no_message_of_a_cancelled_job(job_cluster: Path, space: str) -
         import sys, tuplelog
         with tuplelog.open() as process:
             operand = int(sys.argv[1])
-            group = tuplelog.Group("ocean", process.rank, 4)
+            group = tuplelog.Group("ocean", range(4))
             process.barrier(group)
             if (operand, process.rank) == (100, 3):
                 process.put(("stopped",))
@@ -113,15 +118,14 @@ def test_job_gets_no_message_of_a_cancelled_job(job_cluster: Path, space: str) -
 
 
 @pytest.mark.parametrize("completed_count", [0, 1])
-@pytest.mark.parametrize("name", ["ocean", "/ocean"])
 def test_launch_without_a_job_gets_no_message_of_a_killed_launch(
-    cluster: Path, space: str, name: str, completed_count: int
+    cluster: Path, space: str, completed_count: int
 ) -> None:
     program = """if True:
         import signal, sys, tuplelog
-        cluster, space, name, launch, rank, operand, call_count = sys.argv[1:]
+        cluster, space, launch, rank, operand, call_count = sys.argv[1:]
         with tuplelog.open(cluster, space, f"{launch}-{rank}") as process:
-            group = tuplelog.Group(name, int(rank), 4)
+            group = tuplelog.Group("ocean", [f"{launch}-{rank}" for rank in range(4)])
             for step in range(int(call_count)):
                 print(process.allreduce(int(operand) + step, "sum", group))
             if launch == "first":
@@ -130,7 +134,7 @@ def test_launch_without_a_job_gets_no_message_of_a_killed_launch(
     """
 
     def start_member(*arguments: object) -> subprocess.Popen[str]:
-        command = [sys.executable, "-c", program, cluster, space, name, *arguments]
+        command = [sys.executable, "-c", program, cluster, space, *arguments]
         return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True)
 
     with contextlib.ExitStack() as stack:
@@ -152,17 +156,17 @@ def test_launch_without_a_job_gets_no_message_of_a_killed_launch(
     assert outputs == [["4", "8", "12"]] * 4
 
 
-def test_group_with_a_leading_slash_includes_processes_outside_the_job(
+def test_group_includes_processes_outside_the_job(
     job_cluster: Path, space: str
 ) -> None:
     program = """if True:
         import tuplelog
         with tuplelog.open() as process:
-            process.broadcast("value", 0, tuplelog.Group("/coupler", 0, 2))
+            process.broadcast("value", 0, tuplelog.Group("coupler", [0, "observer"]))
     """
     run_job(job_cluster, space, "--detach", "--", sys.executable, "-c", program)
     with tuplelog.open(job_cluster, space, "observer") as observer:
-        assert observer.broadcast(None, 0, Group("/coupler", 1, 2)) == "value"
+        assert observer.broadcast(None, 0, Group("coupler", ["worker-0", "observer"])) == "value"
 
 
 @pytest.mark.parametrize(
@@ -174,9 +178,9 @@ def test_group_with_a_leading_slash_includes_processes_outside_the_job(
         (1, "broadcast(cells, 2, group)"),
         (1, "gather(cells, 0, group)"),
         (0, "scatter([cells] * 3, 2, group)"),
-        (0, "allreduce(cells, 'sum', tuplelog.Group('ocean', 2, 4))"),
-        (0, "allreduce(cells, 'sum', tuplelog.Group('ocean', 1, 3))"),
-        (1, "allreduce(cells, 'sum', tuplelog.Group('ocean', 2, 200))"),
+        (0, "allreduce(cells, 'sum', tuplelog.Group('ocean', [0, 1, 2, 'absent']))"),
+        (0, "allreduce(cells, 'sum', tuplelog.Group('ocean', [0, 2, 1]))"),
+        (1, "allreduce(cells, 'sum', tuplelog.Group('ocean', [1, 2]))"),
     ],
 )
 def test_job_with_a_mismatched_collective_resumes_with_a_corrected_program(
@@ -232,7 +236,7 @@ def test_every_pair_of_different_calls_is_aborted_and_then_corrected(
     ]
 
     def run_member(rank: int) -> None:
-        group = Group("test", rank, size)
+        group = create_group(size)
         process = open_process(f"member-{rank}")
         for index, pair in enumerate(itertools.combinations(calls, 2)):
             with (
@@ -256,14 +260,15 @@ def test_no_member_reports_a_mismatch_before_a_crashed_one_has_aborted(
 ) -> None:
     program = f"""if True:
         import sys, tuplelog
-        process, group = tuplelog.open(*sys.argv[1:], "member-1"), tuplelog.Group("test", 1, {size})
+        process = tuplelog.open(*sys.argv[1:], "member-1")
+        group = tuplelog.Group("test", [f"member-{{rank}}" for rank in range({size})])
         process.barrier(group)
         process.gather(1, 0, group)
     """
     has_crashed = threading.Event()
 
     def run_member(rank: int) -> None:
-        group = Group("test", rank, size)
+        group = create_group(size)
         with contextlib.closing(open_process(f"member-{rank}")) as process:
             process.barrier(group)
             assert has_crashed.wait(60)
@@ -291,19 +296,19 @@ def test_no_member_reports_a_mismatch_before_a_crashed_one_has_aborted(
 
 def test_correction_may_move_or_remove_an_aborted_collective(open_process: Opener) -> None:
     def call_extra_barrier(process: Process, group: Group) -> None:
-        if group.rank == 1:
+        if process.get_group_rank(group) == 1:
             process.put(("term", 1))
         with pytest.raises(tuplelog.CollectiveError, match="aborted"):
-            process.allreduce(1, "sum", group) if group.rank == 1 else process.barrier(group)
+            process.allreduce(1, "sum", group) if process.get_group_rank(group) == 1 else process.barrier(group)
 
     def call_different_roots(process: Process, group: Group) -> None:
-        process.put(("term", group.rank))
+        process.put(("term", process.get_group_rank(group)))
         assert process.allreduce(1, "sum", group) == 2
         with pytest.raises(tuplelog.CollectiveError, match="aborted"):
-            process.gather(1, group.rank, group)
+            process.gather(1, process.get_group_rank(group), group)
 
     def finish_without_gather(process: Process, group: Group) -> None:
-        process.put(("term", group.rank))
+        process.put(("term", process.get_group_rank(group)))
         assert process.allreduce(1, "sum", group) == 2
         process.finish()
 
@@ -327,11 +332,11 @@ def test_overflow_outside_a_job_is_attempted_again_by_the_next_open(open_process
 
 def test_operands_of_different_types_and_orders_are_combined(open_process: Opener) -> None:
     def reduce_operands(process: Process, group: Group) -> None:
-        cells = [0.25, 0.5][: group.rank]
+        cells = [0.25, 0.5][: process.get_group_rank(group)]
         assert process.allreduce(sum(cells), "sum", group) == 1.0
         grid = numpy.arange(12_000, dtype="f4").reshape(3, 4000)
         operands: list[Any] = [0, grid, numpy.asfortranarray(grid)]
-        total = process.allreduce(operands[group.rank], "sum", group)
+        total = process.allreduce(operands[process.get_group_rank(group)], "sum", group)
         assert (total.dtype, total.tolist()) == (grid.dtype, (2 * grid).tolist())
 
     run_group(open_process, 3, reduce_operands)
@@ -339,7 +344,7 @@ def test_operands_of_different_types_and_orders_are_combined(open_process: Opene
 
 def test_alltoall_reduce_and_located_extrema(open_process: Opener) -> None:
     def run_collectives(process: Process, group: Group) -> None:
-        rank = group.rank
+        rank = process.get_group_rank(group)
         received = process.alltoall([10 * rank + recipient for recipient in range(3)], group)
         assert received == [rank, 10 + rank, 20 + rank]
         assert process.reduce(rank + 1, "product", 1, group) == (6 if rank == 1 else None)
@@ -370,7 +375,7 @@ def test_sequence_does_not_tell_whether_an_exchange_has_completed(
 def test_allreduce_through_a_leader_keeps_dtype_and_order(open_process: Opener) -> None:
     def reduce_array(process: Process, group: Group) -> None:
         array = numpy.arange(6, dtype="i2").reshape(2, 3).T
-        total = process.allreduce(array * group.rank, "sum", group)
+        total = process.allreduce(array * process.get_group_rank(group), "sum", group)
         assert (total.dtype, total.flags.f_contiguous) == (array.dtype, True)
         assert total.tolist() == (array * 153).tolist()
 
@@ -382,7 +387,7 @@ def test_mismatched_shapes_fail_every_handle(open_process: Opener) -> None:
         with pytest.raises(
             tuplelog.CollectiveError, match=r"rank 1 called allreduce\(Float64 \[1\]"
         ):
-            process.allreduce(numpy.zeros(group.rank), "sum", group)
+            process.allreduce(numpy.zeros(process.get_group_rank(group)), "sum", group)
         with pytest.raises(tuplelog.CollectiveError):
             process.checkpoint(b"")
 
@@ -390,10 +395,14 @@ def test_mismatched_shapes_fail_every_handle(open_process: Opener) -> None:
 
 
 def test_invalid_arguments_make_no_call(process: Process) -> None:
-    group = Group("test", 0, 20)
+    group = Group("test", ["worker", *map(str, range(19))])
     calls: dict[str, Callable[[], object]] = {
         "no default group": process.barrier,
-        "rank must be less than size": lambda: Group("test", 2, 2),
+        "must have 1 to": lambda: Group("test", []),
+        "a job rank is -1": lambda: Group("test", [-1]),
+        "no job ranks": lambda: process.barrier(Group("test", [0])),
+        "does not list process": lambda: process.barrier(Group("test", ["other"])),
+        "twice": lambda: process.barrier(Group("test", ["worker", "worker"])),
         "root is 20": lambda: process.gather(1, 20, group),
         "root is -1": lambda: process.broadcast(1, -1, group),
         "undefined for bool": lambda: process.allreduce(True, "sum", group),
@@ -404,13 +413,16 @@ def test_invalid_arguments_make_no_call(process: Process) -> None:
     for message, call in calls.items():
         with pytest.raises(ValueError, match=message):
             call()
+    for members in ("worker", {"worker"}, [0.5]):
+        with pytest.raises(TypeError):
+            Group("test", members)  # type: ignore[arg-type]
     assert process.sequence == 0
 
 
 def test_wildcards_cannot_take_a_message(process: Process, open_process: Opener) -> None:
     def broadcast_value(member: Process, group: Group) -> None:
         member.barrier(group)
-        if group.rank == 1:
+        if member.get_group_rank(group) == 1:
             assert process.read((ANY, ANY, 1, 0, *ANY_MESSAGE[4:]), timeout=60)
             with pytest.raises(ValueError, match="tuples of collectives"):
                 process.try_take(ANY_MESSAGE)
@@ -464,10 +476,10 @@ def test_collectives_without_a_checkpoint_reach_the_retention_limit(
 ) -> None:
     run_command("space", "create", space, "--cluster", cluster, "--retention-limit", "4MiB")
 
-    def run_member(process: Process, rank: int) -> None:
-        values, group = [bytes(1 << 20)] * 2, Group("pair", rank, 2)
+    def run_member(process: Process) -> None:
+        values, group = [bytes(1 << 20)] * 2, Group("pair", ["first", "second"])
         with pytest.raises(tuplelog.RetentionLimitError):
             [process.alltoall(values, group) for _ in range(6)]
 
     with ThreadPoolExecutor(2) as pool:
-        list(pool.map(run_member, [open_process("first"), open_process("second")], [0, 1]))
+        list(pool.map(run_member, [open_process("first"), open_process("second")]))

@@ -28,7 +28,7 @@ CALLS: dict[str, tuple[object, ...]] = {
     "take_each": ([("task",)],),
     "put": (("result",),),
     "record": (1,),
-    "allgather": (1, Group("single", 0, 1)),
+    "allgather": (1, Group("single", ["worker"])),
 }
 
 

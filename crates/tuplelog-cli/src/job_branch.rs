@@ -1,38 +1,18 @@
-//! Copies a stopped job that has nothing to replay, with its tuples and checkpoints, to a new space.
+//! Copies a stopped job that has nothing to replay to a new space.
 
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
-use tuplelog::{AsyncProcess, OpenMode, OpenOptions};
-use tuplelog_admin::{Admin, AdminError, DEFAULT_TIMEOUT};
-use tuplelog_protocol::call::LastCall;
+use tuplelog_admin::{Admin, DEFAULT_TIMEOUT};
 use tuplelog_protocol::control::Branch;
-use tuplelog_protocol::ids::{Incarnation, ShardId, TupleId};
-use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
+use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::JobState;
-use tuplelog_protocol::space::Space;
-use tuplelog_transport::RequestError;
 
 use crate::job_file::convert_path;
 use crate::output_directory::generate_branch_directory;
-use crate::payloads::{list_tuple_page, load_whole_tuple};
-use crate::replay::find_frontier;
 use crate::report::report_pending_shards;
-
-/// Each copy of a process has its checkpoint in memory, and each copy of a shard one batch.
-const MAX_CONCURRENT_COPY_COUNT: usize = 8;
-const MAX_CONCURRENT_FETCH_COUNT: usize = 64;
-/// A batch of tuples ends once it has this many bytes.
-const BATCH_BYTES: u64 = 16 << 20;
-
-struct SpaceCopy<'a> {
-    admin: &'a Admin,
-    options: OpenOptions,
-    source: Space,
-    target: Space,
-}
+use crate::space_copy::copy_space;
 
 /// Returns the new job, which is suspended. After an error the space `name` is as it was, unless the
 /// error says otherwise.
@@ -48,32 +28,11 @@ pub async fn branch_job(
         .await
         .with_context(|| format!("a shard did not answer within {DEFAULT_TIMEOUT:?}"))??;
     let output_directory = Some(convert_path(&generate_branch_directory(cluster_path, job, name))?);
-    let source = admin.find_space(&job.space).await?;
-    let target = admin.reserve_space(name, source.settings.clone()).await?;
-    let (token, space) = (fastrand::u64(..), target.id);
-    let options = OpenOptions::new()
-        .sync_output(false)
-        .cluster(cluster_path)
-        .external(true)
-        .deadline(DEFAULT_TIMEOUT);
-    let copy = SpaceCopy { admin, options, source, target };
-    let branch = Branch { token, source: job.id, revision: job.revision, space, output_directory };
-    let error = match copy.copy_contents().await {
-        Err(error) => error,
-        Ok(()) => match admin.branch_job(branch).await {
-            Err(error @ AdminError::Request(RequestError::Refused(_))) => error.into(),
-            // The job may exist, and then others may use its space.
-            result => {
-                return result.with_context(|| {
-                    format!("delete space {name:?} unless `tuplelog job list` shows its job")
-                });
-            }
-        },
+    let (token, source, revision) = (fastrand::u64(..), job.id, job.revision);
+    let complete = async |_, space| {
+        admin.branch_job(Branch { token, source, revision, space, output_directory }).await
     };
-    match admin.delete_space(space).await {
-        Ok(()) => Err(error),
-        Err(_) => Err(error.context(format!("space {name:?} is an incomplete copy; delete it"))),
-    }
+    copy_space(admin, cluster_path, [&job.space, name], complete).await
 }
 
 async fn check_source(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
@@ -98,102 +57,4 @@ async fn check_source(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
         );
     }
     Ok(())
-}
-
-impl SpaceCopy<'_> {
-    /// Processes outside the job may make calls at any time. The copy is consistent if none has, from
-    /// before its checkpoint was copied until after the last tuple was.
-    async fn copy_contents(&self) -> anyhow::Result<()> {
-        let processes = self.list_source_processes().await?;
-        let originals = (processes.iter())
-            .filter(|row| row.state != ProcessState::Finished && row.incarnation > Incarnation(0));
-        let copies = stream::iter(originals.clone()).map(|process| self.copy_process(process));
-        copies.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
-        let shards = stream::iter(0..self.source.tuple_shard_count).map(ShardId::tuple);
-        let copies = shards.map(|shard| self.copy_tuples(shard));
-        copies.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
-        let checks = stream::iter(originals).map(|process| self.check_log(process));
-        checks.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
-        let get_version = |row: &ProcessSummary| {
-            (row.id, row.incarnation, row.checkpoint, row.state == ProcessState::Finished)
-        };
-        for (index, row) in self.list_source_processes().await?.iter().enumerate() {
-            let is_unchanged = processes.get(index).map(get_version) == Some(get_version(row));
-            ensure!(is_unchanged, describe_change(row));
-        }
-        Ok(())
-    }
-
-    async fn list_source_processes(&self) -> anyhow::Result<Vec<ProcessSummary>> {
-        Ok(self.admin.list_processes(ProcessFilter::Space(self.source.name.clone())).await?)
-    }
-
-    /// Fails if a tuple shard has a call of `process` that its checkpoint lacks.
-    async fn check_log(&self, process: &ProcessSummary) -> anyhow::Result<()> {
-        let frontier = find_frontier(self.admin, &self.source, process.id).await?;
-        let is_unchanged = frontier.is_some_and(|it| it <= get_last_call(process).sequence);
-        ensure!(is_unchanged, describe_change(process));
-        Ok(())
-    }
-
-    async fn open_copy(
-        &self,
-        name: &str,
-        stream_index: u32,
-        last_call: LastCall,
-    ) -> anyhow::Result<AsyncProcess> {
-        let options = self.options.clone().space(&self.target.name).name(name).stream(stream_index);
-        Ok(options.copy_target(self.target.id, last_call).open_async().await?)
-    }
-
-    async fn copy_process(&self, process: &ProcessSummary) -> anyhow::Result<()> {
-        let name = &process.name;
-        let original =
-            self.options.clone().space(&self.source.name).name(name).stream(process.stream.index);
-        let original = original.mode(OpenMode::ReadOnlyReplay).open_async().await?;
-        let last_call = get_last_call(process);
-        let call_count =
-            original.recovery_statistics().frontier.0.saturating_sub(last_call.sequence.0);
-        ensure!(
-            call_count == 0,
-            "process {name:?} has made {call_count} calls since its checkpoint, so the job has no \
-             consistent state to copy; its workers must stop with `suspend`"
-        );
-        let mut copy = self.open_copy(name, process.stream.index, last_call).await?;
-        if let Some(data) = original.share_restored_checkpoint() {
-            copy.checkpoint_and_wait(data).await?;
-        }
-        Ok(())
-    }
-
-    /// The tuples of one routing key are on one shard, and keep their order.
-    async fn copy_tuples(&self, shard: ShardId) -> anyhow::Result<()> {
-        let name = format!("branch-{:016x}", fastrand::u64(..));
-        let mut writer = self.open_copy(&name, 0, LastCall::default()).await?;
-        let mut next_page = Some(TupleId(0));
-        while let Some(start) = next_page {
-            let (page, next) =
-                list_tuple_page(self.admin, shard, self.source.id, None, start).await?;
-            let mut matches = page.iter().map(|(_, matched)| matched).peekable();
-            while matches.peek().is_some() {
-                let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-                while let Some(matched) = matches.next_if(|_| batch_bytes < BATCH_BYTES) {
-                    batch_bytes += matched.body.get_length();
-                    batch.push(load_whole_tuple(self.admin, shard, matched));
-                }
-                let tuples = stream::iter(batch).buffered(MAX_CONCURRENT_FETCH_COUNT).try_collect();
-                writer.put_many(tuples.await?).await?;
-            }
-            next_page = next;
-        }
-        Ok(writer.finish().await?)
-    }
-}
-
-fn get_last_call(process: &ProcessSummary) -> LastCall {
-    process.checkpoint.map(|manifest| manifest.get_last_call()).unwrap_or_default()
-}
-
-fn describe_change(ProcessSummary { name, space, .. }: &ProcessSummary) -> String {
-    format!("process {name:?} has used space {space:?} during the copy; stop it, and try again")
 }

@@ -21,6 +21,7 @@ mod replay;
 mod report;
 mod setup;
 mod signals;
+mod space_copy;
 mod space_options;
 mod submitter_context;
 mod submitter_input;

@@ -3,7 +3,7 @@
 use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue};
 use tuplelog_protocol::ids::{CheckpointId, Digest, Incarnation, ProcessId, Sequence, SpaceId};
 use tuplelog_protocol::key::TupleKey;
-use tuplelog_protocol::space::{KeyRouting, Space, SpaceSettings};
+use tuplelog_protocol::space::{KeyRouting, Space, SpaceSettings, SpaceVersion};
 use tuplelog_protocol::tuple;
 use tuplelog_protocol::tuple::Tuple;
 use tuplelog_protocol::value::{Array, ElementType, Order};
@@ -28,8 +28,7 @@ fn tuple_has_its_released_encoding_key_and_shard() {
         chunk_shard_count: 1,
         tag_spread: 2_000,
         settings: SpaceSettings::default(),
-        ignores_vector_order: false,
-        has_atomic_long_batches: false,
+        version: SpaceVersion::Format3,
     };
     assert_eq!(
         format_hex(&tuple.encode()),

@@ -77,8 +77,7 @@ fn create_routing() -> KeyRouting {
         chunk_shard_count: 1,
         tag_spread: 16,
         settings: SpaceSettings { key_declarations, ..SpaceSettings::default() },
-        ignores_vector_order: true,
-        has_atomic_long_batches: true,
+        version: Default::default(),
     })
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::group::GroupSpec;
 use tuplelog_protocol::ids::GroupId;
+use tuplelog_protocol::join::MemberList;
 use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
 use tuplelog_protocol::value::Value;
 
@@ -32,8 +33,8 @@ pub enum Call {
     /// Logs a value. The output is `Value`: the value of the first execution of this call.
     Record(Value),
     /// Waits until the group has formed. It has no sequence number, and sends no request if the process
-    /// is a member. The output is `Group`.
-    JoinGroup(GroupSpec),
+    /// is a member. Only a member may omit the list. The output is `Group`.
+    JoinGroup(GroupSpec, Option<MemberList>),
     /// Starts a sequence of calls that `AbortAttempt` may void. It has no sequence number, and the
     /// output is `Done`, unless the log has an attempt that started here and was aborted. A replay
     /// then skips those calls, and the output is the `Value` of the abort.
@@ -72,7 +73,7 @@ impl Call {
     pub(crate) fn continues_attempt(&self) -> bool {
         let is_message = |template: &Template| matches!(template.0.first(), Some(Pattern::Equal(Value::Str(tag))) if tag == COLLECTIVE_TAG);
         match self {
-            Self::JoinGroup(_) | Self::AbortAttempt(_) => true,
+            Self::JoinGroup(..) | Self::AbortAttempt(_) => true,
             Self::PutAndTakeEach(_, templates) => templates.iter().all(is_message),
             Self::Read { template, .. } => is_message(template),
             _ => false,

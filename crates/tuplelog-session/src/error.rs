@@ -133,6 +133,12 @@ pub enum DivergenceCause {
          --accept-divergence` continues with the tuples that were first put)"
     )]
     DifferentContents,
+    #[error(
+        "only floats, bytes or arrays that it puts differ, but it replays a collective of a space or \
+         process from before release 0.4.0, for which `--accept-divergence` is refused; resume the \
+         original program, and change it once every worker has stopped with `suspend`"
+    )]
+    DifferentContentsWithOldCollective,
     #[error("the log has no outcome for the last of these calls")]
     MissingDeterminant,
     #[error("the logged call timed out, but the call now has no timeout")]

@@ -11,6 +11,7 @@ use tuplelog_protocol::ids::{
 };
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Channel, Refusal, ServerMessage};
+use tuplelog_protocol::space::SpaceVersion;
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
 use tuplelog_router::{Endpoint, Transmit};
 
@@ -292,9 +293,9 @@ impl Session {
         groups.memberships.is_none().then_some(groups.origin)
     }
 
-    /// Returns whether control format 5 or a later one has created the space.
-    pub fn has_format_5_space(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.executor.space.has_atomic_long_batches)
+    /// Returns the version of the space, once the process is open.
+    pub fn get_space_version(&self) -> Option<SpaceVersion> {
+        Some(self.process.as_ref()?.executor.space.version)
     }
 
     /// Returns the job that created the process or its original, itself or through a worker.

@@ -14,6 +14,7 @@ use tuplelog_session::{Call, CallOutput, Durability, OpenMode, Session, SessionO
 use tuplelog_transport::Dialer;
 
 use crate::agent_directory::get_agent_directory;
+use crate::collectives::GroupCache;
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
@@ -47,6 +48,7 @@ pub struct AsyncProcess {
     restart_files: ProcessLocal<Mutex<RestartFiles>>,
     pub(crate) staged_files: ProcessLocal<StagedFiles>,
     is_read_only: bool,
+    pub(crate) group_cache: std::sync::Mutex<GroupCache>,
 }
 
 /// What is fixed once the process is open.
@@ -135,6 +137,7 @@ impl AsyncProcess {
             identity,
             exchange_start: None,
             is_read_only,
+            group_cache: Default::default(),
             staged_files: ProcessLocal::new(StagedFiles::new(
                 &cluster_id,
                 id,

@@ -405,7 +405,12 @@ macro_rules! define_accessors {
 
             /// The group of a collective that names none: that of the process in its job.
             pub fn default_group(&self) -> Result<Group> {
-                Group::from_job(self.as_async())
+                Group::from_job(&self.as_async().identity)
+            }
+
+            /// Returns the index of this process in `group`. It makes no call.
+            pub fn get_group_rank(&self, group: &Group) -> Result<u32> {
+                Ok(self.as_async().bind_group(Some(group))?.rank())
             }
 
             /// Counts the opens of the process, from 1. Calls must not depend on it.

@@ -62,7 +62,7 @@ pub use array_order::iterate_in_other_order;
 pub use async_process::AsyncProcess;
 pub use bytes::Bytes;
 pub use checkpoint_buffer::CheckpointBuffer;
-pub use collectives::{Group, Reduction, ResultLayout};
+pub use collectives::{Group, GroupMember, Reduction, ResultLayout};
 #[doc(hidden)]
 pub use fork::defer_fork;
 #[doc(hidden)]

@@ -22,13 +22,13 @@ calls = {
     "allgather": lambda p, g, v: p.allgather(v, g),
     "alltoall": lambda p, g, v: p.alltoall([v] * g.size, g),
     "broadcast": lambda p, g, v: p.broadcast(v, 1, g),
-    "scatter": lambda p, g, v: p.scatter([v] * g.size if g.rank == 1 else None, 1, g),
+    "scatter": lambda p, g, v: p.scatter([v] * g.size if p.get_group_rank(g) == 1 else None, 1, g),
 }
 process = tuplelog.open()
 value, first_rank = int(sys.argv[1]), int(sys.argv[2])
 def run_member(name, rank, size):
     with tuplelog.open(name=f"{process.name}-{name}-{rank}-{size}", external=True) as member:
-        group = tuplelog.Group(f"{name}-{size}", rank, size)
+        group = tuplelog.Group(name, [f"{process.name}-{name}-{r}-{size}" for r in range(size)])
         member.barrier(group)
         if rank < first_rank:
             member.take(("never",))
@@ -61,7 +61,7 @@ MISMATCHES = (
     "process.alltoall([1, 2, 3])",
     "process.broadcast(ones, 2)",
     "process.gather(ones, 0)",
-    "process.allreduce(ones, 'sum', tuplelog.Group('worker', 2, 4))",
+    "process.allreduce(ones, 'sum', tuplelog.Group('worker', [0, 2, 1]))",
 )
 
 
@@ -131,7 +131,7 @@ def probe_mixed_operands(space: Space) -> None:
 
     def compute_sums(rank: int) -> list[Any]:
         with space.open(f"member-{rank}") as process:
-            group = tuplelog.Group("group", rank, 3)
+            group = tuplelog.Group("group", [f"member-{rank}" for rank in range(3)])
             return [process.allreduce(case[rank], "sum", group) for case in cases]
 
     with ThreadPoolExecutor(3) as executor:

@@ -16,7 +16,7 @@ import json, os, sys, time, numpy, tuplelog
 constant, is_last = int(sys.argv[1]), sys.argv[2] == "last"
 process = tuplelog.open()
 rank, size = process.rank, process.size
-group = tuplelog.Group("model", rank, size)
+group = tuplelog.Group("model", range(size))
 state = process.restore_variables() or {"step": 0, "value": rank, "constants": "{}"}
 step, value, constants = state["step"], state["value"], json.loads(state["constants"])
 def get_state():

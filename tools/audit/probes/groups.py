@@ -11,8 +11,8 @@ import tuplelog
 from audit.cluster import kill_processes, pause_processes
 from audit.probes.space import SERVER_OPTIONS, Space, create_command, fork_client
 
-#: Makes the collectives of `plan[rank]`. Each is a call, a root or operation, the arguments of
-#: `Group`, and a delay. The value of a member is `base` + 10 * step + its rank in the group.
+#: Makes the collectives of `plan[rank]`. Each is a call, a root or operation, the name and the
+#: job ranks of a group, and a delay. The value of a member is `base` + 10 * step + its rank in the group.
 PROGRAM = """
 import json, pathlib, sys, time, tuplelog
 plan, base = json.loads(pathlib.Path(sys.argv[1]).read_text()), int(sys.argv[2])
@@ -20,8 +20,9 @@ with tuplelog.open() as process:
     results = json.loads(process.restored_checkpoint or "[]")
     for step, (call, parameter, group, delay) in list(enumerate(plan[process.rank]))[len(results):]:
         time.sleep(delay)
-        group = tuplelog.Group(*group)
-        value = base + 10 * step + group.rank
+        prefix = process.name.rpartition("-")[0]
+        group = tuplelog.Group(group[0], [f"{prefix}-{rank}" for rank in group[1]])
+        value = base + 10 * step + process.get_group_rank(group)
         values = [value + 100 * rank for rank in range(group.size)]
         arguments = {
             "barrier": [],
@@ -29,7 +30,7 @@ with tuplelog.open() as process:
             "reduce": [value, "sum", parameter],
             "broadcast": [value, parameter],
             "gather": [value, parameter],
-            "scatter": [values if group.rank == parameter else None, parameter],
+            "scatter": [values if process.get_group_rank(group) == parameter else None, parameter],
             "alltoall": [values],
         }.get(call, [value])
         results.append(getattr(process, call)(*arguments, group))
@@ -77,7 +78,7 @@ def draw_call(generator: random.Random, size: int, names: tuple[str, ...] = CALL
 
 
 def create_plan(calls: list[Call], size: int, name: str = "group") -> Plan:
-    return [[[*call, [name, rank, size], 0] for call in calls] for rank in range(size)]
+    return [[[*call, [name, list(range(size))], 0] for call in calls] for _ in range(size)]
 
 
 def compute_result(call: Call, first_value: int, rank: int, size: int) -> object:
@@ -115,15 +116,15 @@ def add_mismatch(generator: random.Random, plan: Plan, step: int, kind: str) -> 
         elif kind in ("call", "root"):
             entry[:2] = draw_call(generator, size, tuple(c for c in CALLS if c != entry[0]))
         elif kind == "size":
-            entry[2][2] += generator.choice([1, 200])
+            entry[2][1] += range(size, size + generator.choice([1, 200]))
         elif kind == "rank":
-            entry[2][1] = (rank + 1) % size
+            entry[2][1] = entry[2][1][1:] + entry[2][1][:1]
             break
         elif kind == "name":
             entry[2][0] = "misspelled"
     if kind == "absent rank":
         for entries in plan:
-            entries[step][2][2] += 1
+            entries[step][2][1].append(size)
     plan[generator.randrange(size)][step][3] = generator.choice([0, 0, 1.5])
     return kind not in ("name", "absent rank")
 
@@ -250,7 +251,7 @@ def probe_jobs_with_one_group_name(space: Space) -> None:
 
 def run_member(space: Space, group_name: str, launch: int, rank: int, step_count: int) -> None:
     with space.open(f"launch-{launch}-{rank}") as process:
-        group = tuplelog.Group(group_name, rank, 3)
+        group = tuplelog.Group(group_name, [f"launch-{launch}-{rank}" for rank in range(3)])
         process.put(("opened", launch, rank))
         results = [process.allgather(launch, group) for _ in range(step_count)]
         if step_count < STEP_COUNT:

@@ -176,7 +176,7 @@ def probe_replayed_sequences(space: Space) -> None:
             sequences.append(process.sequence)
             process.wait_exchange()
             sequences += [process.sequence, process.is_suspend_requested(), process.sequence]
-            process.barrier(tuplelog.Group("alone", 0, 1))
+            process.barrier(tuplelog.Group("alone", [process.name]))
             process.take(("absent", int), timeout=0.01)
             process.put(("sequence", process.sequence))
         return sequences

@@ -8,13 +8,13 @@ use std::pin::pin;
 use std::slice;
 use std::task::{Context, Poll, Waker};
 
-use tuplelog::collectives::{Member, TupleSpace, Version};
-use tuplelog::{Array, Error, Group, Reduction, Result, Template, Tuple, Value};
+use tuplelog::collectives::{BoundGroup, Member, TupleSpace, Version};
+use tuplelog::{Array, Error, Reduction, Result, Template, Tuple, Value};
 use tuplelog_checker::history::{Collective, Operation};
 use tuplelog_protocol::ids::GroupId;
 use tuplelog_session::{Call, CallOutput};
 
-use crate::program::list_tuples;
+use crate::program::{format_process_name, list_tuples};
 
 /// What follows the calls that a collective has completed.
 pub(crate) enum Progress {
@@ -53,8 +53,8 @@ impl TupleSpace for RecordedSpace<'_> {
         Ok(list_tuples(&output)[0].clone())
     }
 
-    async fn join_group(&mut self, group: &Group) -> Result<GroupId> {
-        match self.run_call(Call::JoinGroup(group.into())).await {
+    async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId> {
+        match self.run_call(Call::JoinGroup(group.spec.clone(), group.members.clone())).await {
             CallOutput::Group(id) => Ok(id),
             output => panic!("a join returned {output:?}"),
         }
@@ -65,8 +65,8 @@ impl TupleSpace for RecordedSpace<'_> {
         Ok(())
     }
 
-    async fn abort_attempt(&mut self, group: &Group, _: &str) -> Result<()> {
-        self.run_call(Call::AbortAttempt(group.name().into())).await;
+    async fn abort_attempt(&mut self, group: &BoundGroup, _: &str) -> Result<()> {
+        self.run_call(Call::AbortAttempt(group.spec.name.as_str().into())).await;
         self.has_aborted = true;
         Ok(())
     }
@@ -108,8 +108,9 @@ async fn run_collective(
     collective: &Collective,
 ) -> Result<Vec<Value>> {
     let Collective { rank, size, operation, root, operand, element_count, .. } = *collective;
-    let member =
-        Member { space, group: Group::new(&*collective.group, rank, size)?, version: Version::V4 };
+    let names = Vec::from_iter((0..size as usize).map(format_process_name));
+    let group = BoundGroup::new(&collective.group, &names, &names[rank as usize], 0)?;
+    let member = Member { space, group, version: Version::V4 };
     let create_array = |offset: u32| {
         let elements = vec![operand + i64::from(offset); element_count as usize];
         Value::from(Array::from_elements(&[element_count.into()], &elements).expect("it is 1-D"))

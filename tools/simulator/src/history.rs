@@ -141,7 +141,7 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
         Call::Record(value) => history::Call::Record(get_integer(value)),
         Call::Spawn { name, .. } => history::Call::Spawn(name.clone()),
         Call::Finish => history::Call::Finish,
-        Call::BeginAttempt | Call::AbortAttempt(_) | Call::JoinGroup(_) => {
+        Call::BeginAttempt | Call::AbortAttempt(_) | Call::JoinGroup(..) => {
             unreachable!("it is a part of a collective")
         }
         Call::IsSuspendRequested => history::Call::IsSuspendRequested,

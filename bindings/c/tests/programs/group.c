@@ -21,12 +21,14 @@ static void expect_ints(tuplelog_matches *matches, size_t count, int64_t first) 
 }
 
 static void run_collectives(tuplelog_process *process) {
-  const tuplelog_group group = {"languages", 0, 4};
+  const char *const names[] = {"c", "fortran", "python", "rust"};
+  const tuplelog_group group = {"languages", NULL, names, 4};
   const tuplelog_field ignored = tuplelog_wildcard(TUPLELOG_TYPE_ANY), halo = tuplelog_str("c");
   const tuplelog_tuple tuple = {&halo, 1};
   const double parts[] = {1, 0.5};
   double sums[2];
   tuplelog_matches matches;
+  assert(tuplelog_get_group_rank(process, &group) == 0);
   EXPECT_INVALID(tuplelog_broadcast(process, ignored, -1, &group, &matches));
   EXPECT_OK(tuplelog_start_exchange(process, &tuple, 1, &tuple, 1));
   EXPECT_INVALID(tuplelog_barrier(process, &group));

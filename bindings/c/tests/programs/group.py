@@ -11,7 +11,7 @@ GRID = [[1, 2, 3], [4, 5, 6]]
 
 process = tuplelog.open()
 if sys.argv[1] == "collectives":
-    group = tuplelog.Group("languages", 2, 4)
+    group = tuplelog.Group("languages", ["c", "fortran", "python", "rust"])
     assert process.broadcast(None, 0, group).tolist() == GRID
     assert process.broadcast(None, 1, group) == 42
     assert process.scatter(None, 1, group) == 12
@@ -25,7 +25,7 @@ if sys.argv[1] == "collectives":
     assert (process.minloc(12, group), process.maxloc(12, group)) == ((10, 0), (13, 3))
     # The Fortran member stores the result in an array of float32.
     with pytest.raises(tuplelog.CollectiveError, match=r"stores it in Float32 \[2, 3\].*aborted"):
-        process.broadcast(numpy.ones((2, 3)), 0, tuplelog.Group("pair", 0, 2))
+        process.broadcast(numpy.ones((2, 3)), 0, tuplelog.Group("pair", ["python", "fortran"]))
 elif sys.argv[1] == "variables":
     variables = process.restore_variables()
     assert variables is not None

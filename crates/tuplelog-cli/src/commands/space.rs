@@ -1,5 +1,6 @@
 //! `tuplelog space`.
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::ensure;
@@ -9,11 +10,13 @@ use tuplelog_admin::Admin;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{JobId, SpaceId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState};
-use tuplelog_protocol::space::Space;
+use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::space::{Space, SpaceVersion};
 use tuplelog_protocol::tuple::validate_name;
 
 use crate::GlobalOptions;
 use crate::report::report_pending_shards;
+use crate::space_copy::copy_space;
 use crate::space_options::{LimitOptions, SpaceOptions};
 
 #[derive(Debug, clap::Subcommand)]
@@ -39,6 +42,13 @@ pub enum Arguments {
         /// Delete it even if a job in it is running or can be resumed
         #[arg(long)]
         force: bool,
+    },
+    /// Copy a space whose jobs have ended to a new one, which has the rules of this release
+    Upgrade {
+        /// The name of the space, which stays as it is
+        name: String,
+        /// The name of the new space
+        new_space: String,
     },
     /// Change the limits of a space; a process gets them when it is next opened
     SetLimits {
@@ -83,6 +93,8 @@ struct SpaceDetails {
     tuple_shard_count: u32,
     chunk_shard_count: u32,
     shards_per_tag: u32,
+    /// Whether it has the rules of a release before 0.4.0.
+    needs_upgrade: bool,
     process_count: usize,
     finished_count: usize,
     jobs: Vec<JobId>,
@@ -110,6 +122,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             }
             admin.wait_for_feed(report_pending_shards).await?;
             global.print_report(&json!({ "deleted": name }), &format!("deleted space {name:?}"))?;
+        }
+        Arguments::Upgrade { name, new_space } => {
+            global.check_unlogged_change("space upgrade")?;
+            upgrade_space(&admin, &global.get_cluster_path()?, &name, &new_space).await?;
+            global.print_record(&SpaceRow::from(&admin.find_space(&new_space).await?))?;
         }
         Arguments::SetLimits { name, limits } => {
             let mut space = admin.find_space(&name).await?;
@@ -141,6 +158,28 @@ async fn create_space(
     Ok(space)
 }
 
+async fn upgrade_space(
+    admin: &Admin,
+    cluster_path: &Path,
+    name: &str,
+    new_name: &str,
+) -> anyhow::Result<()> {
+    for job in admin.list_jobs().await?.iter().filter(|job| job.space == name) {
+        ensure!(
+            matches!(job.state, JobState::Finished | JobState::Cancelled),
+            "job {0} in space {name:?} has not ended; complete or cancel it, or copy it with the \
+             space by `tuplelog job branch {0} {new_name}`",
+            job.id
+        );
+    }
+    // A cancelled worker can make calls until its shards have learned of that.
+    admin.wait_for_feed(report_pending_shards).await?;
+    let complete = async |source, target| {
+        admin.request_control(ControlRequest::CompleteSpaceCopy { source, target }).await.map(drop)
+    };
+    copy_space(admin, cluster_path, [name, new_name], complete).await
+}
+
 async fn inspect_space(admin: &Admin, name: String) -> anyhow::Result<SpaceDetails> {
     let space = admin.find_space(&name).await?;
     let processes = admin.list_processes(ProcessFilter::Space(name)).await?;
@@ -150,6 +189,7 @@ async fn inspect_space(admin: &Admin, name: String) -> anyhow::Result<SpaceDetai
         tuple_shard_count: space.tuple_shard_count,
         chunk_shard_count: space.chunk_shard_count,
         shards_per_tag: space.tag_spread,
+        needs_upgrade: space.version < SpaceVersion::default(),
         process_count: processes.len(),
         finished_count: processes.iter().filter(|row| row.state == ProcessState::Finished).count(),
         jobs: jobs.iter().filter(|job| job.space == space.name).map(|job| job.id).collect(),

@@ -26,7 +26,7 @@ pub fn run_model() {
         let neighbor = received.unwrap()[0].get_array(3).unwrap().to_elements::<f64>().unwrap();
         let mut offset = process.record(0.25).unwrap();
         if rank < 4 {
-            let group = Group::new("ocean", rank, 4).unwrap();
+            let group = Group::new("ocean", 0..4).unwrap();
             offset = process.allreduce(neighbor[0], Reduction::Sum, Some(&group)).unwrap();
         }
         if (rank, step) == BARRIER {

@@ -63,7 +63,9 @@ pub fn run_model() {
             process.take(&template!["continue"]).unwrap();
         }
         for name in ["ocean", "/ice"].into_iter().filter(|_| rank < 4) {
-            state += call_collectives(&mut process, &Group::new(name, rank, 4).unwrap(), state);
+            let is_wrong = rank == 2 && std::env::var_os("HAS_WRONG_LIST").is_some();
+            let members = [0, 1, 2, if is_wrong { 4 } else { 3 }];
+            state += call_collectives(&mut process, &Group::new(name, members).unwrap(), state);
         }
         let group = process.default_group().unwrap();
         state += call_collectives(&mut process, &group, state);

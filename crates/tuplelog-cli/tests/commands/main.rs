@@ -29,6 +29,7 @@ mod membership;
 mod metrics;
 mod network;
 mod old_copies;
+mod old_spaces;
 mod opens;
 mod operations;
 mod outages;

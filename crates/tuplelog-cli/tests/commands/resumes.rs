@@ -330,7 +330,7 @@ fn run_branching_worker() {
     let restored =
         process.restored_checkpoint().map(|bytes| str::from_utf8(bytes).unwrap().parse());
     let mut sum: i64 = restored.clone().map_or(0, Result::unwrap);
-    let group = Group::new("pair", process.rank().unwrap().min(1), 2).unwrap();
+    let group = Group::new("pair", 0..2).unwrap();
     match (&*name, restored) {
         ("worker-2", _) => return process.finish().unwrap(),
         ("worker-0", None) => {

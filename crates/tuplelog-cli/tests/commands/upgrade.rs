@@ -17,10 +17,7 @@ mod model;
 use std::process::Command;
 
 use serde_json::Value;
-use tuplelog::{
-    ANY, Array, ElementType, FieldType, Group, OpenOptions, Order, Process, Reduction, template,
-    tuple,
-};
+use tuplelog::{ANY, FieldType, OpenOptions, template, tuple};
 use tuplelog_local::LocalOptions;
 use tuplelog_protocol::cluster::ClusterSettings;
 
@@ -81,22 +78,6 @@ fn run_format_6_model() {
 #[ignore = "this is the worker of another test"]
 fn run_format_7_model() {
     format_7_model::run_model();
-}
-
-/// Version 1 of the collectives refuses these operands.
-fn sum_mixed_operands(mut process: Process, rank: u32) {
-    let operand = if rank == 0 { tuplelog::Value::Int(0) } else { 0.5.into() };
-    let group = Group::new("ocean", rank, 4).unwrap();
-    assert_eq!(process.allreduce(operand, Reduction::Sum, Some(&group)), Ok(1.5.into()));
-    process.finish().unwrap();
-}
-
-#[test]
-#[ignore = "this is the worker of another test"]
-fn run_summing_worker() {
-    let process = tuplelog::open().unwrap();
-    let rank = process.rank().unwrap();
-    sum_mixed_operands(process, rank);
 }
 
 /// Starts a cluster with `settings`, whose agent runs the ignored test `worker`, and replaces the data
@@ -172,7 +153,7 @@ fn job_of_format_6_with_missed_polls_completes_its_suspension_and_resumes_to_the
     resume_model(&cluster, format_6_model::RANK_COUNT);
 }
 
-fn wait_for_suspension(cluster: &TestCluster) {
+pub fn wait_for_suspension(cluster: &TestCluster) {
     wait_until("the end of the suspension", || {
         (cluster.get_json("job list")[1]["state"] == "suspended").then_some(())
     });
@@ -209,7 +190,7 @@ fn resume_aborted_job(cluster: &TestCluster) {
     assert_eq!(results.unwrap().len(), 3);
 }
 
-fn start_model(archive: &str, worker: &str) -> TestCluster {
+pub fn start_model(archive: &str, worker: &str) -> TestCluster {
     let settings =
         ClusterSettings { tuple_shard_count: 3, chunk_shard_count: 2, ..ClusterSettings::new(3) };
     start_from_archive(archive, settings, worker)
@@ -233,48 +214,6 @@ fn resume_model(cluster: &TestCluster, rank_count: u32) {
     });
     assert_eq!(results, expected);
     assert_eq!(cluster.get_json("tuple list"), Value::Array(Vec::new()));
-}
-
-#[test]
-fn new_processes_in_the_space_of_a_cancelled_job_of_format_2_form_their_own_groups() {
-    let cluster = start_model("format-2/servers.tar.gz", "run_model");
-    cluster.expect_exit("job cancel test", 0);
-
-    let mut command = cluster.build_command("run --name second --count 4 --max-failures 1 --");
-    command.arg(std::env::current_exe().unwrap());
-    Background::spawn(command.args(["--exact", "upgrade::run_summing_worker", "--ignored"]))
-        .expect_exit(0);
-    std::thread::scope(|scope| {
-        for rank in 0..4 {
-            let process = cluster.open_process(&format!("third-{rank}"));
-            scope.spawn(move || sum_mixed_operands(process, rank));
-        }
-    });
-}
-
-#[test]
-fn batch_above_the_atomic_limit_is_split_and_replayed_in_a_space_of_format_4() {
-    let cluster = start_model("format-4/servers.tar.gz", "run_format_4_model");
-    let rows = Vec::from_iter((0..8193).map(|id| tuple!["row", vec![id as u8; 1000 + id % 9]]));
-    for _incarnation in 0..2 {
-        let mut process = cluster.open_process("producer");
-        process.put_many(rows.clone()).unwrap();
-        assert!(process.take_many(&template!["row", ANY], usize::MAX).unwrap() == rows);
-    }
-    assert_eq!(cluster.open_process("observer").try_read(&template!["row", ANY]).unwrap(), None);
-}
-
-/// It is expected to fail; see journal/bugs/rules-of-earlier-releases.md.
-#[test]
-#[should_panic(expected = "the vector does not match")]
-fn vector_matches_in_either_order_in_a_space_of_format_3() {
-    let cluster = start_model("format-3/servers.tar.gz", "run_format_3_model");
-    let [stored, other] = [Order::ColumnMajor, Order::RowMajor]
-        .map(|order| Array::new(ElementType::Uint8, order, vec![2], vec![1, 2].into()).unwrap());
-    let mut process = cluster.open_process("matcher");
-    process.put(tuple!["vector", stored]).unwrap();
-    let found = process.try_take(&template!["vector", other]).unwrap();
-    assert!(found.is_some(), "the vector does not match");
 }
 
 #[test]

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{GroupId, Incarnation, ProcessId};
+use crate::ids::{Digest, GroupId, Incarnation, ProcessId};
 
-/// A group whose name starts with this may have members from any job of the space.
+/// In version 2 of the collectives, a name that starts with this is unique in the space, not in the job.
 pub const SPACE_PREFIX: char = '/';
 
-/// What a program states about a group.
+/// A group and a position in it. The abort of a collective stores it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupSpec {
     /// The name under which the members find each other.
@@ -29,6 +29,8 @@ pub struct Membership {
     pub rank: u32,
     /// As in [`GroupSpec`].
     pub size: u32,
+    /// Identifies the list of members. `None` for a group that formed before control format 8.
+    pub members_digest: Option<Digest>,
 }
 
 /// The groups of one process, by name.
@@ -39,6 +41,8 @@ pub type Memberships = BTreeMap<String, Membership>;
 pub struct Formation {
     /// The name of the group.
     pub name: String,
+    /// As in [`Membership`].
+    pub members_digest: Digest,
     /// The members in rank order.
     pub members: Vec<(ProcessId, Incarnation)>,
 }

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3;
 
 use crate::codec;
 use crate::limits::MAX_FIELD_COUNT;
+use crate::space::SpaceVersion;
 use crate::tuple::{Pattern, Template, Tuple, format_fields};
 use crate::value::{FieldType, Order, Value};
 
@@ -199,10 +200,10 @@ define_key! {
 }
 
 impl TupleKey {
-    /// Returns the key of `tuple` in a space that has `ignores_vector_order`.
-    pub fn new(tuple: &Tuple, ignores_vector_order: bool) -> Self {
+    /// Returns the key of `tuple` in a space with `version`.
+    pub fn new(tuple: &Tuple, version: SpaceVersion) -> Self {
         let mut key = KeyBytes::new();
-        tuple.0.iter().for_each(|value| append_value(&mut key, value, ignores_vector_order));
+        tuple.0.iter().for_each(|value| append_value(&mut key, value, version));
         Self(key)
     }
 }
@@ -210,20 +211,20 @@ impl TupleKey {
 /// The key has the order of every array.
 impl From<&Tuple> for TupleKey {
     fn from(tuple: &Tuple) -> Self {
-        Self::new(tuple, false)
+        Self::new(tuple, SpaceVersion::Format3)
     }
 }
 
 /// The key has the order of every array.
 impl From<&Template> for TemplateKey {
     fn from(template: &Template) -> Self {
-        Self::new(template, false)
+        Self::new(template, SpaceVersion::Format3)
     }
 }
 
 impl TemplateKey {
-    /// Returns the key of `template` in a space that has `ignores_vector_order`.
-    pub fn new(template: &Template, ignores_vector_order: bool) -> Self {
+    /// Returns the key of `template` in a space with `version`.
+    pub fn new(template: &Template, version: SpaceVersion) -> Self {
         let mut key = KeyBytes::new();
         for pattern in &template.0 {
             match pattern {
@@ -231,7 +232,7 @@ impl TemplateKey {
                 Pattern::Type(field_type) => {
                     append_field(&mut key, *field_type, WILDCARD_MARKER, &[])
                 }
-                Pattern::Equal(value) => append_value(&mut key, value, ignores_vector_order),
+                Pattern::Equal(value) => append_value(&mut key, value, version),
             }
         }
         Self(key)
@@ -260,7 +261,7 @@ fn is_valid_key(bytes: &[u8], is_valid_field: fn(FieldKey<'_>) -> bool) -> bool 
         && fields.0.is_empty()
 }
 
-fn append_value(key: &mut KeyBytes, value: &Value, ignores_vector_order: bool) {
+fn append_value(key: &mut KeyBytes, value: &Value, version: SpaceVersion) {
     let field_type = value.field_type();
     match value {
         Value::Int(number) => append_word(key, field_type, (number << 1 ^ number >> 63) as u64),
@@ -269,7 +270,7 @@ fn append_value(key: &mut KeyBytes, value: &Value, ignores_vector_order: bool) {
         Value::Str(text) => append_contents(key, field_type, text.as_bytes()),
         Value::Bytes(bytes) => append_contents(key, field_type, bytes),
         Value::Array(array) => {
-            let is_row_major = ignores_vector_order && has_both_orders(array.shape());
+            let is_row_major = version >= SpaceVersion::Format4 && has_both_orders(array.shape());
             let order = if is_row_major { Order::RowMajor } else { array.order() };
             let layout = (array.element_type(), order, array.shape());
             let summary = codec::encode(&(layout, xxh3::xxh3_128(array.data())));
@@ -278,7 +279,7 @@ fn append_value(key: &mut KeyBytes, value: &Value, ignores_vector_order: bool) {
     }
 }
 
-fn has_both_orders(shape: &[u64]) -> bool {
+pub fn has_both_orders(shape: &[u64]) -> bool {
     shape.contains(&0) || shape.iter().filter(|&&extent| extent > 1).count() <= 1
 }
 

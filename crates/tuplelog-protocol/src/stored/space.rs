@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::format::AddedIn;
 use crate::ids::{ProcessId, ShardId, SpaceId};
 use crate::key::{FieldKey, Fields, TemplateKey, TupleKey};
 use crate::tuple::Tuple;
@@ -56,6 +55,20 @@ impl Default for SpaceSettings {
     }
 }
 
+/// The rules that the stored keys and logs of a space follow, named after the control format that
+/// created it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SpaceVersion {
+    /// Formats 1 to 3, before release 0.3.0. The key of an array has its order even where both orders
+    /// are the same bytes, and a logged batch may be split anywhere.
+    Format3,
+    /// Release 0.3.0. A logged batch may be split within a shard, and collectives have version 3.
+    Format4,
+    /// Every later release.
+    #[default]
+    Format5,
+}
+
 /// A space. It uses the shards that existed when it was created, so its keys never move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
@@ -71,15 +84,8 @@ pub struct Space {
     pub tag_spread: u32,
     /// What its creator chose.
     pub settings: SpaceSettings,
-    /// Whether the key of an array omits its order where both orders are the same bytes. It is false
-    /// for a space that an earlier format created, whose keys and logs have that order.
-    #[serde(with = "AddedIn::<4>")]
-    pub ignores_vector_order: bool,
-    /// Whether the tuples of a batch for one shard are never split into several calls. It is false for
-    /// a space that an earlier format created, whose logs have those calls. It also selects
-    /// version 4 of the collectives.
-    #[serde(with = "AddedIn::<5>")]
-    pub has_atomic_long_batches: bool,
+    /// What the release that created it has fixed.
+    pub version: SpaceVersion,
 }
 
 impl Space {

@@ -117,6 +117,8 @@ pub enum ControlRequest {
     DeleteJob { job: JobId },
     /// The response is `Job`, with the new job.
     BranchJob(Branch),
+    /// Opens the reserved space `target`, a copy of `source`, for use without a job. Answered by `Done`.
+    CompleteSpaceCopy { source: SpaceId, target: SpaceId },
     /// The response is `Jobs`: the next page by id after this one. See `LIST_PAGE_BYTES`.
     ListJobs(Option<JobId>),
     /// The response is `Strings`, for at most `MAX_PAGE_LENGTH` digests.

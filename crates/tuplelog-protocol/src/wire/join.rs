@@ -2,10 +2,28 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec;
 use crate::group::{GroupSpec, Membership};
-use crate::ids::{Incarnation, ProcessId};
+use crate::ids::{Digest, Incarnation, ProcessId};
 
-/// Waits until one process for each rank is waiting. Nothing is logged before that.
+/// Stands for the list of the members of a group, whatever its length.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberList {
+    /// Covers the names in their order, and the stream index.
+    pub digest: Digest,
+    /// The name after that of the caller, or else the first.
+    pub next_member: String,
+}
+
+impl MemberList {
+    /// Describes `names` for a stream of the member with `rank`. The digest is a stored format.
+    pub fn new(names: &[String], rank: usize, stream_index: u32) -> Self {
+        let digest = Digest::compute(&codec::encode(&(stream_index, names)));
+        Self { digest, next_member: names[(rank + 1) % names.len()].clone() }
+    }
+}
+
+/// Waits until every listed process is waiting with the same list. Nothing is logged before that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Join {
     /// The caller.
@@ -14,6 +32,8 @@ pub struct Join {
     pub incarnation: Incarnation,
     /// The group, and the rank of the caller.
     pub group: GroupSpec,
+    /// Its members.
+    pub members: MemberList,
 }
 
 /// The answer to a [`Join`].
@@ -27,6 +47,6 @@ pub enum JoinResult {
         /// Only one member gets it.
         absence: Option<String>,
     },
-    /// The waiting processes disagree about the size or the ranks, in this way.
+    /// A listed process gives another list, as this says.
     Conflict(String),
 }

@@ -329,6 +329,7 @@ impl ControlRequest {
             | Self::SubmitJob { .. }
             | Self::ChangeJob { .. }
             | Self::BranchJob(_)
+            | Self::CompleteSpaceCopy { .. }
             | Self::DeleteJob { .. }
             | Self::UpdateJob { .. }
             | Self::ListJobs(_)

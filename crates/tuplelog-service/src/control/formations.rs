@@ -1,17 +1,18 @@
 //! The processes that wait to form groups.
 //!
-//! A request may outlive its process. So before the leader forms a group or reports a conflict, it
-//! asks all waiting processes to repeat their requests, which only the live ones do.
+//! A group forms once each rank has a request with one digest of the member list. The leader never
+//! sees a list. Each request names the next member instead, so if any member gives another list, some
+//! request names a process that has.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tuplelog_protocol::control::ControlResponse;
 use tuplelog_protocol::group::Formation;
-use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::ids::{Digest, ProcessId, SpaceId};
 use tuplelog_protocol::join::{Join, JoinResult};
 use tuplelog_protocol::message::{Refusal, Response};
-use tuplelog_state::control::{ControlCommand, ControlState, GroupLookup, GroupScope};
+use tuplelog_state::control::{ControlCommand, ControlState, GroupLookup};
 
 use super::ControlService;
 use super::clock::Uptime;
@@ -25,25 +26,28 @@ const MAX_LISTED_RANK_COUNT: usize = 8;
 
 const RETRY: JoinResult = JoinResult::Retry { absence: None };
 
-/// The waiting requests, by rank and process.
-type Requests = BTreeMap<(u32, ProcessId), (Origin, Join)>;
+/// The space, the name and the digest of the members.
+type GroupKey = (SpaceId, String, Digest);
 
 struct Candidates {
-    requests: Requests,
-    /// Whether `requests` were sent after the leader had asked for their repetition.
+    /// The waiting processes, by rank.
+    processes: BTreeMap<u32, ProcessId>,
+    /// Whether the leader has seen a conflict, and has asked for the repetition of the requests. A
+    /// request may outlive its process, and only a live one repeats it.
     is_confirming: bool,
-    /// When to examine `requests`, if they have changed.
+    /// When to look for a conflict, if `processes` have changed.
     check_at: Option<Uptime>,
-    /// When the leader started to collect `requests`.
-    started_at: Uptime,
+    report_at: Uptime,
     report_interval: Duration,
 }
 
 #[derive(Default)]
 pub(super) struct Formations {
-    candidates: BTreeMap<(GroupScope, String), Candidates>,
+    /// The last request of each waiting process.
+    requests: BTreeMap<ProcessId, (Origin, Join, GroupKey)>,
+    candidates: BTreeMap<GroupKey, Candidates>,
     /// The requests of each unapplied `FormGroup`, in the order of the log.
-    proposed: VecDeque<Requests>,
+    proposed: VecDeque<Vec<(Origin, Join)>>,
 }
 
 impl Formations {
@@ -54,148 +58,167 @@ impl Formations {
         join: Join,
         now: Uptime,
     ) {
-        let Some(scope) = answer_unless_candidate(leader, origin, &join) else { return };
-        // Any number of processes may each be alone in a group of one name.
-        if join.group.size == 1 {
-            let members = vec![(join.process, join.incarnation)];
-            leader.propose(
-                ControlCommand::FormGroup(Formation { name: join.group.name.clone(), members }),
-                None,
-            );
-            return self.proposed.push_back(Requests::from([((0, join.process), (origin, join))]));
+        let space = match answer_if_decided(leader, origin, &join) {
+            Some(GroupLookup::Candidate(space)) => space,
+            Some(_) => return self.propose_group(leader, vec![(origin, join)]),
+            None => return,
+        };
+        let key = (space, join.group.name.clone(), join.members.digest);
+        let holder = self.candidates.get(&key).and_then(|own| own.processes.get(&join.group.rank));
+        for process in holder.copied().into_iter().chain([join.process]) {
+            if let Some((replaced, _)) = self.remove_request(process)
+                && replaced != origin
+            {
+                leader.reply(replaced, build_response(RETRY));
+            }
         }
-        let (key, size) = ((scope, join.group.name.clone()), join.group.size);
         let candidates = self.candidates.entry(key.clone()).or_insert_with(|| Candidates {
-            requests: Requests::new(),
+            processes: BTreeMap::new(),
             is_confirming: false,
             check_at: None,
-            started_at: now,
+            report_at: now + FIRST_REPORT_INTERVAL,
             report_interval: FIRST_REPORT_INTERVAL,
         });
-        let position = (join.group.rank, join.process);
-        if let Some((replaced, _)) = candidates.requests.insert(position, (origin, join))
-            && replaced != origin
-        {
-            leader.reply(replaced, build_response(RETRY));
-        }
+        candidates.processes.insert(join.group.rank, join.process);
         candidates.check_at = Some(now + CONFLICT_DELAY);
-        if candidates.requests.len() == size as usize && candidates.find_conflict().is_none() {
-            self.proposed.extend(candidates.advance(leader, now));
+        let is_complete = candidates.processes.len() == join.group.size as usize;
+        self.requests.insert(join.process, (origin, join, key.clone()));
+        if is_complete {
+            let requests = self.take_requests(&key);
+            self.candidates.remove(&key);
+            self.propose_group(leader, requests);
         }
     }
 
     pub fn handle_tick(&mut self, leader: &mut impl Leader<ControlService>, now: Uptime) {
-        self.candidates.retain(|_, candidates| {
-            if candidates.check_at.take_if(|check_at| *check_at <= now).is_some() {
-                self.proposed.extend(candidates.advance(leader, now));
+        let is_due = |own: &Candidates| own.check_at.unwrap_or(own.report_at) <= now;
+        let due = self.candidates.iter().filter(|(_, candidates)| is_due(candidates));
+        for key in Vec::from_iter(due.map(|(key, _)| key.clone())) {
+            match self.get_candidates(&key).check_at.take() {
+                Some(_) => self.check_lists(leader, &key),
+                None => self.report_absent_ranks(leader, &key, now),
             }
-            now < candidates.started_at + candidates.report_interval
-                || candidates.report_absent_ranks(leader, now)
-        });
+        }
     }
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
-        for candidates in self.candidates.values_mut() {
-            candidates.requests.retain(|_, (origin, _)| origin.connection != connection);
+        let closed =
+            self.requests.iter().filter(|(_, (origin, ..))| origin.connection == connection);
+        for process in Vec::from_iter(closed.map(|(process, _)| *process)) {
+            self.remove_request(process);
         }
     }
 
     /// Answers the requests of the oldest proposed formation, which has been applied.
     pub fn handle_applied(&mut self, leader: &mut impl Leader<ControlService>) {
-        for (origin, join) in self.proposed.pop_front().unwrap_or_default().into_values() {
-            if answer_unless_candidate(leader, origin, &join).is_some() {
+        for (origin, join) in self.proposed.pop_front().unwrap_or_default() {
+            if answer_if_decided(leader, origin, &join).is_some() {
                 leader.reply(origin, build_response(RETRY));
             }
         }
     }
-}
 
-impl Candidates {
-    /// Takes the next step, if the requests are complete or in conflict. Returns them if it has
-    /// proposed their group.
-    fn advance(
+    fn propose_group(
         &mut self,
         leader: &mut impl Leader<ControlService>,
-        now: Uptime,
-    ) -> Option<Requests> {
-        self.requests
-            .retain(|_, (origin, join)| answer_unless_candidate(leader, *origin, join).is_some());
-        let group = self.iter_joins().next()?.group.clone();
-        let conflict = self.describe_conflict(leader.state());
-        if conflict.is_none() && self.requests.len() < group.size as usize {
-            return None;
-        }
-        let was_confirming = self.is_confirming;
-        let requests = self.take_requests(!was_confirming, now);
-        let result = match conflict {
-            _ if !was_confirming => RETRY,
-            Some(conflict) => JoinResult::Conflict(conflict),
-            None => {
-                let members = requests.values().map(|(_, join)| (join.process, join.incarnation));
-                let formation = Formation { name: group.name, members: members.collect() };
-                leader.propose(ControlCommand::FormGroup(formation), None);
-                return Some(requests);
+        requests: Vec<(Origin, Join)>,
+    ) {
+        let (_, Join { group, members, .. }) = &requests[0];
+        let formation = Formation {
+            name: group.name.clone(),
+            members_digest: members.digest,
+            members: requests.iter().map(|(_, join)| (join.process, join.incarnation)).collect(),
+        };
+        leader.propose(ControlCommand::FormGroup(formation), None);
+        self.proposed.push_back(requests);
+    }
+
+    /// Refuses the requests of `key` if one names a process that gives another list.
+    fn check_lists(&mut self, leader: &mut impl Leader<ControlService>, key: &GroupKey) {
+        for process in Vec::from_iter(self.candidates[key].processes.values().copied()) {
+            let (origin, join, _) = &self.requests[&process];
+            if answer_if_decided(leader, *origin, join).is_none() {
+                self.remove_request(process);
             }
-        };
-        for (origin, _) in requests.into_values() {
-            leader.reply(origin, build_response(result.clone()));
         }
-        None
-    }
-
-    /// Returns whether any process was waiting. Those that are alive repeat their requests.
-    fn report_absent_ranks(
-        &mut self,
-        leader: &mut impl Leader<ControlService>,
-        now: Uptime,
-    ) -> bool {
-        let Some(size) = self.iter_joins().map(|join| join.group.size).max() else { return false };
-        let is_absent = |&rank: &u32| {
-            self.requests.range((rank, ProcessId(0))..(rank + 1, ProcessId(0))).next().is_none()
+        let Some((conflict, other_key)) = self.find_conflict(leader.state(), key) else {
+            return self.get_candidates(key).is_confirming = false;
         };
-        let ranks = Vec::from_iter((0..size).filter(is_absent).take(MAX_LISTED_RANK_COUNT));
-        let mut absence = Some(format!("of its {size} ranks, the first absent ones are {ranks:?}"));
-        for (origin, _) in self.take_requests(false, now).into_values() {
-            leader.reply(origin, build_response(JoinResult::Retry { absence: absence.take() }));
+        let is_certain = other_key.is_none() || self.candidates[key].is_confirming;
+        let result = if is_certain { JoinResult::Conflict(conflict) } else { RETRY };
+        for key in other_key.iter().chain([key]) {
+            self.get_candidates(key).is_confirming = !is_certain;
+            for (origin, _) in self.take_requests(key) {
+                leader.reply(origin, build_response(result.clone()));
+            }
         }
-        self.report_interval = self.report_interval.saturating_mul(2);
-        true
     }
 
-    fn take_requests(&mut self, is_confirming: bool, now: Uptime) -> Requests {
-        (self.is_confirming, self.started_at) = (is_confirming, now);
-        std::mem::take(&mut self.requests)
-    }
-
-    fn iter_joins(&self) -> impl Iterator<Item = &Join> {
-        self.requests.values().map(|(_, join)| join)
-    }
-
-    fn find_conflict(&self) -> Option<(&Join, &Join)> {
-        self.iter_joins().zip(self.iter_joins().skip(1)).find(|(left, right)| {
-            left.group.size != right.group.size || left.group.rank == right.group.rank
+    /// Returns a description, and the key of the other list unless its group has formed.
+    fn find_conflict(
+        &self,
+        state: &ControlState,
+        key: &GroupKey,
+    ) -> Option<(String, Option<GroupKey>)> {
+        self.candidates[key].processes.values().find_map(|process| {
+            let (_, join, _) = &self.requests[process];
+            let next = state.find_next_member(join)?;
+            let other_key = self.requests.get(&next).map(|(.., other_key)| other_key);
+            let other_key = other_key.filter(|other| other.1 == key.1 && other.2 != key.2);
+            (other_key.is_some() || state.has_other_members(next, join))
+                .then(|| (state.describe_conflict(join), other_key.cloned()))
         })
     }
 
-    fn describe_conflict(&self, state: &ControlState) -> Option<String> {
-        let describe_join = |Join { process, group, .. }: &Join| {
-            let name = state.get_process_name(*process).unwrap_or_default();
-            format!("process {name:?} gives rank {} and size {}", group.rank, group.size)
+    /// The processes that are alive repeat their requests.
+    fn report_absent_ranks(
+        &mut self,
+        leader: &mut impl Leader<ControlService>,
+        key: &GroupKey,
+        now: Uptime,
+    ) {
+        let processes = &self.candidates[key].processes;
+        let Some(process) = processes.values().next() else {
+            return drop(self.candidates.remove(key));
         };
-        let (left, right) = self.find_conflict()?;
-        Some(format!("{}, but {}", describe_join(left), describe_join(right)))
+        let size = self.requests[process].1.group.size;
+        let ranks = (0..size).filter(|rank| !processes.contains_key(rank));
+        let ranks = Vec::from_iter(ranks.take(MAX_LISTED_RANK_COUNT));
+        let mut absence = Some(format!("of its {size} ranks, the first absent ones are {ranks:?}"));
+        for (origin, _) in self.take_requests(key) {
+            leader.reply(origin, build_response(JoinResult::Retry { absence: absence.take() }));
+        }
+        let candidates = self.get_candidates(key);
+        candidates.report_interval = candidates.report_interval.saturating_mul(2);
+        candidates.report_at = now + candidates.report_interval;
+    }
+
+    fn get_candidates(&mut self, key: &GroupKey) -> &mut Candidates {
+        self.candidates.get_mut(key).expect("the key of a request has candidates")
+    }
+
+    fn remove_request(&mut self, process: ProcessId) -> Option<(Origin, Join)> {
+        let (origin, join, key) = self.requests.remove(&process)?;
+        self.get_candidates(&key).processes.remove(&join.group.rank);
+        Some((origin, join))
+    }
+
+    /// Returns the requests of `key` in rank order.
+    fn take_requests(&mut self, key: &GroupKey) -> Vec<(Origin, Join)> {
+        let processes = std::mem::take(&mut self.get_candidates(key).processes);
+        processes.into_values().filter_map(|process| self.remove_request(process)).collect()
     }
 }
 
-/// Answers `join` if `leader.state()` decides it, and otherwise returns its scope.
-fn answer_unless_candidate(
+/// Answers `join` if `leader.state()` decides it, and otherwise returns its lookup.
+fn answer_if_decided(
     leader: &mut impl Leader<ControlService>,
     origin: Origin,
     join: &Join,
-) -> Option<GroupScope> {
-    let result = match leader.state().find_group(join.process, join.incarnation, &join.group.name) {
-        Ok(GroupLookup::Candidate(scope)) => return Some(scope),
-        Ok(GroupLookup::Member(membership)) => build_response(JoinResult::Joined(membership)),
+) -> Option<GroupLookup> {
+    let result = match leader.state().find_group(join) {
+        Ok(GroupLookup::Decided(result)) => build_response(result),
+        Ok(lookup) => return Some(lookup),
         Err(refusal) => Err(refusal),
     };
     leader.reply(origin, result);

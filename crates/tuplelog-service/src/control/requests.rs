@@ -143,6 +143,9 @@ impl ControlService {
             Request::UpdateJob { job, revision, spec } => {
                 Command::UpdateJob { job, revision, spec }
             }
+            Request::CompleteSpaceCopy { source, target } => {
+                Command::CompleteSpaceCopy { source, target }
+            }
             Request::BranchJob(branch) => Command::BranchJob(branch),
             Request::DeleteJob { job } => Command::DeleteJob { job },
             Request::CreateSpace { name, settings, version } => {

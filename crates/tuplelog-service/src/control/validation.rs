@@ -71,7 +71,8 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         ControlRequest::CommitParts { manifests, .. } => {
             manifests.iter().try_for_each(|manifest| validate_checkpoint_length(manifest.length))
         }
-        ControlRequest::JoinGroup(Join { group, .. }) => {
+        ControlRequest::JoinGroup(Join { group, members, .. }) => {
+            validate_name("process", &members.next_member)?;
             validate_name("group", &group.name)?;
             require_range("the size of the group", group.size, 1..=MAX_GROUP_SIZE)?;
             require_range("the rank", group.rank, 0..=group.size - 1)

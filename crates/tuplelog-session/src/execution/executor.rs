@@ -8,7 +8,7 @@ use tuplelog_protocol::call::{Determinant, LastCall};
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
 use tuplelog_protocol::message::Response;
-use tuplelog_protocol::space::Space;
+use tuplelog_protocol::space::{Space, SpaceVersion};
 use tuplelog_protocol::tuple::Tuple;
 
 use crate::call::{Call, CallOutput};
@@ -74,6 +74,7 @@ impl CallExecutor {
                 memberships: opened.memberships.clone(),
                 origin: opened.group_origin,
                 requested: None,
+                registrations: Default::default(),
                 may_be_stale: false,
             },
             needs_promotion: false,
@@ -104,7 +105,9 @@ impl CallExecutor {
     pub fn extend_replay(&mut self, context: &mut Context, log: GatheredLog) {
         assert_eq!(log.restore_point, self.last_call);
         self.needs_promotion = false;
+        let has_old_collective = self.log.has_old_collective;
         self.log = ReplayLog::new(log, &mut self.fetcher);
+        self.log.has_old_collective = has_old_collective;
         self.groups.may_be_stale = context.is_read_only();
         self.statistics.frontier = self.log.frontier();
         self.fetcher.fill_window(context);
@@ -142,12 +145,16 @@ impl CallExecutor {
         self.is_aborting = false;
         self.is_attempt_admitted.take_if(|_| !call.continues_attempt());
         match call {
-            Call::JoinGroup(group) => self.groups.requested = Some(group),
+            Call::JoinGroup(group, members) => self.groups.requested = Some((group, members)),
             Call::BeginAttempt => self.begin_attempt(),
             Call::AbortAttempt(value) => {
                 self.plan_abort(plan_record(create_abort_record(value, self.attempt_hash))?);
             }
-            call => self.output_shape = self.planner.plan_call(call, &mut self.later_steps)?,
+            call => {
+                self.planner.is_format_7_call =
+                    self.log.is_format_7_call(self.last_call.sequence.next());
+                self.output_shape = self.planner.plan_call(call, &mut self.later_steps)?;
+            }
         }
         Ok(())
     }
@@ -165,6 +172,8 @@ impl CallExecutor {
     fn begin_attempt(&mut self) {
         (self.attempt_hash, self.output_shape) = (self.last_call.call_hash, OutputShape::Done);
         self.is_attempt_admitted = Some(false);
+        self.log.has_old_collective |=
+            self.groups.memberships.is_none() || self.space.version < SpaceVersion::Format5;
         let Some((sequence, unfetched_count)) = self.log.skip_aborted_calls(self.last_call) else {
             return;
         };
@@ -258,7 +267,8 @@ impl CallExecutor {
 
     /// Joining a new group goes beyond the log, like a call after the frontier (R20, R26).
     fn poll_join(&mut self, context: &mut Context) -> Result<Option<CallOutput>, Error> {
-        if let Some(group) = self.groups.poll_membership()? {
+        let is_live = self.has_completed_frontier() && !context.is_read_only();
+        if let Some(group) = self.groups.poll_membership(is_live)? {
             return Ok(Some(CallOutput::Group(group)));
         }
         if context.has_pending(|purpose| matches!(purpose, Purpose::Join)) {

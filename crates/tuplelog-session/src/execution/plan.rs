@@ -1,6 +1,6 @@
 //! Validates a call of the program and splits it into steps.
 //!
-//! The split depends only on the arguments and on what a space fixes when it is created, so every
+//! The split depends only on the arguments and on what is fixed for the space and the process, so every
 //! incarnation gives a call the same sequence numbers.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,13 +10,13 @@ use smallvec::SmallVec;
 use tuplelog_protocol::call::{Access, Selector};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::ShardId;
-use tuplelog_protocol::key::{TemplateKey, TupleKey};
+use tuplelog_protocol::key::{TemplateKey, TupleKey, has_both_orders};
 use tuplelog_protocol::limits::{
     MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_LONG_PUT_TUPLE_COUNT, MAX_RECORD_BYTES,
     MAX_STREAM_COUNT,
 };
-use tuplelog_protocol::space::{Candidates, KeyRouting, Space};
-use tuplelog_protocol::tuple::{ArgumentError, Template, Tuple, validate_name};
+use tuplelog_protocol::space::{Candidates, KeyRouting, Space, SpaceVersion};
+use tuplelog_protocol::tuple::{ArgumentError, Pattern, Template, Tuple, validate_name};
 use tuplelog_protocol::value::Value;
 
 use crate::call::{COLLECTIVE_TAG, Call, CallOutput};
@@ -57,25 +57,16 @@ impl OutputShape {
 pub(crate) struct Planner {
     routing: KeyRouting,
     max_inline_length: usize,
-    ignores_vector_order: bool,
-    /// False in a space of an earlier release, whose logs have the steps of that release.
-    keeps_shards_whole: bool,
-    has_atomic_long_batches: bool,
+    space_version: SpaceVersion,
+    /// Whether the next call began in a log of an earlier release, and so has the steps of `space_version`.
+    pub is_format_7_call: bool,
 }
 
 impl Planner {
     pub fn new(space: &Space) -> Self {
         let max_inline_length = MAX_INLINE_BYTES.min(space.settings.chunk_threshold_bytes as usize);
-        let ignores_vector_order = space.ignores_vector_order;
-        // Exactly the spaces that were created in control format 4 or later have this flag.
-        let keeps_shards_whole = space.ignores_vector_order;
-        Self {
-            routing: KeyRouting::new(space),
-            max_inline_length,
-            ignores_vector_order,
-            keeps_shards_whole,
-            has_atomic_long_batches: space.has_atomic_long_batches,
-        }
+        let (routing, space_version) = (KeyRouting::new(space), space.version);
+        Self { routing, max_inline_length, space_version, is_format_7_call: false }
     }
 
     /// Appends the steps of `call` to `steps`, or none if it is invalid. `Finish` has no steps.
@@ -108,7 +99,7 @@ impl Planner {
                 (Step::ReadAll { selector, candidates }, OutputShape::Tuples)
             }
             Call::Record(value) => (plan_record(Tuple(vec![value]))?, OutputShape::Value),
-            Call::JoinGroup(_) | Call::BeginAttempt | Call::AbortAttempt(_) => {
+            Call::JoinGroup(..) | Call::BeginAttempt | Call::AbortAttempt(_) => {
                 unreachable!("the executor plans it")
             }
             Call::Spawn { name, command, stream_count } => {
@@ -126,19 +117,22 @@ impl Planner {
     ) -> Result<(), ArgumentError> {
         tuples.iter().try_for_each(Tuple::validate)?;
         let is_batch = tuples.len() > 1;
+        let version =
+            if self.is_format_7_call { self.space_version } else { SpaceVersion::default() };
+        let keeps_shards_whole = version >= SpaceVersion::Format4;
         let route_tuple = |tuple: Tuple| {
-            let key = TupleKey::new(&tuple, self.ignores_vector_order);
+            let key = TupleKey::new(&tuple, self.space_version);
             (self.routing.route_tuple(&key), key, tuple)
         };
         let mut tuples: SmallVec<[_; 1]> = tuples.into_iter().map(route_tuple).collect();
         // The number of tuples of each shard whose first tuple has no step yet.
         let mut tuple_counts: BTreeMap<ShardId, usize> = BTreeMap::new();
-        if self.keeps_shards_whole && tuples.len() > MAX_CALL_PART_COUNT {
+        if keeps_shards_whole && tuples.len() > MAX_CALL_PART_COUNT {
             tuples.sort_by_key(|(shard, ..)| *shard);
             tuples.iter().for_each(|(shard, ..)| *tuple_counts.entry(*shard).or_default() += 1);
         }
         // The messages of a collective are taken one by one, and its size limits exceed those of a call.
-        if self.has_atomic_long_batches
+        if version >= SpaceVersion::Format5
             && tuple_counts.values().any(|&count| count > MAX_CALL_PART_COUNT)
             && tuples.iter().any(|(.., tuple)| tuple.0[0] != Value::from(COLLECTIVE_TAG))
         {
@@ -164,7 +158,7 @@ impl Planner {
                 let shard_bytes = inline_bytes.get(&shard).unwrap_or(&0) + length;
                 let exceeds_bytes = !is_chunked && shard_bytes > MAX_INLINE_BYTES;
                 if (!parts.is_empty() && parts.len() + needed_count > MAX_CALL_PART_COUNT)
-                    || (exceeds_bytes && !self.keeps_shards_whole)
+                    || (exceeds_bytes && !keeps_shards_whole)
                 {
                     steps.push_back(Step::Put(std::mem::take(&mut parts)));
                     inline_bytes.clear();
@@ -266,10 +260,25 @@ impl Planner {
         if max_count == 0 {
             return Err(ArgumentError::Other("max_count is 0; it must be at least 1".into()));
         }
-        let template = TemplateKey::new(template, self.ignores_vector_order);
+        if self.space_version < SpaceVersion::Format4 && !self.is_format_7_call {
+            check_vector_patterns(template)?;
+        }
+        let template = TemplateKey::new(template, self.space_version);
         let candidates = self.routing.route_template(&template);
         Ok((Selector { index: 0, template, access, max_count }, candidates))
     }
+}
+
+/// Refuses a template that would miss an equal array whose key has the other order.
+fn check_vector_patterns(Template(patterns): &Template) -> Result<(), ArgumentError> {
+    let is_vector = |pattern: &Pattern| matches!(pattern, Pattern::Equal(Value::Array(array)) if has_both_orders(array.shape()));
+    patterns.iter().position(is_vector).map_or(Ok(()), |index| {
+        Err(ArgumentError::Other(format!(
+            "field {index} of the template is a vector or an empty array, which a space from before \
+             release 0.3.0 cannot compare; use a wildcard, or copy the space with `tuplelog space \
+             upgrade` or `tuplelog job branch`"
+        )))
+    })
 }
 
 /// Refuses the `tuples` of one shard unless they fit one entry. They get no chunks, because a full

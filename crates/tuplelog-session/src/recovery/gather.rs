@@ -32,6 +32,7 @@ pub(crate) struct GatheredLog {
     pub determinants: Vec<(ShardId, Determinant)>,
     /// As in [`Opened`].
     pub last_format_2_call: Option<Sequence>,
+    pub last_format_7_call: Option<Sequence>,
     pub accepts_divergence: bool,
 }
 
@@ -81,6 +82,7 @@ impl Gather {
                 row_determinant_counts: BTreeMap::new(),
                 determinants: Vec::new(),
                 last_format_2_call: opened.last_format_2_call,
+                last_format_7_call: opened.last_format_7_call,
                 accepts_divergence: opened.accepts_divergence,
             },
             trim_point,

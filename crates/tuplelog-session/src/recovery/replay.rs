@@ -37,7 +37,12 @@ pub(crate) struct ReplayLog {
     verified_sequence: Sequence,
     /// The last call that has the single hash chain of control format 2.
     last_format_2_call: Sequence,
+    /// The last call that was logged before control format 8.
+    last_format_7_call: Sequence,
     accepts_divergence: bool,
+    /// Whether the replay has begun a collective before version 4. Its leaders log no operand, so with
+    /// other contents they could send a second result.
+    pub has_old_collective: bool,
     rows: VecDeque<(ShardId, LastCall)>,
     outcomes: VecDeque<LoggedOutcome>,
     /// False if none of `outcomes` can be an abort, so that no call searches for one.
@@ -55,6 +60,7 @@ impl ReplayLog {
             rows,
             mut determinants,
             last_format_2_call,
+            last_format_7_call,
             accepts_divergence,
             ..
         } = log;
@@ -80,6 +86,8 @@ impl ReplayLog {
             frontier,
             verified_sequence,
             last_format_2_call: last_format_2_call.unwrap_or(frontier),
+            last_format_7_call: last_format_7_call.unwrap_or(frontier),
+            has_old_collective: false,
             accepts_divergence,
             rows: rows.into(),
             outcomes,
@@ -96,8 +104,14 @@ impl ReplayLog {
         sequence <= self.last_format_2_call
     }
 
+    pub fn is_format_7_call(&self, sequence: Sequence) -> bool {
+        sequence <= self.last_format_7_call
+    }
+
     fn matches_hash(&self, call: LastCall, logged_hash: CallHash) -> bool {
-        let may_differ = self.accepts_divergence && !self.is_format_2_call(call.sequence);
+        let may_differ = self.accepts_divergence
+            && !self.has_old_collective
+            && !self.is_format_2_call(call.sequence);
         call.call_hash == logged_hash
             || (may_differ && call.call_hash.has_same_structure(logged_hash))
     }
@@ -183,6 +197,9 @@ impl ReplayLog {
     ) -> Result<(), Error> {
         if !self.matches_hash(*call, logged_hash) {
             let cause = match call.call_hash.has_same_structure(logged_hash) {
+                true if self.has_old_collective => {
+                    DivergenceCause::DifferentContentsWithOldCollective
+                }
                 true => DivergenceCause::DifferentContents,
                 false => DivergenceCause::DifferentCall,
             };

@@ -8,6 +8,7 @@ use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{CallHash, Sequence};
 use tuplelog_protocol::limits::{MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_RECORD_BYTES};
 use tuplelog_protocol::message::{Request, Response};
+use tuplelog_protocol::space::SpaceVersion;
 use tuplelog_protocol::tuple::{ANY, Template, Tuple};
 use tuplelog_protocol::value::{FieldType, Value};
 use tuplelog_protocol::{template, tuple};
@@ -18,13 +19,18 @@ use crate::script::{
     create_take, inline,
 };
 
+/// Opens a process in a space with `version`, whose calls up to `last_format_7_call` are of that release.
+fn open_in_space(version: SpaceVersion, last_format_7_call: u64) -> Script {
+    let last_format_7_call = Some(Sequence(last_format_7_call));
+    let mut opened = Opened { last_format_7_call, ..create_opened(1) };
+    opened.space.version = version;
+    Script::open_with(create_options(), opened)
+}
+
 /// Acknowledges every part of a put, and returns the tuple count and the largest part of each call.
-/// The space is of an earlier release, whose logs need that split.
+/// The put began in the log of an earlier release, which needs that split.
 fn run_put(tuples: Vec<Tuple>) -> Vec<(usize, usize)> {
-    let mut opened = create_opened(1);
-    opened.space.ignores_vector_order = false;
-    opened.space.has_atomic_long_batches = false;
-    let mut script = Script::open_with(create_options(), opened);
+    let mut script = open_in_space(SpaceVersion::Format3, 1);
     script.start_call(Call::Put(tuples));
     let mut calls: BTreeMap<Sequence, (usize, usize)> = BTreeMap::new();
     while script.take_events().is_empty() {
@@ -264,18 +270,13 @@ fn finish_is_repeatable_and_ends_the_session() {
 }
 
 #[test]
-fn batch_reaches_each_shard_in_one_part_unless_its_space_is_of_an_earlier_release() {
+fn batch_reaches_each_shard_in_one_part_unless_it_began_in_an_earlier_release() {
     let large_tuples = vec![tuple!["lock", 1, vec![0_u8; 30_000]]; 200];
     let many_tuples = Vec::from_iter((0..9000).map(|key| tuple!["halo", key, 0]));
-    for (tuples, is_new_space, expected_part_count) in [
-        (&large_tuples, true, 1),
-        (&large_tuples, false, 2),
-        (&many_tuples, true, 3),
-        (&many_tuples, false, 9),
-    ] {
-        let mut opened = create_opened(1);
-        opened.space.ignores_vector_order = is_new_space;
-        let mut script = Script::open_with(create_options(), opened);
+    for (tuples, last_format_7_call, expected_part_count) in
+        [(&large_tuples, 0, 1), (&large_tuples, 1, 2), (&many_tuples, 0, 3), (&many_tuples, 1, 9)]
+    {
+        let mut script = open_in_space(SpaceVersion::Format3, last_format_7_call);
         script.start_call(Call::Put(tuples.clone()));
         let mut part_count = 0;
         while script.take_events().is_empty() {
@@ -289,30 +290,35 @@ fn batch_reaches_each_shard_in_one_part_unless_its_space_is_of_an_earlier_releas
     }
 }
 
-/// Returns how many of `MAX_CALL_PART_COUNT + 1` tuples for one shard are in the first request.
-fn count_first_part_of_long_batch(tag: &str, is_new_space: bool) -> usize {
-    let mut opened = create_opened(1);
-    opened.space.has_atomic_long_batches = is_new_space;
-    let mut script = Script::open_with(create_options(), opened);
-    script.start_call(Call::Put(vec![tuple![tag, 0]; MAX_CALL_PART_COUNT + 1]));
-    script.take_requests()[0].get_operation().get_new_tuples().len()
-}
-
 #[test]
-fn long_batch_for_one_shard_is_split_only_in_an_earlier_space_or_a_collective() {
-    for (tag, is_new_space, expected_count) in [
-        ("hot", true, MAX_CALL_PART_COUNT + 1),
-        ("hot", false, MAX_CALL_PART_COUNT),
-        (tuplelog_session::COLLECTIVE_TAG, true, MAX_CALL_PART_COUNT),
+fn long_batch_for_one_shard_is_split_only_in_an_earlier_log_or_a_collective() {
+    for (tag, version, last_format_7_call, expected_count) in [
+        ("hot", SpaceVersion::Format5, 1, MAX_CALL_PART_COUNT + 1),
+        ("hot", SpaceVersion::Format4, 1, MAX_CALL_PART_COUNT),
+        ("hot", SpaceVersion::Format4, 0, MAX_CALL_PART_COUNT + 1),
+        ("hot", SpaceVersion::Format3, 0, MAX_CALL_PART_COUNT + 1),
+        (tuplelog_session::COLLECTIVE_TAG, SpaceVersion::Format5, 0, MAX_CALL_PART_COUNT),
     ] {
-        assert_eq!(count_first_part_of_long_batch(tag, is_new_space), expected_count);
+        let mut script = open_in_space(version, last_format_7_call);
+        script.start_call(Call::Put(vec![tuple![tag, 0]; MAX_CALL_PART_COUNT + 1]));
+        let count = script.take_requests()[0].get_operation().get_new_tuples().len();
+        assert_eq!(count, expected_count, "{tag}, {version:?}, {last_format_7_call}");
     }
 }
 
-/// It is expected to fail; see journal/bugs/long-batch-is-partial.md.
 #[test]
-#[should_panic(expected = "the batch is split")]
-fn long_batch_for_one_shard_is_atomic_in_an_earlier_space() {
-    let count = count_first_part_of_long_batch("hot", false);
-    assert_eq!(count, MAX_CALL_PART_COUNT + 1, "the batch is split");
+fn new_template_with_a_vector_is_refused_only_in_a_space_that_stores_its_order() {
+    for (version, last_format_7_call, shape, is_refused) in [
+        (SpaceVersion::Format3, 0, &[4][..], true),
+        (SpaceVersion::Format3, 0, &[1, 4], true),
+        (SpaceVersion::Format3, 0, &[2, 2], false),
+        (SpaceVersion::Format3, 1, &[4], false),
+        (SpaceVersion::Format4, 0, &[4], false),
+    ] {
+        let mut script = open_in_space(version, last_format_7_call);
+        let array = tuplelog_protocol::value::Array::from_elements(shape, &[0.5; 4]).unwrap();
+        let result =
+            script.session.start_call(script.now, create_take(template!["cell", array], None));
+        assert_eq!(result.is_err(), is_refused, "{version:?}, {shape:?}: {result:?}");
+    }
 }

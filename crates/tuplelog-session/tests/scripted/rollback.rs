@@ -356,7 +356,10 @@ fn join_of_a_group_is_not_sent_to_restored_servers() {
     other.lineage.add_incarnation(7);
     script.break_connection();
 
-    script.start_call(Call::JoinGroup(GroupSpec { name: "ocean".into(), rank: 0, size: 2 }));
+    script.start_call(Call::JoinGroup(
+        GroupSpec { name: "ocean".into(), rank: 0, size: 2 },
+        Some(tuplelog_protocol::join::MemberList::new(&["worker".into(), "peer".into()], 0, 0)),
+    ));
 
     let check = script.take_request();
     assert!(matches!(check.get_control_request(), ControlRequest::DescribeById { .. }));

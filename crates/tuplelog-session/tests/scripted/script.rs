@@ -77,8 +77,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         chunk_shard_count: 2,
         tag_spread: TUPLE_SHARD_COUNT as u32,
         settings: SpaceSettings::default(),
-        ignores_vector_order: true,
-        has_atomic_long_batches: true,
+        version: Default::default(),
     };
     let (incarnation, last_call) = (Incarnation(incarnation), LastCall::default());
     Opened {

@@ -74,6 +74,23 @@ impl ControlState {
         Ok(job)
     }
 
+    /// Ends the reservation of `target`, to which the tuples and the checkpoints of `source` were copied.
+    pub(super) fn complete_space_copy(
+        &mut self,
+        source: SpaceId,
+        target: SpaceId,
+    ) -> Result<(), Refusal> {
+        if !self.tables.spaces.get(target)?.is_reserved {
+            return Ok(());
+        }
+        let name = &self.tables.spaces.get(source)?.space.name;
+        if self.check_space_is_idle(source).is_err() {
+            return Err(Refusal::Invalid(format!("space {name:?} got a job during the copy")));
+        }
+        self.copy_finished_names(source, target);
+        self.copy_properties(source, target)
+    }
+
     /// Only the streams that have a checkpoint have been copied.
     fn get_or_create_copy(&mut self, space: SpaceId, name: &str, index: u32) -> ProcessId {
         let copy = self.find_log(space, name, index);

@@ -85,6 +85,11 @@ pub enum ControlCommand {
         spec: JobSpec,
     },
     BranchJob(Branch),
+    /// See `ControlRequest::CompleteSpaceCopy`.
+    CompleteSpaceCopy {
+        source: SpaceId,
+        target: SpaceId,
+    },
     DeleteJob {
         job: JobId,
     },

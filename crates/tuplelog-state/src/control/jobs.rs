@@ -180,6 +180,7 @@ impl ControlState {
             return Ok(job);
         }
         self.tables.spaces.check_unreserved(&spec.space)?;
+        self.tables.spaces.check_version(&spec.space)?;
         self.check_names_are_free(&spec)?;
         let space = self.get_or_create_space(spec.space, spec.space_settings)?;
         let groups = Arc::new(spec.groups);

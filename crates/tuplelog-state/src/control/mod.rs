@@ -59,7 +59,7 @@ pub use self::exits::FailureHistory;
 pub use self::failures::FailureCount;
 use self::feed::Feed;
 use self::finished::FinishedProcess;
-pub use self::groups::{GroupLookup, GroupScope};
+pub use self::groups::GroupLookup;
 use self::jobs::Jobs;
 use self::logs::Log;
 pub use self::machine::{ControlEntry, ControlMachine, EntryOutcome, StateVersion, WorkingCopy};
@@ -166,6 +166,9 @@ impl ControlState {
             }
             Command::Spawn { header, name, command, stream_count } => {
                 self.spawn_worker(header, &name, command, stream_count)?;
+            }
+            Command::CompleteSpaceCopy { source, target } => {
+                self.complete_space_copy(source, target)?
             }
             Command::FormGroup(formation) => self.form_group(formation),
             Command::Finish { process, incarnation } => self.apply_finish(process, incarnation)?,

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::{ControlResponse, SpaceTableVersion};
-use tuplelog_protocol::ids::{ProcessId, SpaceId};
+use tuplelog_protocol::ids::{Digest, JobId, ProcessId, SpaceId};
 use tuplelog_protocol::message::{BusyCause, Refusal};
-use tuplelog_protocol::space::{Space, SpaceLimits, SpaceSettings};
+use tuplelog_protocol::space::{Space, SpaceLimits, SpaceSettings, SpaceVersion};
 
 use super::ControlState;
 use super::names::NameIndex;
@@ -22,8 +22,10 @@ pub(super) struct Spaces {
 pub(super) struct SpaceRecord {
     pub space: Space,
     pub process_ids: IdRanges,
-    /// False for a space that format 1 or 2 created.
+    /// False for a space that format 1 or 2 created, and for its copies.
     pub is_of_format_3: bool,
+    /// The one member list of each group name of the processes that have no memberships.
+    pub legacy_group_digests: Table<(Option<JobId>, String), Digest>,
     /// Whether it is the target of a branch that has no job yet. Nothing else may use it until then.
     pub is_reserved: bool,
     pub names: NameIndex,
@@ -51,7 +53,22 @@ impl Spaces {
     pub fn check_unreserved(&self, name: &str) -> Result<(), Refusal> {
         if self.find_id(name).is_some_and(|id| self.records[&id].is_reserved) {
             return Err(Refusal::Invalid(format!(
-                "space {name:?} is an incomplete copy; wait for its `job branch`, or delete it"
+                "space {name:?} is an incomplete copy; wait for its `job branch` or `space upgrade`, \
+                 or delete it"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Refuses a new job in the space `name` if its keys have the order of vectors.
+    pub fn check_version(&self, name: &str) -> Result<(), Refusal> {
+        if self
+            .find_id(name)
+            .is_some_and(|id| self.records[&id].space.version < SpaceVersion::Format4)
+        {
+            return Err(Refusal::Invalid(format!(
+                "space {name:?} is from before release 0.3.0, and only completes its jobs; use \
+                 another space, or copy this one with `tuplelog space upgrade`"
             )));
         }
         Ok(())
@@ -114,14 +131,14 @@ impl ControlState {
             chunk_shard_count: cluster_settings.chunk_shard_count,
             tag_spread: choose_tag_spread(cluster_settings.tuple_shard_count),
             settings,
-            ignores_vector_order: true,
-            has_atomic_long_batches: true,
+            version: SpaceVersion::default(),
         };
         let process_ids = IdRanges::default();
         let record = SpaceRecord {
             space,
             process_ids,
             is_of_format_3: true,
+            legacy_group_digests: Table::default(),
             is_reserved: false,
             names: NameIndex::default(),
         };

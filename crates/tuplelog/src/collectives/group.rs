@@ -1,38 +1,77 @@
 //! The processes that take part in a collective.
 
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
 use tuplelog_protocol::group::GroupSpec;
+use tuplelog_protocol::join::MemberList;
 use tuplelog_protocol::limits::MAX_GROUP_SIZE;
 use tuplelog_protocol::tuple::validate_name;
 
 use super::ResultLayout;
-use crate::{ArgumentError, AsyncProcess, Result};
+use crate::async_process::Identity;
+use crate::{ArgumentError, Result};
 
-/// A set of processes, as one of them sees it. It forms in its first collective, from the running
-/// processes of one job that give its name, and then keeps those members. If the name starts with `/`,
-/// they may be any processes of the space.
+/// An element of the list of a [`Group`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GroupMember {
+    /// The worker with this rank in the job group of the caller.
+    JobRank(u32),
+    /// The process with this name in the space.
+    Name(String),
+}
+
+impl From<u32> for GroupMember {
+    fn from(rank: u32) -> Self {
+        Self::JobRank(rank)
+    }
+}
+
+impl From<String> for GroupMember {
+    fn from(name: String) -> Self {
+        Self::Name(name)
+    }
+}
+
+impl From<&str> for GroupMember {
+    fn from(name: &str) -> Self {
+        Self::Name(name.into())
+    }
+}
+
+/// An ordered list of processes. The rank of a member is its index. The group forms in its first
+/// collective, once every listed process has given the same name and list. Of a worker with several
+/// streams, the member is the stream with the index of the caller.
 ///
 /// Creating a group makes no call, so a restored program simply creates it again.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Group {
     name: String,
-    rank: u32,
-    size: u32,
-    pub(super) result_layout: Option<ResultLayout>,
+    members: Members,
+    result_layout: Option<ResultLayout>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Members {
+    /// The job ranks below this.
+    JobRanks(u32),
+    Listed(Arc<[GroupMember]>),
 }
 
 impl Group {
-    /// Every member must give the same `name` and `size`, and a different `rank` below `size`.
-    pub fn new(name: impl Into<String>, rank: u32, size: u32) -> Result<Self> {
+    /// `members` are job ranks or process names, such as `4..8` or `["ocean-0", "coupler"]`.
+    pub fn new(
+        name: impl Into<String>,
+        members: impl IntoIterator<Item: Into<GroupMember>>,
+    ) -> Result<Self> {
         let name = name.into();
         validate_name(&name)?;
-        if rank >= size || size > MAX_GROUP_SIZE {
-            let message = format!(
-                "group {name:?} has rank {rank} and size {size}; rank must be less than size, and \
-                 size at most {MAX_GROUP_SIZE}"
-            );
-            return Err(ArgumentError::Other(message).into());
+        let members = members.into_iter().take(MAX_GROUP_SIZE as usize + 1).map(Into::into);
+        let members = Arc::<[_]>::from_iter(members);
+        if members.is_empty() || members.len() > MAX_GROUP_SIZE as usize {
+            return reject_group(format!("group {name:?} must have 1 to {MAX_GROUP_SIZE} members"));
         }
-        Ok(Self { name, rank, size, result_layout: None })
+        Ok(Self { name, members: Members::Listed(members), result_layout: None })
     }
 
     /// Makes all members abort a broadcast or a reduction whose result for this member would not have
@@ -42,20 +81,10 @@ impl Group {
         Self { result_layout: Some(layout), ..self }
     }
 
-    /// Returns the group of `process` in its job, whose members are named `GROUP-RANK`.
-    pub(crate) fn from_job(process: &AsyncProcess) -> Result<Self> {
-        let name = process.name();
-        if let Some((rank, size)) = process.rank().zip(process.size())
-            && let Some(group_name) =
-                name.strip_suffix(&format!("-{rank}")).or((size == 1).then_some(name))
-        {
-            return Self::new(group_name, rank, size);
-        }
-        let message = format!(
-            "process {name:?} has no default group, which needs TUPLELOG_RANK, TUPLELOG_SIZE and a \
-             name of the form GROUP-RANK; pass a group, or start the program with `tuplelog run`"
-        );
-        Err(ArgumentError::Other(message).into())
+    /// Returns the group of `process` in its job.
+    pub(crate) fn from_job(process: &Identity) -> Result<Self> {
+        let (name, size) = get_job_group(process)?;
+        Ok(Self { name: name.into(), members: Members::JobRanks(size), result_layout: None })
     }
 
     /// The name of the group.
@@ -63,32 +92,127 @@ impl Group {
         &self.name
     }
 
-    /// The index of this member, from 0.
-    pub fn rank(&self) -> u32 {
-        self.rank
-    }
-
     /// The number of members.
     pub fn size(&self) -> u32 {
-        self.size
+        match &self.members {
+            Members::JobRanks(size) => *size,
+            Members::Listed(members) => members.len() as u32,
+        }
+    }
+
+    fn list_names(&self, process: &Identity) -> Result<Vec<String>> {
+        let format_name = |rank: u32| match get_job_group(process)? {
+            (_, size) if rank >= size => reject_group(format!(
+                "group {:?} lists job rank {rank}; the job has ranks 0 to {}",
+                self.name,
+                size - 1
+            )),
+            (_, 1) => Ok(process.name.clone()),
+            (job_group, _) => Ok(format!("{job_group}-{rank}")),
+        };
+        match &self.members {
+            Members::JobRanks(size) => (0..*size).map(format_name).collect(),
+            Members::Listed(members) => (members.iter())
+                .map(|member| match member {
+                    GroupMember::JobRank(rank) => format_name(*rank),
+                    GroupMember::Name(name) => Ok(validate_name(name).map(|()| name.clone())?),
+                })
+                .collect(),
+        }
+    }
+}
+
+/// Returns the name and the size of the job group of `process`, whose members are named `GROUP-RANK`.
+fn get_job_group(Identity { name, group_position, .. }: &Identity) -> Result<(&str, u32)> {
+    if let Some(position) = group_position
+        && let Some(group_name) = (name.strip_suffix(&format!("-{}", position.rank)))
+            .or((position.size == 1).then_some(name))
+    {
+        return Ok((group_name, position.size));
+    }
+    reject_group(format!(
+        "process {name:?} has no default group and no job ranks, which need TUPLELOG_RANK, \
+         TUPLELOG_SIZE and a name of the form GROUP-RANK; pass a group of process names, or start \
+         the program with `tuplelog run`"
+    ))
+}
+
+fn reject_group<T>(message: String) -> Result<T> {
+    Err(ArgumentError::Other(message).into())
+}
+
+/// The last group of each name that one process has used, so that a collective need not hash its list.
+#[derive(Default)]
+pub(crate) struct GroupCache(BTreeMap<String, (Members, BoundGroup)>);
+
+impl GroupCache {
+    pub fn bind_group(&mut self, process: &Identity, group: &Group) -> Result<BoundGroup> {
+        let Group { name, members, result_layout } = group;
+        if self.0.get(name).is_none_or(|(cached_members, _)| cached_members != members) {
+            let names = group.list_names(process)?;
+            let bound = BoundGroup::new(name, &names, &process.name, process.stream_index)?;
+            self.0.insert(name.clone(), (members.clone(), bound));
+        }
+        Ok(BoundGroup { result_layout: result_layout.clone(), ..self.0[name].1.clone() })
+    }
+}
+
+/// A group, as one of its members sees it.
+#[derive(Clone, Debug)]
+pub struct BoundGroup {
+    /// Its name, its size and the rank of that member.
+    pub spec: GroupSpec,
+    /// `None` for a group that is known to have formed.
+    pub members: Option<MemberList>,
+    pub(super) result_layout: Option<ResultLayout>,
+}
+
+impl BoundGroup {
+    /// Binds the group `name` of the processes `names` to a stream of the process `own_name`.
+    pub fn new(name: &str, names: &[String], own_name: &str, stream_index: u32) -> Result<Self> {
+        let mut distinct_names = HashSet::with_capacity(names.len());
+        if let Some(repeated) = names.iter().find(|name| !distinct_names.insert(*name)) {
+            return reject_group(format!("group {name:?} lists process {repeated:?} twice"));
+        }
+        let Some(rank) = names.iter().position(|name| name == own_name) else {
+            return reject_group(format!(
+                "group {name:?} does not list process {own_name:?}; only its members may use it"
+            ));
+        };
+        let spec = GroupSpec { name: name.into(), rank: rank as u32, size: names.len() as u32 };
+        Ok(Self { members: Some(MemberList::new(names, rank, stream_index)), ..spec.into() })
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        &self.spec.name
+    }
+
+    pub(crate) fn rank(&self) -> u32 {
+        self.spec.rank
+    }
+
+    pub(crate) fn size(&self) -> u32 {
+        self.spec.size
     }
 
     pub(super) fn is_root(&self, root: u32) -> Result<bool> {
-        let Self { name, rank, size, .. } = self;
+        let GroupSpec { name, rank, size } = &self.spec;
         if root >= *size {
-            let message = format!("root is {root}; group {name:?} has ranks 0 to {}", size - 1);
-            return Err(ArgumentError::Other(message).into());
+            return reject_group(format!(
+                "root is {root}; group {name:?} has ranks 0 to {}",
+                size - 1
+            ));
         }
         Ok(root == *rank)
     }
 
     pub(super) fn list_other_ranks(&self) -> Vec<u32> {
-        (0..self.size).filter(|&rank| rank != self.rank).collect()
+        (0..self.size()).filter(|&rank| rank != self.rank()).collect()
     }
 }
 
-impl From<&Group> for GroupSpec {
-    fn from(Group { name, rank, size, .. }: &Group) -> Self {
-        Self { name: name.clone(), rank: *rank, size: *size }
+impl From<GroupSpec> for BoundGroup {
+    fn from(spec: GroupSpec) -> Self {
+        Self { spec, members: None, result_layout: None }
     }
 }

@@ -9,7 +9,7 @@ use tuplelog_protocol::ids::{Digest, GroupId};
 use tuplelog_session::{COLLECTIVE_TAG as TAG, Call};
 
 use super::{
-    Group, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, ResultLayout, Version,
+    BoundGroup, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, ResultLayout, Version,
 };
 use crate::{ANY, ArgumentError, FieldType, Pattern, Template, Tuple, Value, template, tuple};
 
@@ -61,9 +61,7 @@ impl Body {
     pub fn into_outcome(self) -> Outcome {
         match self {
             Self::Value(value) => Ok(value),
-            Self::Deferred => Err(Failure::Misaligned(
-                "a message is out of order; give each member its own rank".into(),
-            )),
+            Self::Deferred => Err(Failure::Misaligned("a message is out of order".into())),
             Self::Failure(failure) => Err(failure),
         }
     }
@@ -80,7 +78,7 @@ pub(super) fn find_failure<'a>(bodies: impl IntoIterator<Item = &'a Body>) -> Op
 
 /// What all messages of one member in one collective have in common.
 pub(super) struct Envelope {
-    pub group: Group,
+    pub group: BoundGroup,
     pub version: Version,
     /// `None` before version 3.
     pub group_id: Option<GroupId>,
@@ -93,7 +91,7 @@ pub(super) struct Envelope {
 }
 
 impl Envelope {
-    pub fn new(group: Group, version: Version, call: &str) -> Self {
+    pub fn new(group: BoundGroup, version: Version, call: &str) -> Self {
         let number = match version {
             Version::V1 => 1,
             Version::V2(_) => 2,

@@ -5,7 +5,7 @@
 //! collective therefore needs no counter that a checkpoint would have to hold, and it takes every
 //! tuple that it puts.
 //!
-//! The control shard forms a group before its first message, so the members agree on its size. Every
+//! The control shard forms a group before its first message, so the members agree on its list. Every
 //! collective then begins with one pattern, in which a difference in the calls reaches all members
 //! before any has returned. So all of them can abort it.
 //!
@@ -31,7 +31,8 @@ use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{GroupId, JobId};
 
-pub use self::group::Group;
+pub(crate) use self::group::GroupCache;
+pub use self::group::{BoundGroup, Group, GroupMember};
 pub use self::layout::ResultLayout;
 pub(crate) use self::message::check_take_templates;
 use self::message::{Body, Envelope, Failure};
@@ -74,12 +75,12 @@ pub trait TupleSpace {
     /// Does `read`.
     async fn read_match(&mut self, template: &Template) -> Result<Tuple>;
     /// Waits until `group` has formed.
-    async fn join_group(&mut self, group: &Group) -> Result<GroupId>;
+    async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId>;
     /// Starts a collective. A replay skips the attempts that were aborted here.
     async fn begin_attempt(&mut self) -> Result<()>;
     /// Logs that the calls since [`Self::begin_attempt`] have had no result on any member, and waits
     /// until every member has logged that.
-    async fn abort_attempt(&mut self, group: &Group, cause: &str) -> Result<()>;
+    async fn abort_attempt(&mut self, group: &BoundGroup, cause: &str) -> Result<()>;
     /// Makes every later call return `error`.
     fn fail_handle(&mut self, error: Error);
 }
@@ -89,7 +90,7 @@ pub struct Member<'a, S> {
     /// Makes the calls.
     pub space: &'a mut S,
     /// The group, with the rank of this member.
-    pub group: Group,
+    pub group: BoundGroup,
     /// The version of its algorithms.
     pub version: Version,
 }

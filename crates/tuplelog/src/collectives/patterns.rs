@@ -28,9 +28,8 @@ pub(super) struct Collective<'a, S> {
 impl<'a, S: TupleSpace> Collective<'a, S> {
     /// Waits until the group of `envelope` has formed.
     pub async fn join(space: &'a mut S, mut envelope: Envelope) -> Result<Self> {
-        if envelope.version >= Version::V3 {
-            envelope.group_id = Some(space.join_group(&envelope.group).await?);
-        }
+        let id = space.join_group(&envelope.group).await?;
+        envelope.group_id = (envelope.version >= Version::V3).then_some(id);
         Ok(Self { space, envelope, get_layout: |value| value.into() })
     }
 

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::group::{GroupSpec, SPACE_PREFIX};
 use tuplelog_protocol::ids::{GroupId, JobId};
+use tuplelog_protocol::space::SpaceVersion;
 use tuplelog_session::{Call, CallOutput, OpenMode, Session};
 
 use super::message::{Envelope, Failure};
 use super::patterns::Collective;
-use super::{Group, Member, TupleSpace, Version, decode_value, encode_value};
+use super::{BoundGroup, Group, Member, TupleSpace, Version, decode_value, encode_value};
 use crate::calls::{expect_tuple, expect_tuples};
 use crate::{AsyncProcess, Error, Result, Template, Tuple, Value};
 
@@ -27,10 +28,20 @@ struct AbortRecord<G = GroupSpec> {
 type ResumeCounts = BTreeMap<Option<JobId>, Option<u64>>;
 
 impl AsyncProcess {
+    /// Finds this process in `group`, or else in the group of the process in its job.
+    pub(crate) fn bind_group(&self, group: Option<&Group>) -> Result<BoundGroup> {
+        let mut cache = self.group_cache.lock().expect("binding a group does not panic");
+        match group {
+            Some(group) => cache.bind_group(&self.identity, group),
+            None => cache.bind_group(&self.identity, &Group::from_job(&self.identity)?),
+        }
+    }
+
     /// Prepares a collective over `group`, or else over the group of the process in its job.
     pub(crate) fn create_member(&mut self, group: Option<&Group>) -> Result<Member<'_, Self>> {
-        let group = group.cloned().map_or_else(|| Group::from_job(self), Ok)?;
-        let is_new_space = self.inspect_session(Session::has_format_5_space);
+        let group = self.bind_group(group)?;
+        let is_new_space =
+            self.inspect_session(Session::get_space_version) >= Some(SpaceVersion::Format5);
         let latest_version = if is_new_space { Version::V4 } else { Version::V3 };
         let version =
             self.inspect_session(Session::get_group_origin).map_or(latest_version, |origin| {
@@ -61,8 +72,8 @@ impl AsyncProcess {
     /// restarted member needs in order to reach its abort. These calls follow from `record` alone, so
     /// any program repeats them.
     async fn confirm_abort(&mut self, record: &AbortRecord) -> Result<Option<u64>> {
-        let GroupSpec { name, rank, size } = &record.group;
-        let envelope = Envelope::new(Group::new(name, *rank, *size)?, Version::V3, "abort()");
+        let name = &record.group.name;
+        let envelope = Envelope::new(record.group.clone().into(), Version::V3, "abort()");
         let select_max = |values: Vec<(u32, Value)>| {
             let counts = values.iter().map(|(_, value)| decode_value::<ResumeCounts>(value));
             let counts =
@@ -99,10 +110,14 @@ impl TupleSpace for AsyncProcess {
         self.run_session_call(call, |output| expect_tuple(output).flatten()).await
     }
 
-    async fn join_group(&mut self, group: &Group) -> Result<GroupId> {
+    async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId> {
         let expect_group =
             |output| if let CallOutput::Group(id) = output { Some(id) } else { None };
-        self.run_session_call(Call::JoinGroup(group.into()), expect_group).await
+        self.run_session_call(
+            Call::JoinGroup(group.spec.clone(), group.members.clone()),
+            expect_group,
+        )
+        .await
     }
 
     /// A restart by an agent runs the same program, and so gets the same error without a new call.
@@ -123,14 +138,12 @@ impl TupleSpace for AsyncProcess {
         Ok(())
     }
 
-    async fn abort_attempt(&mut self, group: &Group, cause: &str) -> Result<()> {
+    async fn abort_attempt(&mut self, group: &BoundGroup, cause: &str) -> Result<()> {
         let resume_count = self.inspect_session(Session::resume_count);
         let cause = cause.to_owned();
         let value = match self.inspect_session(Session::get_group_origin) {
             Some(_) => encode_value(&AbortRecord { resume_count, group: group.name(), cause }),
-            None => {
-                encode_value(&AbortRecord { resume_count, group: GroupSpec::from(group), cause })
-            }
+            None => encode_value(&AbortRecord { resume_count, group: &group.spec, cause }),
         };
         let value = value.expect("a cause is short");
         self.run_session_call(Call::AbortAttempt(value.clone()), Some).await?;

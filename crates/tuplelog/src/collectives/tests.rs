@@ -99,7 +99,7 @@ impl TupleSpace for MemorySpace {
         Ok(self.wait_for_match(template, false).await)
     }
 
-    async fn join_group(&mut self, _: &Group) -> Result<GroupId> {
+    async fn join_group(&mut self, _: &BoundGroup) -> Result<GroupId> {
         Ok(GroupId(1))
     }
 
@@ -107,7 +107,7 @@ impl TupleSpace for MemorySpace {
         Ok(())
     }
 
-    async fn abort_attempt(&mut self, _: &Group, _: &str) -> Result<()> {
+    async fn abort_attempt(&mut self, _: &BoundGroup, _: &str) -> Result<()> {
         self.store.borrow_mut().abort_count += 1;
         Ok(())
     }
@@ -115,7 +115,7 @@ impl TupleSpace for MemorySpace {
     fn fail_handle(&mut self, _: Error) {}
 }
 
-struct TestProcess(MemorySpace, Group);
+struct TestProcess(MemorySpace, BoundGroup);
 
 impl TestProcess {
     fn create_member(&mut self) -> Member<'_, MemorySpace> {
@@ -139,7 +139,10 @@ fn run_group(size: u32, program: impl AsyncFn(&mut TestProcess, u32) + Copy + 's
                 commit_count: 0,
                 logged_values: VecDeque::new(),
             };
-            let mut process = TestProcess(space, Group::new("test", rank, size).unwrap());
+            let mut process = TestProcess(
+                space,
+                tuplelog_protocol::group::GroupSpec { name: "test".into(), rank, size }.into(),
+            );
             tasks.spawn_local(async move { program(&mut process, rank).await });
         }
         tasks.join_all().await;
@@ -319,7 +322,7 @@ fn result_that_one_member_cannot_store_is_aborted_by_every_member() {
                     if is_last || !is_alone {
                         let shape = vec![if is_last { last_length } else { length } as u64];
                         let layout = ResultLayout::Array(crate::ElementType::Float64, shape);
-                        member.group = member.group.with_result_layout(layout);
+                        member.group.result_layout = Some(layout);
                     }
                     let result = run_call(member, index, length).await;
                     assert_eq!(result.is_ok(), last_length == length, "{index} {result:?}");
@@ -347,7 +350,7 @@ fn scalar_that_overflows_the_variable_of_one_member_is_aborted_by_every_member()
                 for index in 0..if matches!(value, Value::Str(_)) { 1 } else { 3 } {
                     let mut member = process.create_member();
                     if rank == size - 1 {
-                        member.group = member.group.with_result_layout(layout.clone());
+                        member.group.result_layout = Some(layout.clone());
                     }
                     let result = match index {
                         0 => member.broadcast(Some(value.clone()), 0).await,
@@ -437,17 +440,6 @@ fn members_agree_when_only_one_shard_has_the_messages_of_an_earlier_execution() 
             assert_eq!(process.create_member().broadcast(Some(value), 0).await, Ok(1.0.into()));
         });
     }
-}
-
-/// It is expected to fail; see journal/bugs/accepted-divergence-splits-allreduce.md.
-#[test]
-#[should_panic(expected = "the totals differ")]
-fn members_of_version_3_agree_when_only_one_shard_has_earlier_messages() {
-    run_group(300, async |process, rank| {
-        let value = Value::from(if rank == 0 { PARTLY_DIVERGED_OPERAND } else { 0.0 });
-        let sum = process.select_version(Version::V3).allreduce(value, Reduction::Sum).await;
-        assert!(sum == Ok(1.0.into()), "the totals differ");
-    });
 }
 
 #[test]

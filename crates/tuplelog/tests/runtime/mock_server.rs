@@ -138,8 +138,7 @@ fn answer_open(open: Open) -> ControlResponse {
         chunk_shard_count: 1,
         tag_spread: 1,
         settings: open.space_settings,
-        ignores_vector_order: true,
-        has_atomic_long_batches: true,
+        version: Default::default(),
     };
     ControlResponse::Opened(Opened {
         space,

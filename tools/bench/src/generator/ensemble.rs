@@ -40,7 +40,10 @@ impl Worker {
     /// Runs steps until member 0 stops the ensemble.
     pub(super) async fn run_ensemble_steps(&mut self) -> Result<()> {
         let mut model_state = Padding::new(self.setup.group.checkpoint_bytes);
-        let members = Group::new("ensemble", self.index, self.setup.group.worker_count)?;
+        let members = Group::new(
+            "ensemble",
+            (0..self.setup.group.worker_count).map(|index| self.setup.group.get_worker_name(index)),
+        )?;
         loop {
             let is_forced = self.poll_storm_start();
             let is_checkpoint_due = is_forced || self.process.is_checkpoint_due();

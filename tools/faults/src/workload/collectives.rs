@@ -5,8 +5,8 @@ use tuplelog::{Array, Group, Process, Reduction, Value};
 use tuplelog_checker::history::{Collective, Operation, Outcome};
 
 pub fn run_collective(process: &mut Process, collective: &Collective) -> Result<Outcome> {
-    let Collective { rank, size, operation, root, operand, element_count, .. } = *collective;
-    let group = Some(&Group::new(&*collective.group, rank, size)?);
+    let Collective { size, operation, root, operand, element_count, .. } = *collective;
+    let group = Some(&Group::new(&*collective.group, 0..size)?);
     let create_array = |offset: u32| {
         let elements = vec![operand + i64::from(offset); element_count as usize];
         Array::from_elements(&[element_count.into()], &elements).map(Value::from)

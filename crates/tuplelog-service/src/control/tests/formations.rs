@@ -1,17 +1,20 @@
 //! How groups form.
 
-use tuplelog_protocol::group::{GroupSpec, Membership};
-use tuplelog_protocol::ids::GroupId;
-use tuplelog_protocol::join::{Join, JoinResult};
+use tuplelog_protocol::group::GroupSpec;
+use tuplelog_protocol::join::{Join, JoinResult, MemberList};
 
 use super::*;
 
 const RETRY: Option<JoinResult> = Some(JoinResult::Retry { absence: None });
 
 impl Harness {
-    fn open_member(&mut self, name: &str, rank: u32, size: u32) -> Join {
+    /// Opens the process `name`, whose list has each letter of `letters`.
+    fn open_member(&mut self, name: &str, letters: &str) -> Join {
         let Opened { process, incarnation, .. } = self.open_process(name, None);
-        Join { process, incarnation, group: GroupSpec { name: "ocean".into(), rank, size } }
+        let names = Vec::from_iter(letters.chars().map(String::from));
+        let rank = letters.find(name).unwrap();
+        let group = GroupSpec { name: "ocean".into(), rank: rank as u32, size: names.len() as u32 };
+        Join { process, incarnation, group, members: MemberList::new(&names, rank, 0) }
     }
 
     /// Sends each of `joins`, and returns the answers after `seconds`.
@@ -30,77 +33,77 @@ impl Harness {
     }
 }
 
-fn expect_member(group: u64, rank: u32) -> Option<JoinResult> {
-    Some(JoinResult::Joined(Membership { group: GroupId(group), rank, size: 2 }))
+/// Returns the group id and the rank in each of `results`.
+fn list_positions(results: Vec<Option<JoinResult>>) -> Vec<(u64, u32)> {
+    let get_position = |result| match result {
+        Some(JoinResult::Joined(membership)) => (membership.group.0, membership.rank),
+        other => panic!("expected `Joined`, got {other:?}"),
+    };
+    results.into_iter().map(get_position).collect()
+}
+
+fn are_conflicts(results: &[Option<JoinResult>]) -> bool {
+    results.iter().all(|result| matches!(result, Some(JoinResult::Conflict(_))))
 }
 
 #[test]
-fn group_forms_without_a_process_that_does_not_repeat_its_request() {
+fn disjoint_lists_with_one_name_form_their_own_groups() {
     let mut harness = Harness::start(3);
-    let [dead, first, second] = [("dead", 0), ("first", 0), ("second", 1)]
-        .map(|(name, rank)| harness.open_member(name, rank, 2));
-    assert_eq!(harness.run_joins(&[&dead, &second], 0.0), [RETRY, RETRY]);
-    let results = harness.run_joins(&[&second, &first], 0.0);
-    assert_eq!(results, [expect_member(1, 1), expect_member(1, 0)]);
+    let joins = [("a", "ab"), ("d", "cd"), ("c", "cd"), ("b", "ab")]
+        .map(|(name, letters)| harness.open_member(name, letters));
+    let expected = [(2, 0), (1, 1), (1, 0), (2, 1)];
+    assert_eq!(list_positions(harness.run_joins(&joins.each_ref(), 0.0)), expected);
     harness.change_leader();
-    let results = harness.run_joins(&[&first, &dead], 1.0);
-    assert_eq!(results[0], expect_member(1, 0));
-    assert!(matches!(results[1], Some(JoinResult::Conflict(_))), "{results:?}");
+    assert_eq!(list_positions(harness.run_joins(&joins.each_ref(), 0.0)), expected);
 }
 
 #[test]
-fn later_processes_form_another_group_with_the_same_name() {
+fn different_lists_are_reported_to_every_waiting_process() {
+    for letters in ["abcd", "acb", "bc", "cd"] {
+        let mut harness = Harness::start(3);
+        let joins = [("a", "abc"), ("b", "abc"), ("c", letters)]
+            .map(|(name, letters)| harness.open_member(name, letters));
+        assert_eq!(harness.run_joins(&joins.each_ref(), 1.0), [RETRY; 3], "{letters}");
+        let results = harness.run_joins(&joins.each_ref(), 1.0);
+        assert!(are_conflicts(&results), "{letters}: {results:?}");
+    }
+}
+
+#[test]
+fn list_with_a_member_of_another_formed_group_is_a_conflict() {
     let mut harness = Harness::start(3);
-    for group in 1..=2 {
-        let joins = [0, 1].map(|rank| harness.open_member(&format!("{group}-{rank}"), rank, 2));
-        assert_eq!(harness.run_joins(&joins.each_ref(), 0.0), [RETRY, RETRY]);
-        let results = harness.run_joins(&joins.each_ref(), 0.0);
-        assert_eq!(results, [expect_member(group, 0), expect_member(group, 1)]);
-    }
+    let [first, second, late] = [("a", "ab"), ("b", "ab"), ("c", "cb")]
+        .map(|(name, letters)| harness.open_member(name, letters));
+    harness.run_joins(&[&first, &second], 0.0);
+    harness.change_leader();
+    let conflict =
+        r#"process "c" lists "b" as rank 1 of 2, but that process has other members for it"#;
+    assert_eq!(harness.run_joins(&[&late], 1.0), [Some(JoinResult::Conflict(conflict.into()))]);
 }
 
 #[test]
-fn processes_with_the_ranks_of_a_formed_group_get_a_conflict() {
-    for (has_job, name) in [(true, "ocean"), (true, "/ocean"), (false, "ocean"), (false, "/ocean")]
-    {
-        let mut harness = Harness::start(3);
-        if has_job {
-            harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(4) });
-        }
-        let mut joins =
-            [0, 1, 2, 3].map(|rank| harness.open_member(&format!("worker-{rank}"), rank % 2, 2));
-        joins.iter_mut().for_each(|join| join.group.name = name.into());
-        assert_eq!(harness.run_joins(&[&joins[0], &joins[3]], 0.0), [RETRY, RETRY]);
-        let results = harness.run_joins(&[&joins[0], &joins[3]], 0.0);
-        assert_eq!(results, [expect_member(1, 0), expect_member(1, 1)]);
-
-        harness.change_leader();
-
-        let results = harness.run_joins(&[&joins[1], &joins[2]], 1.0);
-        let is_conflict = |result: &Option<_>| matches!(result, Some(JoinResult::Conflict(_)));
-        assert!(results.iter().all(is_conflict), "{has_job}, {name}: {results:?}");
-    }
+fn request_that_is_not_repeated_causes_no_conflict() {
+    let mut harness = Harness::start(3);
+    let [first, dead] =
+        [("a", "ab"), ("b", "ba")].map(|(name, letters)| harness.open_member(name, letters));
+    assert_eq!(harness.run_joins(&[&first, &dead], 1.0), [RETRY; 2]);
+    assert_eq!(harness.run_joins(&[&first], 1.0), [None]);
 }
 
 #[test]
-fn different_sizes_or_equal_ranks_are_reported_to_every_waiting_process() {
-    for (rank, size) in [(2, 4), (1, 3), (1, 2)] {
-        let mut harness = Harness::start(3);
-        let joins = [("first", 0, 3), ("second", 1, 3), ("wrong", rank, size)]
-            .map(|(name, rank, size)| harness.open_member(name, rank, size));
-        assert_eq!(harness.run_joins(&joins.each_ref(), 1.0), [RETRY; 3]);
-        let expected = Some(JoinResult::Conflict(format!(
-            "process \"second\" gives rank 1 and size 3, but process \"wrong\" gives rank {rank} \
-             and size {size}"
-        )));
-        assert_eq!(harness.run_joins(&joins.each_ref(), 1.0), vec![expected; 3]);
-    }
+fn request_of_a_replaced_incarnation_forms_no_group() {
+    let mut harness = Harness::start(3);
+    let [first, second] = ["a", "b"].map(|name| harness.open_member(name, "ab"));
+    assert_eq!(harness.run_joins(&[&first], 0.0), [None]);
+    let open = Open { token: 99, expected_incarnation: first.incarnation, ..build_open("a") };
+    harness.call_control(ControlRequest::Open(open, GUARD));
+    assert_eq!(harness.run_joins(&[&second], 0.0), [RETRY]);
 }
 
 #[test]
 fn absent_ranks_are_reported_to_one_process() {
     let mut harness = Harness::start(3);
-    let joins = [0, 2].map(|rank| harness.open_member(&format!("member-{rank}"), rank, 4));
+    let joins = ["a", "c"].map(|name| harness.open_member(name, "abcd"));
     let absence = Some("of its 4 ranks, the first absent ones are [1, 3]".into());
     let results = harness.run_joins(&joins.each_ref(), 11.0);
     assert_eq!(results, [Some(JoinResult::Retry { absence }), RETRY]);

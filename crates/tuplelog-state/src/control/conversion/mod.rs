@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tuplelog_migration::control as old;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::job::{AgentDescriptor, AgentEpoch};
-use tuplelog_protocol::space::Space;
+use tuplelog_protocol::space::{Space, SpaceVersion};
 
 use super::agents::{Agent, Agents};
 use super::feed::Feed;
@@ -60,12 +60,29 @@ fn convert_cluster(cluster: &old::Cluster) -> Cluster {
     }
 }
 
+fn convert_space(old::spaces::SpaceRecord { space, .. }: &old::spaces::SpaceRecord) -> Space {
+    Space {
+        id: space.id,
+        name: space.name.clone(),
+        tuple_shard_count: space.tuple_shard_count,
+        chunk_shard_count: space.chunk_shard_count,
+        tag_spread: space.tag_spread,
+        settings: transcode(&space.settings),
+        version: match (space.ignores_vector_order, space.has_atomic_long_batches) {
+            (false, _) => SpaceVersion::Format3,
+            (true, false) => SpaceVersion::Format4,
+            (true, true) => SpaceVersion::Format5,
+        },
+    }
+}
+
 /// The names are added with the processes.
 fn convert_spaces(spaces: &old::spaces::Spaces) -> Spaces {
     let convert_record = |record: &old::spaces::SpaceRecord| SpaceRecord {
-        space: transcode::<Space>(&record.space),
+        space: convert_space(record),
         process_ids: record.process_ids.iter().cloned().collect(),
         is_of_format_3: record.is_of_format_3,
+        legacy_group_digests: Table::new(),
         is_reserved: record.is_reserved,
         names: NameIndex::default(),
     };

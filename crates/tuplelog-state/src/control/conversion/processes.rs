@@ -10,6 +10,7 @@ use tuplelog_migration::types::control::RecoveryProgress as OldProgress;
 use tuplelog_migration::types::job::{ExitCause as OldExitCause, ProcessState as OldState};
 use tuplelog_protocol::control::RecoveryProgress;
 use tuplelog_protocol::event::{InterruptionCause, JobEventKind, WorkerSite};
+use tuplelog_protocol::group::{Membership, Memberships};
 use tuplelog_protocol::ids::{AgentId, Incarnation, JobId, ProcessId, Sequence, SpaceId};
 use tuplelog_protocol::job::JobState;
 
@@ -120,7 +121,7 @@ impl ControlState {
             last_format_7_call: (!was_opened || !has_old_rules).then_some(Sequence(0)),
             last_call: transcode(&row.last_call),
             replay: row.replay.and_then(convert_report),
-            groups: Groups { job: row.groups.job, memberships: transcode(&row.groups.memberships) },
+            groups: Groups { job: row.groups.job, memberships: convert_memberships(row) },
             has_ever_suspended: row.is_cooperative,
             asking_incarnation: row.asking_incarnation,
         };
@@ -209,4 +210,12 @@ fn convert_failures(failures: &old::failures::FailureCounter) -> FailureCounter 
         restored: failures.restored,
         early_crash_count: failures.early_crash_count,
     }
+}
+
+fn convert_memberships(row: &old::Process) -> Option<Memberships> {
+    let memberships = row.groups.memberships.as_ref()?.iter().map(|(name, old)| {
+        let (group, rank, size) = (old.group, old.rank, old.size);
+        (name.clone(), Membership { group, rank, size, members_digest: None })
+    });
+    Some(memberships.collect())
 }

@@ -212,7 +212,11 @@ fn branch_keeps_the_groups_of_its_source() {
     let (mut state, workers) = start_job(2);
     let opened = workers.iter().map(|worker| state.open_worker(worker).unwrap());
     let members = opened.map(|opened| (opened.process, opened.incarnation)).collect();
-    let formation = Formation { name: "ocean".into(), members };
+    let formation = Formation {
+        name: "ocean".into(),
+        members_digest: tuplelog_protocol::ids::Digest([1; 16]),
+        members,
+    };
     state.run_command(ControlCommand::FormGroup(formation)).unwrap();
     state.change_first_job(SUSPEND).unwrap();
     state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();

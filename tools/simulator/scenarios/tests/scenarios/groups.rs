@@ -2,6 +2,7 @@
 
 use tuplelog_protocol::group::GroupSpec;
 use tuplelog_protocol::ids::GroupId;
+use tuplelog_protocol::join::MemberList;
 use tuplelog_protocol::message::Request;
 use tuplelog_scenarios::{Client, Cluster};
 use tuplelog_session::{Call, CallOutput, Error, OpenMode};
@@ -11,7 +12,9 @@ use crate::support::*;
 const JOINED: Result<CallOutput, Error> = Ok(CallOutput::Group(GroupId(1)));
 
 fn make_join(name: &str, rank: u32, size: u32) -> Call {
-    Call::JoinGroup(GroupSpec { name: name.into(), rank, size })
+    let names = ["first", "second", "third"].map(String::from);
+    let members = MemberList::new(&names[..size as usize], rank as usize, 0);
+    Call::JoinGroup(GroupSpec { name: name.into(), rank, size }, Some(members))
 }
 
 fn form_pair(cluster: &mut Cluster, first: Client, second: Client) {
@@ -24,7 +27,7 @@ fn form_pair(cluster: &mut Cluster, first: Client, second: Client) {
 fn join_that_never_completed_may_be_replaced_by_the_next_incarnation() {
     let mut cluster = Cluster::default();
     let first = cluster.open_process("first");
-    cluster.start_call(first, make_join("ocean", 1, 3));
+    cluster.start_call(first, make_join("ocean", 0, 3));
     assert_eq!(cluster.poll_output(first), None);
     cluster.crash_client(first);
     cluster.change_all_leaders();
