@@ -15,7 +15,7 @@ use tuplelog_admin::Admin;
 use tuplelog_admin::status::format_variant;
 use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::job::{ExitCause, JobState};
 
 use crate::GlobalOptions;
 use crate::awaited_streams::AwaitedStreamCheck;
@@ -221,8 +221,11 @@ fn report_failure(process: &ProcessSummary) {
     if process.state != ProcessState::Failed {
         return;
     }
-    let mut message =
-        format!("tuplelog: {} failed repeatedly without progress: {cause}", process.name);
+    let event = match cause {
+        ExitCause::NeverOpened | ExitCause::ProgramChanged { .. } => "failed",
+        _ => "failed repeatedly without progress",
+    };
+    let mut message = format!("tuplelog: {} {event}: {cause}", process.name);
     let lines: Vec<&str> = output_tail.lines().collect();
     for line in &lines[lines.len().saturating_sub(FAILURE_LINE_COUNT)..] {
         message += &format!("\n    {line}");

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::ControlResponse;
 use tuplelog_protocol::job::{Assignment, ExitCause, Launch};
 
@@ -201,4 +202,18 @@ fn adopted_worker_is_kept_only_if_a_list_has_its_placement_token() {
     let kill = Action::Signal(worker, StopSignal::Kill);
     assert_eq!(apply_list(&mut create_agent([(worker, 1)]), list.clone()), []);
     assert_eq!(apply_list(&mut create_agent([(worker, 7)]), list), [kill]);
+}
+
+#[test]
+fn worker_gets_the_context_of_its_own_job() {
+    let assignment = build_assignment(1);
+    let build_context = |umask| SubmitterContext { umask: Some(umask), ..Default::default() };
+    let contexts =
+        [(assignment.job, build_context(0o27)), (assignment.job.next(), build_context(0))];
+    let assignments = vec![assignment.clone()];
+
+    let list = AssignmentList { version: 1, assignments, contexts: contexts.into() };
+
+    let expected = Action::Spawn(assignment, build_context(0o27).into());
+    assert_eq!(apply_list(&mut create_agent([]), list), [expected]);
 }

@@ -90,7 +90,7 @@ fn job_file_accepts_seconds_and_home_paths() {
     let home = fs::canonicalize(cluster.0.directory()).unwrap().join("home");
     fs::create_dir_all(home.join("jobs")).unwrap();
     let build_run = |settings: &str| {
-        let group = "[[group]]\ncommand = [\"pwd\"]\nworking_directory = \"~\"";
+        let group = "[[group]]\ncommand = [\"pwd\"]\nstream_count = 0\nworking_directory = \"~\"";
         fs::write(home.join("jobs/job.toml"), format!("{settings}\n{group}")).unwrap();
         let mut command = cluster.build_command("run --space test ~/jobs/job.toml");
         command.env("HOME", &home);

@@ -30,7 +30,7 @@ fn run_and_attach_wait_through_an_outage_that_outlasts_the_timeout_of_other_comm
 }
 
 #[test]
-fn export_and_branch_fail_while_a_tuple_shard_is_down() {
+fn export_and_branch_do_not_wait_for_a_shard_that_is_down() {
     let (cluster, server) = TestCluster::start_unreplicated();
     cluster.open_process("model").checkpoint_and_wait("state").unwrap();
     cluster.expect_exit("run --space test --detach -- false", 0);
@@ -38,11 +38,13 @@ fn export_and_branch_fail_while_a_tuple_shard_is_down() {
     let directory = TempDir::new().unwrap();
     cluster.0.kill_node(&server).unwrap();
 
-    let mut export = cluster.build_command("process export model --format raw");
-    let export = Background::spawn(export.arg(directory.path().join("state")));
+    let path = directory.path().join("state");
     let branch = Background::spawn(&mut cluster.build_command("job branch test copy"));
+    let export = cluster.build_command("process export model --format raw").arg(&path).output();
 
-    export.expect_exit(1);
+    // An export needs only the chunk shard of the checkpoint, which may be on either server.
+    let expected = export.unwrap().status.success().then(|| b"state".to_vec());
+    assert_eq!(std::fs::read(path).ok(), expected);
     branch.expect_exit(1);
 }
 

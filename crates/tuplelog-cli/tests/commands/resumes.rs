@@ -230,6 +230,7 @@ fn noisy_ring_stops_at_its_first_recovery_and_finishes_once_that_is_accepted() {
         assert!((row.get_float(3).unwrap() - row.get_int(2).unwrap() as f64).abs() < 1e-12);
     }
     reader.finish().unwrap();
+    cluster.expect_exit("job delete test", 0);
     wait_until("only the reports remain", || {
         let status = cluster.get_json("status");
         (status["tuple_count"] == reports.len() && status["chunk_count"] == 0).then_some(())

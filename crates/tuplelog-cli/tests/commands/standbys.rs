@@ -139,24 +139,38 @@ fn worker_whose_agent_has_died_gets_a_standby_only_when_it_dies_too() {
     job.expect_exit(0);
 }
 
+/// Starts a job whose worker applies the command `mount` to the directory of its agent.
+fn spawn_container_job(cluster: &TestCluster, options: &str, mount: &str) -> Background {
+    let script =
+        format!("directory=${{TUPLELOG_AGENT_SOCKET%/*/*}}; {mount} $directory && exec \"$@\"");
+    let mut command = cluster.build_command(&format!("run --space test {options} --"));
+    command.args(["unshare", "--map-root-user", "--mount", "sh", "-c", &script, "sh"]);
+    Background::spawn(command.args(&get_worker_arguments()[1..]))
+}
+
 #[test]
 fn standby_in_a_container_without_a_writable_bind_keeps_its_output_and_names_the_bind() {
-    for mount in ["mount -t tmpfs none", "mount -o bind,ro $directory"] {
-        let cluster = start_cluster();
-        let script =
-            format!("directory=${{TUPLELOG_AGENT_SOCKET%/*/*}}; {mount} $directory && exec \"$@\"");
-        let mut command = cluster.build_command("run --space test --standby --");
-        command.args(["unshare", "--map-root-user", "--mount", "sh", "-c", &script, "sh"]);
-        let job = Background::spawn(command.args(&get_worker_arguments()[1..]));
-        assert_eq!(cluster.add_term(0, -1), -1);
+    let cluster = start_cluster();
+    let job = spawn_container_job(&cluster, "--standby", "mount -o bind,ro $directory");
+    assert_eq!(cluster.add_term(0, -1), -1);
 
-        cluster.0.kill_machine(&find_agent(&cluster)).unwrap();
-        cluster.finish_workers(1);
+    cluster.0.kill_machine(&find_agent(&cluster)).unwrap();
+    cluster.finish_workers(1);
 
-        let (output, _) = job.expect_exit(0);
-        assert!(output.contains("total -1"), "{mount}: {output}");
-        assert!(output.contains("bind the --data-dir of the agent"), "{mount}: {output}");
-    }
+    let (output, _) = job.expect_exit(0);
+    assert!(output.contains("total -1"), "{output}");
+    assert!(output.contains("bind the --data-dir of the agent"), "{output}");
+}
+
+#[test]
+fn open_in_a_container_without_a_bind_is_refused_and_names_the_bind() {
+    let cluster = TestCluster::start(1);
+
+    let job = spawn_container_job(&cluster, "--max-failures 1", "mount -t tmpfs none");
+
+    let (output, _) = job.expect_exit(1);
+    assert!(output.contains("cannot reach the shim") && output.contains("bind the --data-dir"));
+    assert_eq!(cluster.get_json("process inspect worker-0")["incarnation"], 0);
 }
 
 #[test]

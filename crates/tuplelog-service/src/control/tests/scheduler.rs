@@ -1,8 +1,10 @@
 use tuplelog_protocol::cluster::WorkerActivity;
+use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{AgentChange, JobChange, RecoveryProgress};
 use tuplelog_protocol::ids::{ProcessId, Sequence};
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState};
 use tuplelog_protocol::job::{ExitCause, ExitReport, JobState};
+use tuplelog_protocol::{codec, limits};
 
 use super::*;
 
@@ -107,6 +109,25 @@ fn job_spreads_over_racks_and_then_agents() {
     let spec = JobSpec { space: "other".into(), ..build_job(10) };
     harness.call_control(ControlRequest::SubmitJob { token: 2, spec });
     assert_eq!(harness.count_assignments(), [2; 6]);
+}
+
+#[test]
+fn list_of_an_agent_has_each_context_once_and_fits_a_frame() {
+    let mut harness = Harness::start(1);
+    harness.register_agent(AgentDescriptor { slot_count: 1000, ..build_agent(0) });
+    let environment = vec![("LARGE".into(), "x".repeat(250 << 10))];
+    let context = SubmitterContext { environment, ..SubmitterContext::default() };
+    for (token, count) in (1..).zip([500].into_iter().chain([1; 140])) {
+        let (space, context) = (format!("space-{token}"), context.clone());
+        let spec = JobSpec { space, context, ..build_job(count) };
+        harness.call_control(ControlRequest::SubmitJob { token, spec });
+    }
+
+    let state = &harness.leader.state;
+    let list = state.build_assignment_list(&state.agents()[&AgentId(0)]);
+
+    assert!(list.contexts.len() > 90 && list.assignments.len() == list.contexts.len() + 499);
+    assert!(codec::measure_encoded_length(&list) < limits::MAX_FRAME_BYTES);
 }
 
 #[test]
