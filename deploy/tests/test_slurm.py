@@ -18,7 +18,7 @@ SLURM_COMMANDS = ["slurmctld", "slurmd", "sbatch", "munged"]
 REQUIRED_COMMANDS = [*SLURM_COMMANDS, "ip", "mpiexec", "nsenter", "ps", "setpriv", "unshare"]
 SEARCH_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
 # The end of the first process of a PID namespace kills all others.
-UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "--uts"]
+UNSHARE = ["unshare", "--net", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc", "--uts"]
 
 
 class ScenarioRun(NamedTuple):

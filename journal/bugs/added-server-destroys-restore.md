@@ -104,7 +104,7 @@ Added servers that are the majority of the control shard serve the abandoned his
 down, they have the disks and the messages of a cluster with a minority down, which has to serve. Added servers that resume from a pause serve in the same way until their
 first heartbeat is refused. If both histories have a control leader, a server is refused only when it reaches that of the other. So either side can be the one that exits. Of 6 runs with two or three
 resumed servers, those exited in 3, once after a stale read, and the restored servers in the other 3. A leader could yield when an active member shows it a map of another history; that was not built.
-[`added_majority_serves_abandoned_history.py`](../../tools/known_issues/added_majority_serves_abandoned_history.py) shows that, and is expected to fail.
+`added_majority_serves_abandoned_history.py` (now deleted) shows that, and is expected to fail.
 
 A second reader checked these arguments, and built nothing. The one for a start while the restored servers are down is a proof only without the rendezvous directory.
 With one, the restored control leader could record its history there, and a starting server could compare its own. That was not tried: a stale or restored record
@@ -114,3 +114,5 @@ every shard would stop with the control shard. Both are choices of cost.
 Two histories conflict only if each has a token after the backup. The abandoned one has none if it ended before 0.5.0, or if the backup was made while its control leader kept
 running, against the runbook. Nor are they compared once one is 128 tokens longer. An added server still deletes nothing while the restored history is the
 longer one and the abandoned control shard is down. A member that was declared lost then stops the restored servers, but is believed by one that has no map yet, or after `node activate`.
+
+**Closed** for `tuplelog restore`, which [gives the copy a new identity](../backup-and-restore.md). What remains above takes a restore by hand, which the manual no longer describes.

@@ -19,7 +19,9 @@ Each start creates a new file, so a copy is in another inode even if it was writ
 between the two writes would have counted as a reboot.
 
 **What remains.** A copy of a running server that is written back in place before its next start looks like a [resumed snapshot](undetectable-restores.md).
-So do overwritten markers from before 0.6.0. [A script](../../tools/known_issues/overwritten_markers_are_trusted.py) shows both. A marker directory from before 0.5.0 has no record until the next reboot.
+So do overwritten markers from before 0.6.0. A script (now deleted) shows both. A marker directory from before 0.5.0 has no record until the next reboot.
 
 **Test.** `machine_restored_with_a_copy_of_its_markers_blocks_until_the_current_server_is_up` and `server_whose_markers_are_overwritten_in_one_boot_blocks_until_the_current_server_is_up`.
 The two tests that model a resumed snapshot now put the old marker files back through hard links, with unchanged checks.
+
+**Closed:** the mark is now [in a shared memory segment](../marker-segments.md), and both checks are deleted.

@@ -28,10 +28,12 @@ At first a missing file meant that, and a model that tested the fix lost half of
 
 **Still open.** The ages are counted in starts. Copies that were made while the servers ran, against the runbook, or that differ only by a run which ended before its
 first heartbeats, look alike. A handle then notices the loss only on the shards of its last call. A server also answers until its first heartbeat does, which takes longer while the control shard is down.
-[`copies_of_different_ages.py`](../../tools/known_issues/copies_of_different_ages.py) shows the first, and is expected to fail.
+`copies_of_different_ages.py` (now deleted) shows the first, and is expected to fail.
 
 A second reader found no proof that these cases must stay, and tried neither of two remedies. The history could get a token every few seconds instead of at each start. That would
 narrow the undetected difference to that interval, but an idle cluster would sync every store in it, and histories are compared only within 128 tokens. And a sole replica could wait for its first
 heartbeat, at the cost that no restarted server answers while the control shard is down. No bounded interval catches every mixture: that takes a record outside the store for each commit.
 
 **Test.** `sole_replicas_from_copies_of_different_ages_are_refused_until_the_history_is_emptied`.
+
+**Closed** for `tuplelog restore`, which [gives the copy a new identity](../backup-and-restore.md). What remains above takes a restore by hand, which the manual no longer describes.

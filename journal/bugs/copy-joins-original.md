@@ -54,3 +54,5 @@ effect of each step.
 `moved_server_repairs_the_rendezvous_entry_that_its_old_copy_removed` failed once, and was never reproduced. It ran two
 copies of a store, so this bug could make the live one reopen on another port, while the test waited for the old entry.
 That is a guess. Its copy is now refused, so `server_repairs_its_rendezvous_entry_and_the_directory` damages the entry itself.
+
+**Closed** for `tuplelog restore`, which [gives the copy a new identity](../backup-and-restore.md). What remains above takes a restore by hand, which the manual no longer describes.

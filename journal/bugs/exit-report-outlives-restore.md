@@ -31,3 +31,5 @@ the same list of assignments.
 
 **Tests.** `exit_code_0_does_not_finish_a_process_whose_open_a_restore_has_lost` on a real cluster, and
 `exit_code_0_finishes_a_process_only_if_the_servers_have_the_history_of_its_worker`.
+
+**Closed** for `tuplelog restore`, which [gives the copy a new identity](../backup-and-restore.md). What remains above takes a restore by hand, which the manual no longer describes.

@@ -38,3 +38,5 @@ that cannot write to the directory of its agent has no record.
 
 **Tests.** `open_is_refused_after_a_restore_that_has_lost_an_earlier_handle_of_its_worker`, `open_is_refused_after_a_restore_that_has_lost_the_finish_of_an_earlier_handle`
 and `checkpoint_is_refused_after_a_restore_that_has_lost_another_handle_of_its_worker`, on a real cluster. Each fails without the fix.
+
+**Closed** for `tuplelog restore`, which [gives the copy a new identity](../backup-and-restore.md). What remains above takes a restore by hand, which the manual no longer describes.

@@ -30,10 +30,12 @@ accepts that loss. It was not built: two of three disks are beyond the promises,
 
 **Tests.** `restore_of_two_servers_of_five_can_be_undone`, `only_seed_is_rebuilt_after_it_has_lost_a_log` and
 `loss_of_two_identity_files_of_five_can_be_undone`.
-[`partial_restore_cannot_be_confirmed.py`](../../tools/known_issues/partial_restore_cannot_be_confirmed.py) shows the open part, and is
+`partial_restore_cannot_be_confirmed.py` (now deleted) shows the open part, and is
 expected to fail. Its first version passed whenever the shards that stayed down held none of its tuples.
 
 The second version passed once in CI, and once in 12 further runs. It stopped the cluster as soon as it was healthy, with no write after the copy.
 In 8 of those runs the retirements were counted by shard: in most shards the third replica had saved a later mark of only one of the two, so
 the other was admitted, correctly. If that holds for every shard, the cluster heals. The script now lets the servers run for 3 s; in 4 runs
 with that wait, 5 to 7 tuple and chunk shards lost both replicas.
+
+**Closed** by [`restore --accept-data-loss`](../backup-and-restore.md#continuing-without-a-majority), which builds a new cluster and leaves the old data as it is.

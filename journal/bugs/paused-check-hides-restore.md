@@ -19,3 +19,5 @@ a connection that was opened only then, and that one verified all later ones.
 **What remains.** A pause through the whole restore that starts between the end of the check and the TCP handshake, or in the last repetition. It was not reproduced.
 
 **Test.** `answer_that_may_precede_a_pause_of_the_program_verifies_no_connection` fails without the fix.
+
+**Closed** for `tuplelog restore`, which [gives the copy a new identity](../backup-and-restore.md). What remains above takes a restore by hand, which the manual no longer describes.

@@ -27,7 +27,7 @@ while that file exists. A cluster of an earlier release gets the file at its nex
 **What remains.** A cluster without that directory, or one that loses it too, loses the disks of at least `initial_server_count` servers including the first
 seed, gets its token back, and has no old server in reach for 10 s. The empty servers then have the files and the messages
 of a first start, which has to found a cluster. The manual says to delete the copies of the token.
-[`reinstalled_servers_found_second_cluster.py`](../../tools/known_issues/reinstalled_servers_found_second_cluster.py) shows it, and is expected to fail.
+`reinstalled_servers_found_second_cluster.py` (now deleted) shows it, and is expected to fail.
 
 **Cost.** The first start with seeds takes 10 s longer. Until all initial servers run there is no control shard, so the
 count of missing servers is in the server logs and not in `status`.
@@ -36,3 +36,5 @@ count of missing servers is in the server logs and not in `status`.
 `restored_bootstrap_claim_is_dropped_once_the_control_shard_has_other_voters`, and for the expiry
 `cluster_is_founded_although_an_announced_server_is_gone`. For the record,
 `new_stores_with_a_restored_bootstrap_token_found_no_second_cluster_in_one_rendezvous_directory`.
+
+**Closed:** with seeds there is [no token any more](../backup-and-restore.md#founding), and both waits are deleted.

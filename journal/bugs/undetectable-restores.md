@@ -38,7 +38,7 @@ In run 2 above, let B be resumed with its memory instead. It then has its marker
 from time 1, with A dead. That run has a live majority and one failure, so it has to serve. Clocks do not separate the two,
 since a paused machine sees the same jump. A hypervisor's generation id would; it is not read. Once any peer that heard the
 later B answers, its evidence retires the resumed one.
-[`resumed_snapshot_serves_stale_data.py`](../../tools/known_issues/resumed_snapshot_serves_stale_data.py) restores the markers with the
+`resumed_snapshot_serves_stale_data.py` (now deleted) restores the markers with the
 disk, and is expected to fail.
 
 A sole replica that is restored on another machine equals one that was moved there at the time of the copy, which has to
@@ -55,7 +55,7 @@ run with that directory. The first version counted the starts, [which was wrong 
 What remains is a copy made *while the server runs*, followed by a crash of the machine, and any cluster without that directory. Detecting
 the first would take a write to the shared directory for each commit. So this is a choice of cost, and no proof: without that write, the copy has the files of a server
 that crashed at the time of the copy and was moved, as the Slurm script does after the loss of a node. Refusing both would end every such job until an operator acts, and neither way brings the writes back.
-[`sole_replica_serves_live_copy.py`](../../tools/known_issues/sole_replica_serves_live_copy.py) shows it, and is expected to fail.
+`sole_replica_serves_live_copy.py` (now deleted) shows it, and is expected to fail.
 
 A second reader agreed that this is a choice, and that no fix of it was tried. There is a cheaper, partial one: recording the mark of each log in the rendezvous directory every
 few seconds would reveal every copy that is older than that. It was not built. It adds a continual writer to the shared file system, and a fault in it would refuse the only copy of the data.
@@ -68,3 +68,5 @@ nothing stale. Copies of all servers are a restore of a backup.
 It blocked the control shard, because it answered checks for its later replica from the earlier one, which never synced their
 announcements. It now reports that it needs none. The test is
 `old_disk_with_an_earlier_replica_does_not_block_the_other_voters`.
+
+The resumed snapshot and the live copy of a sole replica are now assumptions of the guarantees, and their scripts are deleted.

@@ -57,7 +57,7 @@ def run_probes(directory: Path, groups: list[str]) -> dict[str, list[str]]:
     results: dict[str, list[str]] = {}
     # bash stays as process 1, which reaps the killed nodes.
     script = 'ip link set lo up && "$0" -m audit.probes "$1" "$2"; exit $?'
-    namespaces = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+    namespaces = ["unshare", "--net", "--ipc", "--pid", "--mount-proc", "--kill-child"]
     for group in groups:
         command = ["bash", "-c", script, sys.executable]
         with contextlib.suppress(subprocess.TimeoutExpired):

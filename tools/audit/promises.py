@@ -89,7 +89,7 @@ PROMISES = [Promise(*row) for row in (
     ("restores", "No clean stop vouches for an old copy", "probe_old_copy_after_clean_stops"),
     ("restores", "A superseded server damages nothing, and exits", "probe_lost_file_lock"),
     ("restores", "Clients leave a paused server for its successor", "probe_paused_predecessor"),
-    ("restores", "A cluster and its copy do not affect each other", "probe_copied_cluster"),
+    ("restores", "A cluster and its restored backup stay separate", "probe_copied_cluster"),
     ("holders", "A copy behind the durable checkpoint is not used", "probe_stale_holders"),
     ("holders", "Losing every agent with its files loses only time", "probe_lost_holders"),
     ("holders", "A copy ahead of a restored cluster is not used", "probe_copy_past_the_frontier"),

@@ -18,5 +18,5 @@ fi
 # bash stays as process 1, which reaps the killed nodes.
 user_namespace=()
 ((EUID == 0)) || user_namespace=(--map-root-user)
-PATH=$PATH:/usr/sbin unshare "${user_namespace[@]}" --net --pid --mount-proc --kill-child \
+PATH=$PATH:/usr/sbin unshare "${user_namespace[@]}" --net --ipc --pid --mount-proc --kill-child \
   bash -c 'ip link set lo up && python3 -m audit "$@"; exit $?' audit "$@"

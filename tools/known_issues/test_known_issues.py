@@ -30,14 +30,8 @@ SCRIPTS = [
     "finished_handles_fill_the_disk",
     "hold_awaits_enclosed_handle",
     "late_handle_mixes_programs",
-    "resumed_snapshot_serves_stale_data",
-    "sole_replica_serves_live_copy",
-    "overwritten_markers_are_trusted",
-    "reinstalled_servers_found_second_cluster",
     "cancelled_put_leaves_chunks",
     "copied_agents_share_id",
-    "partial_restore_cannot_be_confirmed",
-    "added_majority_serves_abandoned_history",
     "parent_waits_for_cancelled_child",
     "batch_exceeds_free_space",
     "blocked_handle_disables_progress_timeout",
@@ -46,7 +40,6 @@ SCRIPTS = [
     "rebooted_majority_blocks",
     "equal_ranks_form_arbitrary_groups",
     "mismatch_in_several_groups_not_resumable",
-    "copies_of_different_ages",
     "killed_child_voids_replay",
     "three_checkpoints_hide_crash_loop",
     "script_ignores_suspend",
@@ -64,7 +57,7 @@ TOTAL_TIMEOUT_SECONDS = 330
 # The exit or the kill of `unshare` ends every process of the PID namespace, and unmounts /dev/shm.
 # bash stays as process 1, which reaps the killed nodes.
 NAMESPACE_COMMAND = [
-    *["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec"],
+    *["unshare", "--net", "--ipc", "--pid", "--mount-proc", "--kill-child", "bash", "-ec"],
     'ip link set lo up; mount -t tmpfs tmpfs /dev/shm; "$@"; exit $?',
     "init",
 ]

@@ -144,7 +144,7 @@ def run_scenario(scenario, run_worker):
     if "TEST_IN_NAMESPACE" not in os.environ:
         os.environ.update(TEST_IN_NAMESPACE="1", PYTHONDONTWRITEBYTECODE="1")
         os.environ.update(OPENBLAS_NUM_THREADS="1", TOKIO_WORKER_THREADS="2")
-        unshare = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+        unshare = ["unshare", "--net", "--ipc", "--mount", "--pid", "--mount-proc", "--kill-child"]
         if subprocess.run([*unshare, "true"]).returncode != 0:
             print("SETUP ERROR: unshare failed")
             sys.exit(2)

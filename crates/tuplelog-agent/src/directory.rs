@@ -30,6 +30,8 @@ const ORIGIN_FILE: &str = "origin";
 const SOCKET_FILE: &str = "checkpoints";
 /// Names the boot of the last holder of the lock.
 const BOOT_FILE: &str = "boot";
+/// Names the cluster to which the id and the records belong.
+const CLUSTER_FILE: &str = "cluster-id";
 /// The child of a killed agent holds the lock until it has called `exec`.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Far below the age at which any cleaner of temporary files deletes one.
@@ -144,6 +146,42 @@ impl DataDirectory {
         Ok(())
     }
 
+    /// Records that the directory belongs to the cluster `cluster_id`. If it has belonged to another, such
+    /// as the original of a restored cluster, its id and its records are discarded. It fails while a
+    /// worker of that cluster runs.
+    pub(crate) fn bind_to_cluster(&self, cluster_id: &str) -> Result<(), AgentError> {
+        let (root, describe_io) =
+            (self.root.descriptor_path(), || AgentError::for_path(self.path()));
+        let stored_id = read_if_present(&root.join(CLUSTER_FILE)).map_err(describe_io())?;
+        let records = list_workers(self.path())?;
+        let is_own_worker = |record: &ProcessRecord<WorkerMetadata>| {
+            let mut variables = record.metadata.launch.environment.iter();
+            variables.all(|(name, value)| {
+                name != tuplelog_protocol::job::environment::AGENT_CLUSTER_ID || value == cluster_id
+            })
+        };
+        // A directory from before 0.7.0 names its cluster only in its records.
+        if stored_id.as_ref().is_some_and(|id| !id.is_empty() && id != cluster_id)
+            || !records.iter().all(is_own_worker)
+        {
+            let mut handles = records.iter().filter_map(|record| record.handle.as_ref());
+            if let Some(worker) = handles.find(|handle| handle.is_running()) {
+                return Err(AgentError::OtherCluster {
+                    path: self.path().to_owned(),
+                    pid: worker.pid(),
+                });
+            }
+            tracing::warn!(path = ?self.path(), "another cluster has used the directory; taking a new id");
+            fs::write(root.join(ID_FILE), "").map_err(describe_io())?;
+            records.iter().for_each(|record| self.remove_record(record.metadata.process));
+        }
+        if stored_id.as_deref() != Some(cluster_id) {
+            fs::write(root.join(CLUSTER_FILE), cluster_id).map_err(describe_io())?;
+        }
+        self.state.lock().files.push((CLUSTER_FILE, cluster_id.to_owned()));
+        Ok(())
+    }
+
     /// Returns the id of the agent `name`, which is chosen on first use. A lost id costs one lease.
     ///
     /// The directory may be a copy, as in a machine image, and the agent of the original may run. So the
@@ -171,7 +209,7 @@ impl DataDirectory {
                     fs::write(root.join(name), text)?;
                 }
             }
-            self.state.lock().files = files;
+            self.state.lock().files.extend(files);
             Ok(id)
         };
         load_id().map_err(AgentError::for_path(self.path()))

@@ -14,6 +14,11 @@ pub enum AgentError {
     File { path: PathBuf, source: io::Error },
     #[error("another agent uses the data directory {0:?}; stop it, or choose another --data-dir")]
     Locked(PathBuf),
+    #[error(
+        "the data directory {path:?} has a running worker (pid {pid}) of another cluster, such as the one \
+         from which this one was restored; end its workers, or choose another --data-dir"
+    )]
+    OtherCluster { path: PathBuf, pid: u32 },
     #[error("cannot set up the event loop")]
     Runtime(#[source] io::Error),
     #[error("the cluster does not accept the agent")]

@@ -5,11 +5,11 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ClusterSettings;
 
-use crate::cluster::read_json;
+use crate::cluster::{read_json, write_json};
 use crate::cores::CoreAssignment;
 use crate::error::LocalError;
 
-pub(crate) const OPTIONS_FILE: &str = "options.json";
+const OPTIONS_FILE: &str = "options.json";
 /// The most nodes of each role.
 pub(crate) const MAX_NODE_COUNT: u32 = 1024;
 
@@ -58,6 +58,11 @@ impl LocalOptions {
     /// Returns the options of the last start in `directory`, if there was one.
     pub fn load(directory: &Path) -> Result<Option<Self>, LocalError> {
         read_json(&directory.join(OPTIONS_FILE))
+    }
+
+    /// Makes these the options of the next start in `directory`.
+    pub fn save(&self, directory: &Path) -> Result<(), LocalError> {
+        write_json(directory, OPTIONS_FILE, self)
     }
 
     pub(crate) fn get_settings(&self) -> ClusterSettings {

@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::{StatusReport, get_status};
 use tuplelog_agent::process::ProcessHandle;
-use tuplelog_transport::{create_cluster_files, create_trusted_directory};
+use tuplelog_transport::{
+    check_restore_completion, create_cluster_files, create_trusted_directory,
+};
 
 use crate::cluster::{LocalCluster, NODES_FILE, write_json};
 use crate::error::LocalError;
 use crate::node::{Node, NodeRole, add_nodes};
-use crate::options::{LocalOptions, OPTIONS_FILE};
+use crate::options::LocalOptions;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const LOG_TAIL_LINE_COUNT: usize = 20;
@@ -35,13 +37,14 @@ impl LocalCluster {
         options.validate()?;
         create_trusted_directory(directory, 0o755).map_err(LocalError::for_path(directory))?;
         let _lock = lock_directory(directory)?;
+        check_restore_completion(directory)?;
         let previous = LocalOptions::load(directory)?;
         let is_new = previous.is_none();
         let options = &options.resolve_settings(previous.clone())?;
         if is_new {
             create_files(directory, options)?;
         }
-        write_json(directory, OPTIONS_FILE, options)?;
+        options.save(directory)?;
         let mut cluster = Self::open(executable, directory)?;
         add_nodes(&mut cluster.nodes, &cluster.directory, options);
         write_json(directory, NODES_FILE, &cluster.nodes)?;
@@ -50,7 +53,7 @@ impl LocalCluster {
             // A start without server arguments would repeat those that a server may have refused.
             let server_arguments = previous.unwrap_or_default().server_arguments;
             let restored = LocalOptions { server_arguments, ..options.clone() };
-            drop(write_json(directory, OPTIONS_FILE, &restored));
+            drop(restored.save(directory));
         }
         result.map(|()| cluster)
     }

@@ -89,6 +89,9 @@ pub enum StoreFailure {
         /// The shard.
         shard: ShardId,
     },
+    /// A write waits for free space, and nothing will free any.
+    #[error("the disk is full")]
+    OutOfSpace,
     /// A record has a valid checksum, but this release cannot decode it.
     #[error("cannot recover shard {shard}: {cause}; run the release that wrote it")]
     Undecodable {

@@ -19,6 +19,7 @@ mod membership;
 mod message;
 mod peers;
 mod replica;
+mod restore;
 mod transfer;
 
 pub use config::HostConfig;
@@ -26,3 +27,4 @@ pub use event::{Event, RecoveryAction, StoreFailure};
 pub use host::ReplicaHost;
 pub use job::{DiskCompletion, DiskJob};
 pub use message::PeerMessage;
+pub use restore::{CopySet, LogSummary, ReplicaEdit, ShardPlan, edit_log};

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::ids::{ReplicaId, StoreId};
@@ -14,7 +15,7 @@ const VERSION_PREFIX: [u8; 2] = [0x80, 0x00];
 const RECORD_VERSION: u8 = 2;
 
 /// The highest mark of the newest replica on each store.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PeerMarks {
     marks: BTreeMap<StoreId, LogMark>,
     /// The replica that sent each mark. Records of the first release lack it.

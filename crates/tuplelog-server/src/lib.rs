@@ -10,4 +10,7 @@ pub mod dispatch;
 pub mod engine;
 mod runtime;
 
-pub use runtime::{ServerError, ServerOptions, run_server};
+pub use runtime::{
+    RestoredStore, ServerError, ServerOptions, StoppedStore, StoreSummary, create_founding_store,
+    read_run_records, run_server,
+};

@@ -23,8 +23,7 @@ struct Engine {
 
 impl Engine {
     fn open(directory: &Path) -> Self {
-        let file_system =
-            RealFileSystem::open(&directory.join("log"), &directory.join("rollback-marker"));
+        let file_system = RealFileSystem::open(&directory.join("log"));
         let file_system = Arc::new(file_system.unwrap());
         let (mut store, recovered) =
             LogStore::open(&*file_system, Options::default(), fastrand::u64(..)).unwrap();

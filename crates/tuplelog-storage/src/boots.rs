@@ -11,7 +11,7 @@ const MAX_BOOT_COUNT: usize = 64;
 ///
 /// Comparing evidence with the current mark would not do: a restored copy soon has a higher one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct BootHistory(Vec<LogMark>);
+pub struct BootHistory(Vec<LogMark>);
 
 impl BootHistory {
     pub(crate) fn get_last_mark(&self) -> LogMark {
@@ -27,7 +27,8 @@ impl BootHistory {
         }
     }
 
-    pub(crate) fn contains_mark(&self, mark: LogMark) -> bool {
+    /// Returns false if `mark`, which the log once reported, proves this to be an old copy of it.
+    pub fn contains_mark(&self, mark: LogMark) -> bool {
         match self.0.iter().rfind(|last| last.boot_epoch == mark.boot_epoch) {
             Some(last) => last.boot_id == mark.boot_id && last.sync_count >= mark.sync_count,
             None => mark.boot_epoch <= self.get_last_mark().boot_epoch,

@@ -10,8 +10,9 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use crate::fs::ignore_not_found;
+use crate::marker_segment::MarkerSegment;
 
-/// The default parent. No backup or disk snapshot contains it, and a reboot empties it.
+/// The default parent. A reboot empties it, and also erases the segments that its files name.
 pub const MEMORY_PARENT: &str = "/dev/shm";
 /// The default parent with `replica_count` 1. A sole replica serves with or without a marker, so
 /// there a marker can only reveal an old copy, and should survive a reboot.
@@ -19,27 +20,23 @@ pub const PERSISTENT_PARENT: &str = "/var/tmp";
 
 const NAME_PREFIX: &str = "tuplelog-markers-";
 const LINK_NAME: &str = "data-directory";
-/// A link whose target is the change time of [`LINK_NAME`], which no copy preserves.
-const CREATION_LINK_NAME: &str = "created";
-/// `TMPFS_MAGIC` and `RAMFS_MAGIC` of `statfs(2)`.
-const MEMORY_FILE_SYSTEM_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
-/// Returns whether `path` is on a file system whose contents end with the boot of the machine.
-pub fn is_on_memory_file_system(path: &Path) -> io::Result<bool> {
-    Ok(MEMORY_FILE_SYSTEM_TYPES.contains(&(rustix::fs::statfs(path)?.f_type as u32)))
+/// The segments that [`remove_unused_segments`] judges.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CleanupScope {
+    /// Those whose paths mean to this process what they meant to their creator.
+    OwnMountNamespace,
+    /// All of this user. One of a stopped server in a container may be taken for unused, so this is
+    /// only for a machine that has no free segment.
+    AllMountNamespaces,
 }
 
 /// Returns the marker directory in `parent` for the canonical `data_path`, and creates it if needed.
 /// The caller holds the lock of `data_path`.
 pub fn open_marker_directory(parent: &Path, data_path: &Path) -> io::Result<PathBuf> {
-    let directories = list_marker_directories(parent)?.into_iter();
-    for (path, _) in directories.filter(|(_, target)| target == data_path) {
-        // A copy would vouch for the data directory of the same backup. Markers on a disk vouch for nothing.
-        if !is_copy(&path) || !is_on_memory_file_system(parent)? {
-            return Ok(path);
-        }
-        tracing::warn!("the rollback markers in {path:?} are a copy; discarding them");
-        fs::remove_dir_all(path)?;
+    let mut directories = list_marker_directories(parent)?.into_iter();
+    if let Some((path, _)) = directories.find(|(_, target)| target == data_path) {
+        return Ok(path);
     }
     let directory = tempfile::Builder::new()
         .prefix(NAME_PREFIX)
@@ -54,40 +51,69 @@ pub fn open_marker_directory(parent: &Path, data_path: &Path) -> io::Result<Path
 pub fn link_marker_directory(directory: &Path, data_path: &Path) -> io::Result<()> {
     match symlink(data_path, directory.join(LINK_NAME)) {
         Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-        Err(cause) => Err(cause),
-        Ok(()) => {
-            let path = directory.join(CREATION_LINK_NAME);
-            ignore_not_found(fs::remove_file(&path))?;
-            symlink(read_creation_time(directory)?, path)
-        }
+        result => result,
     }
 }
 
-fn read_creation_time(directory: &Path) -> io::Result<PathBuf> {
-    let metadata = directory.join(LINK_NAME).symlink_metadata()?;
-    Ok(format!("{}.{:09}", metadata.ctime(), metadata.ctime_nsec()).into())
-}
-
-/// Returns false for a `directory` from before 0.5.0, which has no [`CREATION_LINK_NAME`].
-fn is_copy(directory: &Path) -> bool {
-    let recorded_time = fs::read_link(directory.join(CREATION_LINK_NAME));
-    recorded_time.is_ok_and(|time| read_creation_time(directory).ok() != Some(time))
+/// Removes the marker files in `directory` whose name `is_selected` accepts, with their segments.
+/// That never risks data: a log without a marker is verified by its peers.
+pub fn remove_markers(directory: &Path, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if !entry.path().is_symlink() && is_selected(&entry.file_name().to_string_lossy()) {
+            if let Some(segment) = MarkerSegment::open(&entry.path())? {
+                segment.remove();
+            }
+            ignore_not_found(fs::remove_file(entry.path()))?;
+        }
+    }
+    Ok(())
 }
 
 /// Removes this user's marker directories in `parent` whose data directory `is_selected` accepts.
-/// That never risks data: a log without a marker is verified by its peers.
 pub fn remove_marker_directories(
     parent: &Path,
     is_selected: impl Fn(&Path) -> bool,
 ) -> io::Result<()> {
     let directories = list_marker_directories(parent)?.into_iter();
     directories.filter(|(_, data_path)| is_selected(data_path)).try_for_each(|(path, _)| {
-        // Other servers may be removing it too.
-        fs::remove_dir_all(path).or_else(|cause| match cause.kind() {
-            io::ErrorKind::NotFound => Ok(()),
-            _ => Err(cause),
-        })
+        // Other processes may be removing it too.
+        ignore_not_found(remove_markers(&path, |_| true).and_then(|()| fs::remove_dir_all(path)))
     })
+}
+
+/// Removes the segments that no server has attached, if their marker file no longer names them or their
+/// data directory is gone. Its parent must be gone too, unless no segment is free: a data directory
+/// that is missing may be about to be replaced by an old copy, which its markers reveal.
+pub fn remove_unused_segments(scope: CleanupScope) -> io::Result<()> {
+    let is_unused = |segment: &MarkerSegment| -> io::Result<bool> {
+        let is_exhausted = scope == CleanupScope::AllMountNamespaces;
+        if segment.is_in_use()? || !(is_exhausted || segment.is_in_own_mount_namespace()?) {
+            return Ok(false);
+        }
+        if !segment.is_referenced()? {
+            return Ok(true);
+        }
+        let mut path = fs::read_link(segment.read_file_path().with_file_name(LINK_NAME))?;
+        if !is_exhausted {
+            path.pop();
+        }
+        Ok(!path.try_exists()?)
+    };
+    let segments = MarkerSegment::iter_own_segments()?;
+    segments.filter(|segment| is_unused(segment).unwrap_or(false)).for_each(MarkerSegment::remove);
+    Ok(())
+}
+
+/// Removes the segments of `directory` that their marker file does not name. A server that was killed
+/// while it replaced one leaves the previous segment, which must not outlast the next acknowledged write.
+pub fn remove_replaced_segments(directory: &Path) -> io::Result<()> {
+    for segment in MarkerSegment::iter_own_segments()? {
+        if segment.read_file_path().parent() == Some(directory) && !segment.is_referenced()? {
+            segment.remove();
+        }
+    }
+    Ok(())
 }
 
 /// Lists this user's marker directories in `parent`, in order, each with its data directory.
@@ -119,6 +145,45 @@ mod tests {
         assert_ne!(original, copy);
         remove_marker_directories(parent.path(), |data_path| data_path == "/copy").unwrap();
         assert_eq!((open("/original"), copy.exists()), (original, false));
+    }
+
+    /// Creates a marker with a segment in `directory`, and returns the path of its file.
+    fn create_marker(directory: &Path) -> (PathBuf, MarkerSegment) {
+        let path = directory.join("marker");
+        let segment = MarkerSegment::create(&path, &[0; _]).unwrap();
+        fs::write(&path, segment.format_reference()).unwrap();
+        (path, segment)
+    }
+
+    #[test]
+    fn segment_is_removed_only_when_it_is_detached_and_its_data_directory_is_gone() {
+        let [parent, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let directory = open_marker_directory(parent.path(), &cluster.path().join("data")).unwrap();
+        let (path, segment) = create_marker(&directory);
+        let survives_cleanup = || {
+            remove_unused_segments(CleanupScope::OwnMountNamespace).unwrap();
+            MarkerSegment::open(&path).unwrap()
+        };
+        drop(segment);
+        let segment = survives_cleanup().unwrap();
+        drop(cluster);
+        assert!(survives_cleanup().is_some());
+        drop(segment);
+        // The cleanup of another process attaches each segment for a moment.
+        assert!((0..1000).any(|_| survives_cleanup().is_none()));
+    }
+
+    #[test]
+    fn segment_that_a_killed_server_has_replaced_is_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let [(path, replaced), (_, current)] = [(); 2].map(|()| create_marker(directory.path()));
+        remove_replaced_segments(directory.path()).unwrap();
+        assert_eq!(
+            [&replaced, &current].map(|segment| segment.is_removed().unwrap()),
+            [true, false]
+        );
+        remove_markers(directory.path(), |_| true).unwrap();
+        assert!(current.is_removed().unwrap() && !path.exists());
     }
 
     #[test]

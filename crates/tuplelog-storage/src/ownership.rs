@@ -32,7 +32,8 @@ struct InheritedFile {
 
 /// The epoch of an open log, and the files that it took over.
 pub(crate) struct Ownership {
-    epoch: OwnershipEpoch,
+    /// `None` for a reader, which creates no file.
+    epoch: Option<OwnershipEpoch>,
     inherited_files: BTreeMap<FileId, InheritedFile>,
     /// The seal with the highest epoch at the takeover.
     inherited_seal: Option<Seal>,
@@ -54,12 +55,23 @@ impl Ownership {
             file_system
                 .detach_rollback_marker(&epoch)
                 .or_else(|error| epoch.check().and(Err(error)))?;
-            Ok(Self::from_listing(epoch, &file_system.list_files()?))
+            Ok(Self::from_listing(Some(epoch), &file_system.list_files()?))
         };
         take_over().map_err(Operation::Acquire.on(DIRECTORY_DESCRIPTION))
     }
 
-    fn from_listing(epoch: OwnershipEpoch, listing: &[(String, u64)]) -> Self {
+    /// Finds the files of a stopped log, for reading.
+    pub(crate) fn list_without_takeover(file_system: &dyn FileSystem) -> Result<Self, IoError> {
+        let listing =
+            file_system.list_files().map_err(Operation::Read.on(DIRECTORY_DESCRIPTION))?;
+        Ok(Self::from_listing(None, &listing))
+    }
+
+    fn get_epoch(&self) -> &OwnershipEpoch {
+        self.epoch.as_ref().expect("a reader uses only inherited files")
+    }
+
+    fn from_listing(epoch: Option<OwnershipEpoch>, listing: &[(String, u64)]) -> Self {
         let seals = listing.iter().filter_map(|(name, _)| Seal::parse(name));
         let inherited_seal = seals.clone().max_by_key(|seal| seal.epoch);
         let parse = |(name, length): &(String, u64)| Some((FileName::parse(name)?, *length));
@@ -81,7 +93,7 @@ impl Ownership {
 
     /// Fails if the log has a later owner.
     pub(crate) fn check(&self) -> Result<(), IoError> {
-        self.epoch.check().map_err(Operation::Write.on(DIRECTORY_DESCRIPTION))
+        self.get_epoch().check().map_err(Operation::Write.on(DIRECTORY_DESCRIPTION))
     }
 
     /// Returns where an earlier owner has ended the log of its predecessors.
@@ -97,7 +109,7 @@ impl Ownership {
         file_system: &dyn FileSystem,
         end: Location,
     ) -> Result<(), IoError> {
-        let seal = Seal { epoch: self.epoch.number(), end };
+        let seal = Seal { epoch: self.get_epoch().number(), end };
         file_system.create_file(&seal.to_string()).map_err(Operation::Write.on(seal))?;
         sync_directory(file_system)?;
         self.check()?;
@@ -131,10 +143,9 @@ pub(crate) struct EpochView<'a> {
 
 impl EpochView<'_> {
     fn resolve_name(&self, name: &str) -> String {
-        let Ownership { epoch: own_epoch, inherited_files, .. } = self.ownership;
         let file = FileId::parse_name(name).expect("a store names its files by their ids");
-        let epoch =
-            inherited_files.get(&file).map_or(own_epoch.number(), |inherited| inherited.epoch);
+        let epoch = (self.ownership.inherited_files.get(&file))
+            .map_or_else(|| self.ownership.get_epoch().number(), |inherited| inherited.epoch);
         FileName { file, epoch }.to_string()
     }
 }

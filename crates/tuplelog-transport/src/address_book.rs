@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::StoreId;
 
@@ -11,18 +10,6 @@ use tuplelog_protocol::ids::StoreId;
 struct Entry {
     address: SocketAddr,
     has_failed: bool,
-    /// When the store last announced itself, or else when it became known.
-    announced_at: Instant,
-}
-
-/// Sets the address of `store`, and keeps the time of its last announcement.
-fn update_entry(
-    entries: &mut BTreeMap<StoreId, Entry>,
-    store: StoreId,
-    address: SocketAddr,
-) -> &mut Entry {
-    let announced_at = entries.get(&store).map_or_else(Instant::now, |entry| entry.announced_at);
-    entries.entry(store).insert_entry(Entry { address, has_failed: false, announced_at }).into_mut()
 }
 
 #[derive(Debug, Default)]
@@ -35,12 +22,7 @@ impl AddressBook {
 
     /// Records an address that `store` itself published, or at which it answered.
     pub fn set_address(&self, store: StoreId, address: SocketAddr) {
-        update_entry(&mut self.lock_entries(), store, address);
-    }
-
-    /// Records that `store` has just announced `address` to this server.
-    pub fn record_announcement(&self, store: StoreId, address: SocketAddr) {
-        update_entry(&mut self.lock_entries(), store, address).announced_at = Instant::now();
+        self.lock_entries().insert(store, Entry { address, has_failed: false });
     }
 
     /// Records an address from the book of another server. It may be older than the one here, and
@@ -48,7 +30,7 @@ impl AddressBook {
     pub fn merge_address(&self, store: StoreId, address: SocketAddr) {
         let mut entries = self.lock_entries();
         if entries.get(&store).is_none_or(|entry| entry.has_failed && entry.address != address) {
-            update_entry(&mut entries, store, address);
+            entries.insert(store, Entry { address, has_failed: false });
         }
     }
 
@@ -68,12 +50,6 @@ impl AddressBook {
 
     pub fn list_stores(&self) -> Vec<StoreId> {
         self.lock_entries().keys().copied().collect()
-    }
-
-    pub fn list_recent_stores(&self, max_age: Duration) -> Vec<StoreId> {
-        let entries = self.lock_entries();
-        let recent = entries.iter().filter(|(_, entry)| entry.announced_at.elapsed() < max_age);
-        recent.map(|(&store, _)| store).collect()
     }
 
     pub fn list_addresses(&self) -> Vec<(StoreId, SocketAddr)> {

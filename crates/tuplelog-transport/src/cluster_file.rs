@@ -17,6 +17,7 @@ use tuplelog_protocol::message::Role;
 use crate::config_value::{self, deserialize_path, expand_home};
 use crate::credential_files::{AUTHORITY_FILE, FileContents, generate_credential_files};
 use crate::credentials::{Credentials, ROLES, get_role_name};
+use crate::empty_directory::check_restore_completion;
 use crate::error::ClusterFileError;
 use crate::trusted_directory::{
     check_file_permissions, check_permissions, create_trusted_directory,
@@ -126,7 +127,7 @@ pub struct ClusterPaths {
     pub agent_file: PathBuf,
     /// The cluster file of servers.
     pub server_file: PathBuf,
-    /// An empty file. The server that renames it bootstraps the control shard.
+    /// An empty file, in a cluster without seeds. The server that renames it bootstraps the control shard.
     pub bootstrap_token: PathBuf,
 }
 
@@ -144,7 +145,8 @@ impl ClusterPaths {
 
 /// Creates the authority, the credentials and the cluster files of a new cluster in `directory`,
 /// which is created if needed. Each of `seeds` is the `HOST:PORT` of a server; none is needed when
-/// every machine sees `directory`.
+/// every machine sees `directory`. With seeds there is no bootstrap token, because its copies could
+/// found the cluster twice, so the caller prepares the first store.
 ///
 /// Fails without changing anything if `directory` already has one of the files.
 pub fn create_cluster_files(
@@ -152,6 +154,7 @@ pub fn create_cluster_files(
     settings: ClusterSettings,
     seeds: &[String],
 ) -> Result<ClusterPaths, ClusterFileError> {
+    check_restore_completion(directory)?;
     let mut files = generate_credential_files(directory, None)?;
     for role in ROLES {
         let name = get_role_name(role);
@@ -171,7 +174,9 @@ pub fn create_cluster_files(
         );
         files.push((path, 0o644, text));
     }
-    files.push((directory.join(BOOTSTRAP_TOKEN_FILE), 0o600, String::new()));
+    if seeds.is_empty() {
+        files.push((directory.join(BOOTSTRAP_TOKEN_FILE), 0o600, String::new()));
+    }
 
     if let Some((path, ..)) = files.iter().find(|(path, ..)| path.exists()) {
         return Err(ClusterFileError::AlreadyExists { path: path.clone() });

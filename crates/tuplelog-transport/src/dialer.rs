@@ -92,8 +92,7 @@ impl Dialer {
         Some(self.format_export_prefix()? + &entries.collect::<String>())
     }
 
-    /// Adds the addresses in `text`, unless it was exported for another cluster or other seeds. A restored
-    /// backup has the id of its original, but other seeds.
+    /// Adds the addresses in `text`, unless it was exported for another cluster or other seeds.
     pub fn import_addresses(&self, text: &str) {
         let entries = self.format_export_prefix().and_then(|prefix| text.strip_prefix(&prefix));
         let parse_entry = |entry: &str| {
@@ -120,11 +119,6 @@ impl Dialer {
     /// Returns the number of stores whose address is known, without any I/O.
     pub fn count_known_stores(&self) -> usize {
         self.book().list_stores().len()
-    }
-
-    /// Returns the stores that announced themselves or became known within `max_age`, without any I/O.
-    pub fn list_recent_stores(&self, max_age: Duration) -> Vec<StoreId> {
-        self.book().list_recent_stores(max_age)
     }
 
     /// Reads the rendezvous directory, asks the seeds, and returns every store that is known. Some

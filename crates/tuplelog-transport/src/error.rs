@@ -23,6 +23,12 @@ pub enum ClusterFileError {
     WrongRole { path: PathBuf, expected: Role, actual: Role },
     #[error("{path:?} exists, so its directory already has a cluster; choose another directory")]
     AlreadyExists { path: PathBuf },
+    #[error("{path:?} is not empty, as it has {entry:?}; choose a new or empty directory")]
+    NotEmpty { path: PathBuf, entry: PathBuf },
+    #[error(
+        "the restore into {path:?} has not completed; unless it still runs, empty that directory and repeat it"
+    )]
+    IncompleteRestore { path: PathBuf },
     #[error("cannot write {path:?}: {cause}")]
     Write { path: PathBuf, cause: io::Error },
     #[error("cannot generate certificates: {0}")]

@@ -28,6 +28,7 @@ mod descriptors;
 mod dialer;
 mod directory_lock;
 mod driver;
+mod empty_directory;
 mod error;
 mod fork;
 mod frame;
@@ -52,12 +53,15 @@ pub use datagram::{DatagramRequest, DatagramServer};
 pub use dialer::Dialer;
 pub use directory_lock::DirectoryLock;
 pub use driver::{Driver, ReadyList};
+pub use empty_directory::{
+    INCOMPLETE_RESTORE_NAME, check_restore_completion, create_empty_directory, list_entries,
+};
 pub use error::{ClusterFileError, ConnectError, ConnectionError};
 pub use fork::{defer_fork, get_fork_count, register_fork_handlers};
 pub use handshake::{NodeId, Purpose};
 pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
-pub use publication::{MAX_ANNOUNCEMENT_INTERVAL, Publication};
+pub use publication::Publication;
 pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};
 pub use short_record::{create_short_record, read_short_record};
 pub use trusted_directory::{create_trusted_directory, touch_file};

@@ -230,7 +230,7 @@ fn decide_reply(
         }
         Hello::Discover { announcement } => {
             if let Some((store, address)) = announcement {
-                dialer.book().record_announcement(store, address);
+                dialer.book().set_address(store, address);
             }
             (HelloReply::Accepted { addresses: dialer.book().list_addresses() }, Ok(None))
         }

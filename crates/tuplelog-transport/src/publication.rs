@@ -17,7 +17,7 @@ use crate::rendezvous::Entry;
 
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest pause between two announcements of a server to the seeds.
-pub const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 /// Besides the seeds, each announcement goes to this many random servers, so that addresses spread
 /// while the seeds are down.
 const ANNOUNCEMENT_FANOUT: usize = 2;

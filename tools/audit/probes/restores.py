@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
@@ -203,7 +204,12 @@ def probe_copied_cluster(space: Space) -> None:
         producer.put_many(BLOCKS)
     store_ids = original.get_store_ids()
     original.stop()
-    copy_directory(original.directory, copy.directory)
+    backup = copy.directory.with_name("copied-cluster-backup")
+    for arguments in [
+        ["backup", "--dir", original.directory, backup],
+        ["restore", backup, "--dir", copy.directory],
+    ]:
+        subprocess.run(["tuplelog", *map(str, arguments)], check=True, capture_output=True)
     copy.start()
     with Space(copy, space.name).open("taker") as taker:
         taker.take_each([("block", index, bytes) for index in range(1, len(BLOCKS))])

@@ -44,6 +44,7 @@ const BLOCKING_THREAD_KEEP_ALIVE: Duration = REPORT_INTERVAL.saturating_mul(2);
 pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), AgentError> {
     let cluster_file = ClusterFile::load_for_role(cluster_file, Role::Agent)?;
     let directory = Arc::new(DataDirectory::lock(&options.data_dir)?);
+    directory.bind_to_cluster(cluster_file.cluster_id())?;
     let descriptor = options.build_descriptor(&directory)?;
     let mut records = list_workers(&options.data_dir)?;
     let unlinked_shims = ShimHandle::adopt_unlinked_shims(descriptor.id);

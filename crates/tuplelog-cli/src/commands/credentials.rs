@@ -36,8 +36,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
     ensure!(
         !has_running_server(&client_file).await,
         "a server of this cluster is running, and would refuse workers with the new credentials; \
-         suspend the jobs and stop the servers and agents first. If --dir is a restored backup, it \
-         reaches the original: change its `seeds`, and delete its rendezvous directory"
+         suspend the jobs and stop the servers and agents first"
     );
     let paths = renew_credentials(&directory, cluster_id)?;
     let text = format!(
@@ -49,8 +48,8 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
 }
 
 /// Credentials that cannot be loaded reach no server, and are a reason to renew them.
-async fn has_running_server(client_file: &Path) -> bool {
-    let Ok(cluster) = ClusterFile::load(client_file) else { return false };
+pub async fn has_running_server(cluster_file: &Path) -> bool {
+    let Ok(cluster) = ClusterFile::load(cluster_file) else { return false };
     let dialer = Dialer::new(cluster, None);
     let mut attempts = JoinSet::new();
     for store in dialer.discover_stores().await.unwrap_or_default() {

@@ -4,11 +4,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
 use serde_json::json;
 use shlex::try_quote;
 use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_server::create_founding_store;
 use tuplelog_transport::config_value::parse_duration;
-use tuplelog_transport::create_cluster_files;
+use tuplelog_transport::{ClusterFile, create_cluster_files, create_empty_directory};
 
 use crate::GlobalOptions;
 
@@ -21,8 +23,12 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     servers: u32,
     /// The address of a server, for machines that do not share DIR; repeatable
-    #[arg(long = "seed", value_name = "HOST:PORT")]
+    #[arg(long = "seed", value_name = "HOST:PORT", requires = "data_dir")]
     seeds: Vec<String>,
+    /// With --seed, the new or empty data directory of the server on this machine. Only that server
+    /// can found the cluster
+    #[arg(long, value_name = "DIR", requires = "seeds")]
+    data_dir: Option<PathBuf>,
     #[command(flatten)]
     settings: SettingsOptions,
 }
@@ -65,13 +71,24 @@ impl SettingsOptions {
 pub fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let settings = arguments.settings.override_settings(ClusterSettings::new(arguments.servers));
     let directory = std::path::absolute(&arguments.dir)?;
+    let data_path =
+        arguments.data_dir.map(|path| create_empty_directory(&path, 0o700)).transpose()?;
     let paths = create_cluster_files(&directory, settings, &arguments.seeds)?;
+    let mut founder_notice = String::new();
+    if let Some(path) = data_path {
+        create_founding_store(&path, ClusterFile::load(&paths.server_file)?.cluster_id())
+            .with_context(|| {
+                format!("cannot write to {path:?}; delete {directory:?} and repeat")
+            })?;
+        founder_notice =
+            format!(", and on this one with --data-dir {}", try_quote(&path.to_string_lossy())?);
+    }
     let [server, agent, client] = [&paths.server_file, &paths.agent_file, &paths.client_file]
         .map(|path| path.to_string_lossy());
     let report = json!({ "server_file": server, "agent_file": agent, "client_file": client });
     let (server, agent, client) = (try_quote(&server)?, try_quote(&agent)?, try_quote(&client)?);
     let text = format!(
-        "On each of {} server machines:\n  tuplelog server --cluster {server} --data-dir DIR --rack RACK\n\
+        "On each of {} server machines{founder_notice}:\n  tuplelog server --cluster {server} --data-dir DIR --rack RACK\n\
          On each worker machine:\n  tuplelog agent --cluster {agent} --data-dir DIR --rack RACK\n\
          Then:\n  tuplelog run --cluster {client} -n COUNT -- COMMAND",
         arguments.servers

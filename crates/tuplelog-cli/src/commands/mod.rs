@@ -1,6 +1,7 @@
 //! The subcommands. Each module has `Arguments` and `execute`.
 
 mod agent;
+mod backup;
 mod bench;
 mod check;
 mod completions;
@@ -12,6 +13,7 @@ mod local;
 mod metrics;
 mod node;
 mod process;
+mod restore;
 mod run;
 mod server;
 mod space;
@@ -36,6 +38,10 @@ pub enum Command {
     Local(local::Arguments),
     /// Create the credentials and the cluster files of a cluster on many machines
     Init(init::Arguments),
+    /// Copy a stopped cluster, with checksums
+    Backup(backup::Arguments),
+    /// Create a new cluster from a backup
+    Restore(restore::Arguments),
     /// Renew the credentials of a cluster
     #[command(subcommand)]
     Credentials(credentials::Arguments),
@@ -85,6 +91,8 @@ impl Command {
             Self::Run(arguments) => run::execute(global, arguments),
             Self::Local(arguments) => local::execute(global, arguments),
             Self::Init(arguments) => init::execute(global, arguments),
+            Self::Backup(arguments) => backup::execute(global, arguments),
+            Self::Restore(arguments) => restore::execute(global, arguments),
             Self::Credentials(arguments) => credentials::execute(global, arguments),
             Self::Server(arguments) => server::execute(global, arguments),
             Self::Agent(arguments) => agent::execute(global, arguments),

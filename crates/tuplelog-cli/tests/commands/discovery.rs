@@ -88,8 +88,8 @@ fn build_machine_command(parent: &Path, machine: &str, role: &str, arguments: &s
 }
 
 /// Copies the files of `roles` from `parent/files` to `parent/machine`.
-fn install_files(parent: &Path, machine: &str, roles: &[&str]) {
-    fs::create_dir(parent.join(machine)).unwrap();
+pub fn install_files(parent: &Path, machine: &str, roles: &[&str]) {
+    fs::create_dir_all(parent.join(machine)).unwrap();
     let names = roles.iter().flat_map(|role| [format!("{role}.toml"), format!("{role}.pem")]);
     for name in names.chain(["authority.pem".into()]) {
         fs::copy(parent.join("files").join(&name), parent.join(machine).join(&name)).unwrap();
@@ -105,16 +105,14 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
     let seeds = [1, 2].map(|host| {
         TcpListener::bind(format!("{network}.{host}:0")).unwrap().local_addr().unwrap().to_string()
     });
-    let mut init = build_command(&format!("init --dir files --seed {}", seeds.join(" --seed ")));
+    let mut init = build_command(&format!(
+        "init --dir files --data-dir first/data --seed {}",
+        seeds.join(" --seed ")
+    ));
     expect_exit(init.current_dir(parent).output().unwrap(), 0);
     ["first", "second", "third"].iter().for_each(|name| install_files(parent, name, &["server"]));
     install_files(parent, "worker", &["agent", "client"]);
     install_files(parent, "operator", &["client"]);
-    // With a bootstrap for each copy of the token, the cluster would never become healthy.
-    for name in ["first", "second", "third"] {
-        let copy_path = parent.join(name).join("bootstrap-token");
-        fs::copy(parent.join("files/bootstrap-token"), copy_path).unwrap();
-    }
     let markers = tempfile::tempdir_in("/dev/shm").unwrap();
     let start_server = |name: &str, address: &str| {
         let arguments = format!(
@@ -133,7 +131,7 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
     let wait_until_healthy =
         || wait_until("it is healthy", || (get_json("status")["healthy"] == true).then_some(()));
 
-    // A server that is not a seed starts first, and must leave the bootstrap to the first seed.
+    // A server that is not a seed starts first, and must leave the founding to the store of `init`.
     let third = start_server("third", &format!("{network}.3"));
     let (first, second) = (start_server("first", &seeds[0]), start_server("second", &seeds[1]));
     let _agent = Background::spawn(&mut build_machine_command(
@@ -175,7 +173,7 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
 }
 
 /// The machines of a cluster whose only seed is host 1, without a shared directory.
-struct SingleSeedCluster {
+pub struct SingleSeedCluster {
     directory: tempfile::TempDir,
     markers: tempfile::TempDir,
     network: String,
@@ -183,23 +181,39 @@ struct SingleSeedCluster {
 }
 
 impl SingleSeedCluster {
-    fn create() -> Self {
+    pub fn create() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let parent = directory.path();
         // Nothing else uses this random network, so the ports stay free.
         let network = format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(16..128));
         let seed = TcpListener::bind(format!("{network}.1:0")).unwrap().local_addr().unwrap();
-        let mut init = build_command(&format!("init --dir files --seed {seed}"));
+        let mut init =
+            build_command(&format!("init --dir files --data-dir host-1/data --seed {seed}"));
         expect_exit(init.current_dir(parent).output().unwrap(), 0);
         (1..=4).for_each(|host| install_files(parent, &format!("host-{host}"), &["server"]));
         install_files(parent, "operator", &["client"]);
-        fs::copy(parent.join("files/bootstrap-token"), parent.join("host-1/bootstrap-token"))
-            .unwrap();
         let markers = tempfile::tempdir_in("/dev/shm").unwrap();
         Self { directory, markers, network, port: seed.port() }
     }
 
-    fn start_server(&self, host: u8) -> Background {
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// Runs a command with the cluster file of `role` on `machine`.
+    #[track_caller]
+    pub fn expect_exit(
+        &self,
+        machine: &str,
+        role: &str,
+        arguments: &str,
+        expected_code: i32,
+    ) -> (String, String) {
+        let mut command = build_machine_command(self.directory.path(), machine, role, arguments);
+        expect_exit(command.output().unwrap(), expected_code)
+    }
+
+    pub fn start_server(&self, host: u8) -> Background {
         self.start_named_server(host, &format!("host-{host}"))
     }
 
@@ -218,13 +232,73 @@ impl SingleSeedCluster {
         ))
     }
 
-    fn wait_for_status(&self, description: &str, condition: impl Fn(&Value) -> bool) -> Value {
+    pub fn wait_for_status(&self, description: &str, condition: impl Fn(&Value) -> bool) -> Value {
         wait_until(description, || {
             let mut command =
                 build_machine_command(self.directory.path(), "operator", "client", "status --json");
             serde_json::from_slice(&command.output().unwrap().stdout).ok().filter(&condition)
         })
     }
+}
+
+impl Drop for SingleSeedCluster {
+    fn drop(&mut self) {
+        let _ = tuplelog_storage::marker_directory::remove_marker_directories(
+            self.markers.path(),
+            |_| true,
+        );
+    }
+}
+
+#[test]
+fn reinstalled_servers_with_the_files_of_init_wait_for_the_cluster_and_found_no_second_one() {
+    let cluster = SingleSeedCluster::create();
+    let servers = [1, 2, 3].map(|host| cluster.start_server(host));
+    cluster.wait_for_status("it is healthy", |status| status["healthy"] == true);
+    drop(servers);
+    let parent = cluster.get_directory();
+    assert!(!parent.join("files/bootstrap-token").exists());
+
+    let mut servers = [1, 2, 3].map(|host| {
+        let machine = parent.join(format!("host-{host}"));
+        fs::remove_dir_all(machine.join("data")).unwrap();
+        // Earlier releases wrote it.
+        fs::write(machine.join("bootstrap-token"), "").unwrap();
+        cluster.start_server(host)
+    });
+
+    for server in &mut servers {
+        wait_until("the token is ignored", || {
+            server.read_error_line().contains("ignoring").then_some(())
+        });
+    }
+    let (status, _) = cluster.expect_exit("operator", "client", "status --json --timeout 2", 0);
+    assert!(status.contains(r#""serving": false"#), "{status}");
+}
+
+#[test]
+fn second_init_is_another_cluster_which_refuses_the_old_clients_and_stores() {
+    let cluster = SingleSeedCluster::create();
+    let parent = cluster.get_directory();
+    let init = format!("init --dir ../second --seed {}.1:{}", cluster.network, cluster.port);
+    assert!(cluster.expect_exit("host-1", "server", &init, 2).1.contains("--data-dir"));
+    let init = format!("{init} --servers 1 --data-dir data");
+    assert!(cluster.expect_exit("host-1", "server", &init, 1).1.contains("is not empty"));
+    fs::rename(parent.join("host-1/data"), parent.join("host-2/data")).unwrap();
+
+    cluster.expect_exit("host-1", "server", &init, 0);
+
+    fs::remove_dir_all(parent.join("files")).unwrap();
+    fs::rename(parent.join("second"), parent.join("files")).unwrap();
+    ["host-1", "host-2"]
+        .iter()
+        .for_each(|machine| install_files(parent, machine, &["server", "client"]));
+    let _server = cluster.start_server(1);
+    cluster.expect_exit("host-1", "client", "tuple put answer 42", 0);
+    let (_, error) = cluster.expect_exit("operator", "client", "tuple put answer 42", 1);
+    assert!(error.contains("another cluster authority"), "{error}");
+    let (_, error) = cluster.start_server(2).expect_exit(1);
+    assert!(error.contains("belongs to another cluster"), "{error}");
 }
 
 #[test]

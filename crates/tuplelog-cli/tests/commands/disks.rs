@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tuplelog_storage::fs::RealFileSystem;
 use tuplelog_storage::marker_directory::{MEMORY_PARENT, list_marker_directories};
-use tuplelog_storage::{LogStore, Options};
+use tuplelog_storage::{LogStore, MarkerSegment, Options};
 
 use crate::backlog::*;
 use crate::support::{TestCluster, expect_exit, wait_until};
@@ -32,6 +32,13 @@ fn run_command(command: &mut Command) {
 
 pub fn get_data_directory(cluster: &TestCluster, name: &str) -> PathBuf {
     cluster.0.get_node(name).unwrap().data_dir.clone()
+}
+
+/// Attaches the segment of each rollback marker of `data_directory`.
+fn open_marker_segments(data_directory: &Path) -> Vec<MarkerSegment> {
+    let paths = tuplelog_transport::list_entries(&find_markers(data_directory).unwrap()).unwrap();
+    let files = paths.iter().filter(|path| !path.is_symlink());
+    files.map(|path| MarkerSegment::open(path).unwrap().unwrap()).collect()
 }
 
 /// Calls `transfer` with each regular file in `source`, and with the path of its name in `target`.
@@ -108,10 +115,9 @@ fn damage_each_server(loss: Loss, damage: impl Fn(&Path, &Path, i64)) {
         let old_store = find_store(&cluster);
         cluster.0.kill_node(name).unwrap();
         copy_directory(&directory, &copy);
-        // The next start replaces the marker files, so hard links keep their contents and their inodes.
-        let markers = tempfile::tempdir_in(MEMORY_PARENT).unwrap();
-        transfer_files(&find_markers(&directory).unwrap(), markers.path(), fs::hard_link);
-        std::os::unix::fs::symlink(&markers, copy.with_extension("markers")).unwrap();
+        let markers =
+            open_marker_segments(&directory).into_iter().flat_map(|segment| segment.read_marker());
+        fs::write(copy.with_extension("markers"), Vec::from_iter(markers)).unwrap();
         cluster.0.start_stopped_nodes().unwrap();
         put_items(&cluster, start..start + 100);
         assert_eq!(find_store(&cluster), old_store);
@@ -154,12 +160,14 @@ fn server_with_an_old_disk_and_its_old_rollback_marker_rebuilds_the_outdated_rep
     damage_each_server(Loss::Replicas, |directory, copy, _| {
         fs::remove_dir_all(directory).unwrap();
         fs::rename(copy, directory).unwrap();
-        // As after a snapshot of the memory, the links and the inodes of the markers are unchanged.
-        transfer_files(
-            &copy.with_extension("markers"),
-            &find_markers(directory).unwrap(),
-            fs::rename,
-        );
+        // Only a snapshot of the memory can do this.
+        let markers = fs::read(copy.with_extension("markers")).unwrap();
+        let segments = open_marker_segments(directory);
+        let old_markers = markers.chunks(markers.len() / segments.len());
+        segments
+            .into_iter()
+            .zip(old_markers)
+            .for_each(|(mut segment, old)| segment.write_marker(0, old));
     });
 }
 
@@ -176,8 +184,7 @@ fn open_log_copy(directory: &Path) -> Option<()> {
     for (path, _) in list_files(directory) {
         fs::copy(&path, copy.path().join(path.file_name()?)).ok()?;
     }
-    let file_system =
-        RealFileSystem::open(copy.path(), &copy.path().join("rollback-marker")).unwrap();
+    let file_system = RealFileSystem::open(copy.path()).unwrap();
     LogStore::open(&file_system, Options::default(), 1).ok().map(drop)
 }
 

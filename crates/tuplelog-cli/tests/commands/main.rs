@@ -5,6 +5,7 @@ mod agent_directory;
 mod agent_runtime;
 mod arguments;
 mod backlog;
+mod backups;
 mod child_jobs;
 mod copies;
 mod credentials;

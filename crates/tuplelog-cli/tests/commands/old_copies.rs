@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use tuplelog::{ANY, template};
 use tuplelog_local::{LocalCluster, LocalOptions};
-use tuplelog_storage::marker_directory::is_on_memory_file_system;
 
 use crate::backlog::*;
 use crate::discovery::MovedCluster;
@@ -383,7 +382,7 @@ fn cluster_restored_in_place_keeps_its_identities_and_serves_once_the_markers_ar
     SERVERS.iter().for_each(|name| restore_server(&cluster, name));
 
     spawn_servers(&mut cluster, &SERVERS);
-    SERVERS.iter().for_each(|name| wait_for_log(&cluster, name, "delete its rollback markers"));
+    SERVERS.iter().for_each(|name| wait_for_log(&cluster, name, "use `tuplelog restore`"));
     assert!(!cluster.0.get_status(Duration::from_secs(3)).unwrap().serving);
     assert_eq!(read_identities(&cluster), identities);
 
@@ -572,7 +571,7 @@ fn unreplicated_server_refuses_an_old_copy_by_a_marker_that_survives_a_reboot() 
 
     let error = cluster.0.start_stopped_nodes().unwrap_err().to_string();
 
-    assert!(error.contains("delete its rollback markers"), "{error}");
+    assert!(error.contains("use `tuplelog restore`"), "{error}");
     cluster.0.remove_rollback_markers("server-0").unwrap();
     cluster.0.start_stopped_nodes().unwrap();
 }
@@ -736,42 +735,6 @@ fn sole_replica_replaces_a_damaged_start_record() {
 }
 
 #[test]
-fn backup_that_is_restored_as_in_the_runbook_is_separate_from_the_running_original() {
-    let mut original = start_with_items("");
-    original.0.kill_all().unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    copy_directory(original.0.directory(), directory.path());
-    original.0.start_stopped_nodes().unwrap();
-    wait_until_healthy(&original);
-    // On fixed ports, the backup has the addresses of the running original.
-    let rendezvous = directory.path().join("rendezvous");
-    let copy_addresses = || {
-        fs::create_dir_all(&rendezvous).unwrap();
-        restore_directory(&original.0.directory().join("rendezvous"), &rendezvous)
-    };
-    copy_addresses();
-    let renewal = format!("credentials renew --dir {}", directory.path().display());
-    let (_, error) = original.expect_exit(&renewal, 1);
-    assert!(error.contains("delete its rendezvous directory"), "{error}");
-
-    fs::remove_dir_all(&rendezvous).unwrap();
-    original.expect_exit(&renewal, 0);
-    // The new credentials alone keep a client of the copy from the original.
-    copy_addresses();
-    let mut put = build_command("--cluster client.toml tuple put --space test stray");
-    let (_, error) = Background::spawn(put.current_dir(&directory)).expect_exit(1);
-    assert!(error.contains("another cluster authority"), "{error}");
-    fs::remove_dir_all(&rendezvous).unwrap();
-    let options = LocalOptions::load(directory.path()).unwrap().unwrap();
-    let copy = LocalCluster::start(Path::new(EXECUTABLE), directory.path(), &options).unwrap();
-
-    let MovedCluster(copy) = &MovedCluster(TestCluster(copy));
-    take_items(copy, ITEM_COUNT, get_item_length);
-    take_items(&original, ITEM_COUNT, get_item_length);
-    assert_servers_intact(&original);
-}
-
-#[test]
 fn running_server_recreates_removed_rollback_markers_which_then_detect_an_old_copy() {
     let mut cluster = start_with_items("");
     back_up_and_restart_server(&mut cluster, "server-0");
@@ -793,19 +756,39 @@ fn running_server_recreates_removed_rollback_markers_which_then_detect_an_old_co
 }
 
 #[test]
-fn replicated_server_refuses_rollback_markers_on_a_disk_or_in_its_data_directory() {
+fn server_refuses_rollback_markers_in_its_data_directory() {
     let cluster = TestCluster::start(0);
-    let disk = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    // The build directory may itself be on a tmpfs.
-    let disk_path = Some(disk.path()).filter(|path| !is_on_memory_file_system(path).unwrap());
-    for path in disk_path.into_iter().chain([Path::new("new/markers")]) {
-        let mut command = build_command(
-            "server --cluster server.toml --data-dir new --listen 127.0.0.1 --rollback-marker-dir",
-        );
-        let server = Background::spawn(command.arg(path).current_dir(cluster.0.directory()));
-        let (_, error) = server.expect_exit(1);
-        assert!(error.contains("a directory outside it on a tmpfs"), "{error}");
-    }
+    let mut command = build_command(
+        "server --cluster server.toml --data-dir new --listen 127.0.0.1 --rollback-marker-dir new/markers",
+    );
+    let (_, error) = Background::spawn(command.current_dir(cluster.0.directory())).expect_exit(1);
+    assert!(error.contains("a directory outside it"), "{error}");
+}
+
+/// The copy has the names, the inodes and the contents that the markers have at the restore.
+#[test]
+fn server_whose_markers_are_overwritten_with_a_copy_of_its_last_run_is_an_old_copy() {
+    let mut cluster = start_with_items("");
+    cluster.0.pause_node("server-0").unwrap();
+    let directory = get_data_directory(&cluster, "server-0");
+    let (markers, marker_backup) =
+        (find_markers(&directory).unwrap(), cluster.0.directory().join("markers"));
+    copy_directory(&directory, &cluster.0.directory().join("server-0"));
+    copy_directory(&markers, &marker_backup);
+    cluster.0.resume_node("server-0").unwrap();
+    cluster.0.kill_node("server-2").unwrap();
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    cluster.0.kill_all().unwrap();
+    restore_server(&cluster, "server-0");
+    transfer_files(&marker_backup, &markers, fs::copy);
+
+    spawn_servers(&mut cluster, &["server-0", "server-2"]);
+
+    wait_for_log(&cluster, "server-0", "is an old copy");
+    assert!(!cluster.0.get_status(Duration::from_secs(3)).unwrap().serving);
+    spawn_servers(&mut cluster, &["server-1"]);
+    let taken = open_process(&cluster, "second").try_take(&template!["item", ANY, ANY]).unwrap();
+    assert_eq!(taken, None);
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     fn is_verified(&self, context: &Context<M, T>) -> bool {
         // The membership in a snapshot may lack voters that the log adds: the bootstrap server has none.
         let knows_peers = self.applied_index >= self.node.get_commit_index()
-            && (self.applied_index > 0 || self.placement.is_some());
+            && (!self.membership.voters.is_empty() || self.placement.is_some());
         if self.list_required_peers().is_empty() {
             // No peer can tell a former sole voter that the group has moved on without it, so a
             // placement has to confirm it, unless shards have no redundancy anyway.

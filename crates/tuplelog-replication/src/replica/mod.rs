@@ -29,7 +29,7 @@ use tuplelog_storage::{Entry, OwnershipTicket, ReadId, Trust, WriteTicket};
 use self::admission::VerificationState;
 use self::elect::ElectionBackoff;
 pub(crate) use self::log_tail::{build_salvaged_tail, get_tail_end};
-pub(crate) use self::open::{SavedReplica, is_removal_of_retired_replica};
+pub(crate) use self::open::{Creation, SavedReplica, is_removal_of_retired_replica};
 use self::persist::Writes;
 use crate::consensus::{RaftMessage, RaftNode};
 use crate::context::{Address, Context};

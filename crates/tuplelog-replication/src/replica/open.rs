@@ -23,13 +23,27 @@ use crate::transfer::SnapshotHeader;
 
 /// The placement version at which the members found their group.
 const FOUNDING_VERSION: PlacementVersion = PlacementVersion(1);
+/// The creation version of an empty replica that a restore has put in the place of a lost one.
+const RESTORED_VERSION: PlacementVersion = PlacementVersion(0);
 
 /// The metadata with which a replica is created in the store.
 #[derive(Serialize, Deserialize)]
-struct Creation {
+pub(crate) struct Creation {
     version: PlacementVersion,
     /// A bootstrap replica starts from the default state with this membership, as a snapshot at index 1.
+    /// At [`RESTORED_VERSION`] it has no state, and only knows its peers by this.
     bootstrap_membership: Option<Membership>,
+}
+
+impl Creation {
+    pub fn encode_restored(membership: Membership) -> Bytes {
+        codec::encode(&Self { version: RESTORED_VERSION, bootstrap_membership: Some(membership) })
+    }
+
+    /// Returns the membership of a replica with `metadata` before its first snapshot and entry.
+    pub fn decode_membership(metadata: &Bytes) -> Result<Membership, DecodeError> {
+        Ok(decode_with_membership::<Self>(metadata)?.bootstrap_membership.unwrap_or_default())
+    }
 }
 
 /// The decoded records and snapshot of a replica.
@@ -120,7 +134,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let Resources { store, config, tick, .. } = &mut context.resources;
         let check_deadline_tick = *tick + count_ticks(config.peer_check_timeout.as_millis() as u64);
         let (header, state) = snapshot.unwrap_or_else(|| {
-            let index = u64::from(creation.bootstrap_membership.is_some());
+            let index = u64::from(creation.version == FOUNDING_VERSION);
             if store.get_last_index(address.shard).0 < index {
                 ticket = write_bootstrap_entry(store, address);
             }

@@ -169,18 +169,11 @@ fn restart_restored_group_with_added_replica(is_rebooted: bool) {
 
 #[test]
 fn member_that_was_declared_lost_in_a_restore_retires_no_replica() {
-    restart_lost_member(false, true);
-    restart_lost_member(true, false);
+    restart_lost_member(false);
+    restart_lost_member(true);
 }
 
-/// It is expected to fail; see journal/bugs/added-server-destroys-restore.md.
-#[test]
-#[should_panic(expected = "a restored replica is retired")]
-fn member_without_a_history_that_is_activated_after_a_restore_retires_no_replica() {
-    restart_lost_member(false, false);
-}
-
-fn restart_lost_member(is_replaced: bool, stays_lost: bool) {
+fn restart_lost_member(is_replaced: bool) {
     let mut simulation = start_idle_shard(4, &[0, 1, 2]);
     (0..2).for_each(|node| simulation.kill_node(node));
     let backups = [0, 1].map(|node| simulation.nodes[node].disk.deep_copy());
@@ -201,8 +194,6 @@ fn restart_lost_member(is_replaced: bool, stays_lost: bool) {
     if is_replaced {
         simulation.move_shard(0, &[0, 1, 3]);
         simulation.verify_convergence();
-    }
-    if !stays_lost {
         simulation.controller.lost_stores.clear();
         simulation.run_for(1_000);
     }

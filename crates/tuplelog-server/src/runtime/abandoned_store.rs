@@ -18,7 +18,6 @@ use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, read_short_record};
 use super::copies::{RETRY_INTERVAL, run_future, wait_for_status};
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
-use super::history_file::get_history_path;
 use super::options::ServerConfig;
 use super::record_file::write_record_file;
 
@@ -29,6 +28,8 @@ const SERVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// may only lag, and need this store for a majority.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
 const FORK_FILE_NAME: &str = "forked";
+const REMEDY: &str = "stop all servers, and put the matching directories back, or run `tuplelog restore` \
+                      on those of the history to keep";
 
 /// Fails if the control shard serves, and has never made a placement in `creation_versions`, which has
 /// the version that created each replica of `store`. It must precede every message of those replicas.
@@ -63,22 +64,10 @@ pub(super) fn describe_abandoned_replica(config: &ServerConfig, shard: ShardId) 
     ServerError::DataDirectory { path: config.data_directory.clone(), problem }
 }
 
-pub(super) fn describe_history_conflict(
-    config: &ServerConfig,
-    directory: &DataDirectory,
-) -> ServerError {
+pub(super) fn describe_history_conflict(config: &ServerConfig) -> ServerError {
     let problem = format!(
         "has another history than the running control shard, because only some servers were restored \
-         from an older backup; to keep its data, stop the servers of that history, and restore them \
-         from the same backup or, if they were added after it, empty their directories; to keep the \
-         running history, put the matching directory back, or {}",
-        match config.settings.replica_count {
-            1 => format!(
-                "run `truncate -s 0 {:?}` to continue from mixed copies",
-                get_history_path(directory)
-            ),
-            _ => "start this server with an empty directory".into(),
-        }
+         from an older backup; {REMEDY}"
     );
     ServerError::DataDirectory { path: config.data_directory.clone(), problem }
 }
@@ -100,10 +89,7 @@ pub(super) fn refuse_forked_store(
         return Ok(());
     }
     let problem = format!(
-        "has one of two histories: {}; to keep the restore, stop the server of that store and any \
-         other that was left out of the restore, empty only their directories, and delete {path:?}; \
-         to undo the restore and lose the writes \
-         since, stop all servers, put their previous directories back, and delete their rollback markers",
+        "has one of two histories: {}, as {path:?} records; {REMEDY}",
         String::from_utf8_lossy(&read_short_record(&path).unwrap_or_default())
     );
     Err(ServerError::DataDirectory { path: config.data_directory.clone(), problem })

@@ -1,61 +1,66 @@
 //! Decides which server creates the control shard. A second one would split the cluster.
+//!
+//! Only the store that holds the *claim* does. `init` either writes the claim into the data directory of
+//! the first server, so that it ends with that disk, or writes a token beside the shared cluster files,
+//! which one store renames to its claim.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::net::SocketAddr;
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::message::{Response, ServerRequest};
 use tuplelog_storage::fs::ignore_not_found;
-use tuplelog_transport::{ClusterFile, Dialer, MAX_ANNOUNCEMENT_INTERVAL};
+use tuplelog_transport::{ClusterFile, Dialer};
 
 use super::record_file::write_record_file;
 
+/// The claim in the directory of a store.
+pub(super) const CLAIM_FILE_NAME: &str = "founder";
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
-const ANNOUNCEMENT_TIMEOUT: Duration = MAX_ANNOUNCEMENT_INTERVAL.saturating_mul(2);
-/// A store that has not announced itself for this long has stopped. It exceeds the announcement
-/// interval plus the connect and handshake timeouts, by which an unresponsive peer delays a round.
-const ANNOUNCEMENT_EXPIRY: Duration = Duration::from_secs(30);
 
-/// Returns whether `store` holds the claim to the bootstrap token. Renaming is atomic, so exactly one
-/// store gets it, and keeps it across its own crashes.
+/// Returns whether `store`, whose directory is `store_path`, holds the claim. Renaming is atomic, so
+/// exactly one store gets the token, and keeps the claim across its own crashes.
 ///
-/// A backup or an installation can bring back the token or the claim, so the other servers are asked.
-pub(super) async fn claim_bootstrap_token(
+/// A copy of files can bring back the token or the claim, so the other servers are asked.
+pub(super) async fn claim_founding(
     dialer: &Dialer,
     store: StoreId,
-    address: SocketAddr,
+    store_path: &Path,
 ) -> io::Result<bool> {
     let cluster = dialer.cluster();
-    let (token_path, claim_path) =
-        (cluster.get_bootstrap_token_path(), get_claim_path(cluster, store));
-    if claim_path.try_exists()? {
+    let claim_paths @ [_, renamed_token_path] = &list_claim_paths(cluster, store, store_path);
+    let has_claim = || io::Result::Ok(claim_paths[0].try_exists()? || claim_paths[1].try_exists()?);
+    let token_path = cluster.get_bootstrap_token_path();
+    if has_claim()? {
         if is_founded_by_others(dialer, store, true).await {
             tracing::info!("the control shard has other voters; dropping the bootstrap claim");
-            ignore_not_found(fs::remove_file(&claim_path))?;
+            claim_paths.iter().try_for_each(|path| ignore_not_found(fs::remove_file(path)))?;
         }
-    } else if token_path.try_exists()?
-        && is_first_seed(cluster, address).await?
-        && !is_founded_by_others(dialer, store, false).await
-        && !is_founding_recorded(cluster)?
-    {
-        ignore_not_found(fs::rename(&token_path, &claim_path))?;
+    } else if !token_path.try_exists()? {
+        return Ok(false);
+    } else if !cluster.seeds().is_empty() {
+        // Each machine may have a copy of the token, and an installation can bring it back.
+        tracing::warn!(
+            "ignoring {token_path:?}, because the cluster has seeds; delete it or, if the cluster has \
+             never run, create it again with `tuplelog init --seed HOST:PORT --data-dir DIR`"
+        );
+    } else if !is_founded_by_others(dialer, store, false).await && !is_founding_recorded(cluster)? {
+        ignore_not_found(fs::rename(&token_path, renamed_token_path))?;
     }
-    let has_claim = claim_path.try_exists()?;
-    if let Some(directory) = claim_path.parent().filter(|_| has_claim) {
-        File::open(directory)?.sync_all()?;
+    if renamed_token_path.try_exists()? {
+        File::open(token_path.with_file_name(""))?.sync_all()?;
     }
-    Ok(has_claim)
+    has_claim()
 }
 
 /// Removes any claim of `store`, and records in the rendezvous directory that the cluster exists.
-pub(super) fn complete_founding(cluster: &ClusterFile, store: StoreId) {
+pub(super) fn complete_founding(cluster: &ClusterFile, store: StoreId, store_path: &Path) {
     // Only the bootstrap server has a claim to remove.
-    let _ = fs::remove_file(get_claim_path(cluster, store));
+    list_claim_paths(cluster, store, store_path).iter().for_each(|path| _ = fs::remove_file(path));
     if let Some(path) = get_founding_record_path(cluster).filter(|path| !path.exists())
         && let Err(cause) = write_record_file(&path, "")
     {
@@ -81,51 +86,30 @@ fn is_founding_recorded(cluster: &ClusterFile) -> io::Result<bool> {
     Ok(is_recorded)
 }
 
-/// Returns the name that the token has while `store` claims it.
-fn get_claim_path(cluster: &ClusterFile, store: StoreId) -> PathBuf {
-    cluster.get_bootstrap_token_path().with_extension(store.to_string())
-}
-
-/// A cluster with seeds may have a copy of its directory, and so of the token, on each machine. Then
-/// only the first seed may claim it. Without seeds, any server may.
-async fn is_first_seed(cluster: &ClusterFile, address: SocketAddr) -> io::Result<bool> {
-    let Some(first_seed) = cluster.seeds().first() else { return Ok(true) };
-    let is_first_seed = tokio::net::lookup_host(first_seed).await?.any(|seed| seed == address);
-    if !is_first_seed {
-        tracing::info!(first_seed, "the server at the first seed bootstraps the cluster");
-    }
-    Ok(is_first_seed)
+/// Returns the path of a claim from `init`, and the name that the token has while `store` claims it.
+fn list_claim_paths(cluster: &ClusterFile, store: StoreId, store_path: &Path) -> [PathBuf; 2] {
+    let renamed_token_path = cluster.get_bootstrap_token_path().with_extension(store.to_string());
+    [store_path.join(CLAIM_FILE_NAME), renamed_token_path]
 }
 
 /// Returns whether a server knows of a control shard other than that of `own_store` alone. It
 /// returns false only when all initial servers have answered: any fewer may all have new disks.
-///
-/// A seed learns of the other servers only when they announce themselves. So it also waits for two
-/// rounds of announcements, and for the answer of each server whose last one has not expired.
 async fn is_founded_by_others(dialer: &Dialer, own_store: StoreId, has_claim: bool) -> bool {
     let cluster = dialer.cluster();
     let server_count = cluster.settings().map_or(1, |settings| settings.initial_server_count);
-    let (started_at, mut reported_count) = (Instant::now(), None);
+    let mut reported_count = None;
     loop {
-        let has_awaited_announcements = started_at.elapsed() >= ANNOUNCEMENT_TIMEOUT;
         let answers = query_servers(dialer, own_store, has_claim).await;
         if answers.values().any(|is_founded| *is_founded) {
             return true;
         }
-        let mut silent_stores = dialer.list_recent_stores(ANNOUNCEMENT_EXPIRY);
-        silent_stores.retain(|store| !answers.contains_key(store));
-        let known_count = answers.len() + silent_stores.len();
-        if answers.contains_key(&own_store)
-            && answers.len() >= server_count as usize
-            && (cluster.seeds().is_empty()
-                || (has_awaited_announcements && silent_stores.is_empty()))
-        {
+        if answers.contains_key(&own_store) && answers.len() >= server_count as usize {
             return false;
         }
         if reported_count.replace(answers.len()) != Some(answers.len()) {
             tracing::info!(
-                "asking whether the cluster exists; {} servers have answered, of {known_count} \
-                 known and {server_count} initial servers",
+                "asking whether the cluster exists; {} servers have answered, of {server_count} \
+                 initial servers",
                 answers.len()
             );
         }
@@ -148,7 +132,7 @@ async fn query_servers(
     if !has_claim {
         return joins
             .into_iter()
-            .map(|(store, it)| (store, it != Response::HasJoined(false)))
+            .map(|(store, response)| (store, response != Response::HasJoined(false)))
             .collect();
     }
     let knows_other_voter = |response| match response {

@@ -19,7 +19,7 @@ use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
 use super::abandoned_store::{describe_abandoned_replica, describe_history_conflict};
-use super::bootstrap::{claim_bootstrap_token, complete_founding};
+use super::bootstrap::{claim_founding, complete_founding};
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
 use super::history_file::HistoryFile;
@@ -74,7 +74,7 @@ impl Coordination<'_> {
             Rc::clone(&connection_count),
         ));
         let mut bootstrap = pin!(async {
-            let claim = claim_bootstrap_token(&self.dialer, store, address).await;
+            let claim = claim_founding(&self.dialer, store, &self.directory.get_store_path()).await;
             if claim.map_err(ServerError::from_io("claim the bootstrap token"))? {
                 self.bootstrap_cluster()?;
             }
@@ -156,9 +156,7 @@ impl Coordination<'_> {
                 StoreRefusal::AbandonedReplica(shard) => {
                     describe_abandoned_replica(self.config, shard)
                 }
-                StoreRefusal::HistoryConflict => {
-                    describe_history_conflict(self.config, self.directory)
-                }
+                StoreRefusal::HistoryConflict => describe_history_conflict(self.config),
             }));
             return Poll::Ready(());
         }
@@ -198,7 +196,10 @@ impl Coordination<'_> {
             }
             Delivery::Bootstrapped => {
                 let (cluster, store) = (self.dialer.cluster().clone(), self.directory.store());
-                tokio::task::spawn_blocking(move || complete_founding(&cluster, store));
+                let store_path = self.directory.get_store_path();
+                tokio::task::spawn_blocking(move || {
+                    complete_founding(&cluster, store, &store_path)
+                });
             }
         }
         Ok(())

@@ -6,6 +6,7 @@
 //! store.json             the identity of the current store
 //! store-ID/cluster-id    the cluster of the store, in case `store.json` is damaged
 //! store-ID/uncommitted   exists until `store.json` names the store
+//! store-ID/founder       lets the store create the control shard, until that has another voter
 //! store-ID/started-TOKEN the token of the last start, with `replica_count` 1
 //! store-ID/stopped       the token of the last clean stop
 //! store-ID/history       the history of the cluster in which the store has served
@@ -22,18 +23,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_storage::fs::{FenceDirectory, RealFileSystem, ignore_not_found};
+use tuplelog_storage::fs::{FenceDirectory, MarkerMedium, RealFileSystem, ignore_not_found};
 use tuplelog_storage::marker_directory::{
-    MEMORY_PARENT, PERSISTENT_PARENT, is_on_memory_file_system, link_marker_directory,
-    open_marker_directory,
+    CleanupScope, MEMORY_PARENT, PERSISTENT_PARENT, link_marker_directory, open_marker_directory,
+    remove_markers, remove_replaced_segments, remove_unused_segments,
 };
 use tuplelog_storage::{OwnershipEpoch, is_log_file_name};
-use tuplelog_transport::{ClusterFile, DirectoryLock, create_trusted_directory};
+use tuplelog_transport::{
+    ClusterFile, DirectoryLock, check_restore_completion, create_trusted_directory,
+};
 
 use super::error::ServerError;
 use super::identity::{
     CLUSTER_ID_FILE_NAME, FORMAT_VERSION, IDENTITY_FILE_NAME, Identity, UNCOMMITTED_FILE_NAME,
-    get_store_path, list_committed_stores, parse_store_id, read_compatible_identity,
+    find_founding_store, get_store_path, list_committed_stores, parse_store_id,
+    read_compatible_identity,
 };
 use super::options::ServerConfig;
 use crate::engine::{EngineId, EngineLayout};
@@ -43,6 +47,7 @@ use crate::engine::{EngineId, EngineLayout};
 pub(super) struct DataDirectory {
     path: PathBuf,
     rollback_marker_directory: PathBuf,
+    marker_medium: MarkerMedium,
     identity: Identity,
     /// Whether `store.json` names the store. It is written after every log exists, so that a log
     /// that is missing later is known to be lost.
@@ -54,7 +59,9 @@ pub(super) struct DataDirectory {
 impl DataDirectory {
     pub fn open(cluster: &ClusterFile, config: &ServerConfig) -> Result<Self, ServerError> {
         let path = create_private_directory(&config.data_directory)?;
+        check_restore_completion(&path)?;
         let cluster_id = cluster.cluster_id().to_owned();
+        let founding_store = find_founding_store(&path, &cluster_id)?;
         // A server with the wrong cluster file must not supersede the owner.
         let read_identity =
             || read_compatible_identity(&path, &cluster_id, config.settings.replica_count);
@@ -69,7 +76,12 @@ impl DataDirectory {
                     problem: "is in use by another server".into(),
                 })?;
         lock.start_answering().map_err(describe_io("lock", &path))?;
-        let rollback_marker_directory = open_rollback_markers(config, &path)?;
+        let marker_medium = match config.settings.replica_count {
+            1 => MarkerMedium::File,
+            _ => MarkerMedium::Segment,
+        };
+        let rollback_marker_directory =
+            open_rollback_markers(config, marker_medium, &path, &cluster_id)?;
         let epoch = Arc::new(
             OwnershipEpoch::acquire(&path.as_path()).map_err(describe_io("take over", &path))?,
         );
@@ -81,12 +93,19 @@ impl DataDirectory {
         let identity = stored_identity.unwrap_or(Identity {
             format_version: FORMAT_VERSION,
             cluster_id,
-            store: generate_store_id(),
+            store: founding_store.unwrap_or_else(generate_store_id),
             layout: config.initial_layout,
             seed: None,
         });
-        let mut directory =
-            Self { path, rollback_marker_directory, identity, is_committed, epoch, _lock: lock };
+        let mut directory = Self {
+            path,
+            rollback_marker_directory,
+            marker_medium,
+            identity,
+            is_committed,
+            epoch,
+            _lock: lock,
+        };
         if std::mem::replace(&mut directory.identity.format_version, FORMAT_VERSION)
             < FORMAT_VERSION
         {
@@ -147,9 +166,11 @@ impl DataDirectory {
         ) {
             return Err(ServerError::Damaged(format!("log {log_path:?} is missing")));
         }
+        let marker_path = self.prepare_rollback_marker_path(engine)?;
         let mut file_system =
-            RealFileSystem::open(&log_path, &self.prepare_rollback_marker_path(engine)?)
-                .map_err(describe_io("open", &log_path))?;
+            RealFileSystem::open(&log_path).map_err(describe_io("open", &log_path))?;
+        (file_system.set_rollback_marker(&marker_path, self.marker_medium))
+            .map_err(describe_io("open", &marker_path))?;
         file_system.set_log_initialized(self.is_committed());
         file_system.set_parent_epoch(Arc::clone(&self.epoch));
         Ok(file_system)
@@ -189,12 +210,11 @@ impl DataDirectory {
         Ok(())
     }
 
-    /// Empties the rollback markers of the store, because they vouch for an old copy.
+    /// Removes the rollback markers of the store, because they vouch for an old copy.
     pub fn discard_rollback_markers(&self) -> Result<(), ServerError> {
-        self.layout().engines().try_for_each(|engine| {
-            let path = self.prepare_rollback_marker_path(engine)?;
-            self.epoch.replace_file(&path, &[]).map(drop).map_err(describe_io("replace", &path))
-        })
+        let directory = &self.rollback_marker_directory;
+        ignore_not_found(remove_rollback_markers(directory, self.store()))
+            .map_err(describe_io("remove the rollback markers in", directory))
     }
 
     /// Recreates the rollback marker of the open `log` of `engine` if another program has removed it.
@@ -209,7 +229,7 @@ impl DataDirectory {
             self.check_ownership()?;
             let path = self.prepare_rollback_marker_path(engine)?;
             log.restore_rollback_marker(&self.epoch).map_err(describe_io("recreate", &path))?;
-            tracing::warn!("another program removed the rollback marker {path:?}; recreated it");
+            tracing::warn!("the rollback marker {path:?} or its segment was missing; recreated it");
         }
         Ok(())
     }
@@ -256,7 +276,7 @@ impl DataDirectory {
         let directory = create_private_directory(&self.rollback_marker_directory)?;
         link_marker_directory(&directory, &self.path)
             .map_err(describe_io("write to", &directory))?;
-        Ok(directory.join(format!("{}-{engine}", self.store())))
+        Ok(directory.join(format!("{}-{engine}-{}", self.store(), self.identity.cluster_id)))
     }
 
     fn remove_uncommitted_file(&self) -> io::Result<()> {
@@ -278,28 +298,39 @@ impl DataDirectory {
     }
 }
 
-/// Returns the directory for the rollback markers of `data_path`.
-fn open_rollback_markers(config: &ServerConfig, data_path: &Path) -> Result<PathBuf, ServerError> {
-    let is_replicated = config.settings.replica_count > 1;
-    let default_parent = Path::new(if is_replicated { MEMORY_PARENT } else { PERSISTENT_PARENT });
-    let parent = match &config.rollback_marker_directory {
+/// Returns the directory for the rollback markers of `data_path`, without those of other clusters. A
+/// restore keeps the store ids, and may reuse the path.
+fn open_rollback_markers(
+    config: &ServerConfig,
+    medium: MarkerMedium,
+    data_path: &Path,
+    cluster_id: &str,
+) -> Result<PathBuf, ServerError> {
+    let parent = match (&config.rollback_marker_directory, medium) {
         // It may be shared, as the default is.
-        Some(path) => {
+        (Some(path), _) => {
             create_trusted_directory(path, 0o1700).map_err(describe_io("create", path))?
         }
-        None => default_parent.to_owned(),
+        (None, MarkerMedium::Segment) => MEMORY_PARENT.into(),
+        (None, MarkerMedium::File) => PERSISTENT_PARENT.into(),
     };
-    let is_in_memory =
-        is_on_memory_file_system(&parent).map_err(describe_io("inspect", &parent))?;
-    if (is_replicated && !is_in_memory) || parent.starts_with(data_path) {
+    if parent.starts_with(data_path) {
         let problem = format!(
-            "could be restored together with its rollback markers in {parent:?}; give \
-             --rollback-marker-dir a directory outside it on a tmpfs, such as {MEMORY_PARENT}"
+            "would be replaced together with its rollback markers in {parent:?}; give \
+             --rollback-marker-dir a directory outside it, such as {MEMORY_PARENT}"
         );
         return Err(ServerError::DataDirectory { path: data_path.to_owned(), problem });
     }
-    open_marker_directory(&parent, data_path)
-        .map_err(describe_io("keep rollback markers in", &parent))
+    let open_directory = || {
+        let directory = open_marker_directory(&parent, data_path)?.canonicalize()?;
+        remove_markers(&directory, |name| !name.contains(cluster_id))?;
+        if medium == MarkerMedium::Segment {
+            remove_replaced_segments(&directory)?;
+            remove_unused_segments(CleanupScope::OwnMountNamespace)?;
+        }
+        Ok(directory)
+    };
+    open_directory().map_err(describe_io("keep rollback markers in", &parent))
 }
 
 /// Deletes the stores in `data_path` other than `kept_stores`, with their rollback markers.
@@ -325,13 +356,7 @@ fn delete_other_stores(
 }
 
 fn remove_rollback_markers(rollback_marker_directory: &Path, store: StoreId) -> io::Result<()> {
-    for rollback_marker in fs::read_dir(rollback_marker_directory)? {
-        let rollback_marker = rollback_marker?;
-        if rollback_marker.file_name().to_string_lossy().starts_with(&format!("{store}-")) {
-            fs::remove_file(rollback_marker.path())?;
-        }
-    }
-    Ok(())
+    remove_markers(rollback_marker_directory, |name| name.starts_with(&format!("{store}-")))
 }
 
 pub(super) fn generate_store_id() -> StoreId {
@@ -361,6 +386,7 @@ mod tests {
         let directory = DataDirectory {
             path: data.path().to_owned(),
             rollback_marker_directory: marker_directory.clone(),
+            marker_medium: MarkerMedium::File,
             identity: Identity::decode(
                 &fs::read(identity_directory.join(IDENTITY_FILE_NAME)).unwrap(),
             )

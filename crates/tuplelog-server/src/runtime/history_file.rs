@@ -2,7 +2,7 @@
 //!
 //! An outdated or damaged file only hides a conflict, so no failure here stops the server.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io};
@@ -14,11 +14,11 @@ use tuplelog_protocol::ids::Digest;
 
 use super::data_directory::DataDirectory;
 
-const FILE_NAME: &str = "history";
+pub(super) const HISTORY_FILE_NAME: &str = "history";
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct HistoryFile {
-    /// Whether the file existed at the start, but had no history. An operator empties it to accept a copy.
+    /// Whether the file existed at the start, but had no history. A restore that accepts data loss leaves it empty.
     pub is_damaged: bool,
     newest: watch::Sender<ClusterHistory>,
     /// The length of the history in the file.
@@ -28,7 +28,7 @@ pub(super) struct HistoryFile {
 impl HistoryFile {
     pub fn read(directory: &DataDirectory) -> Self {
         let path = get_history_path(directory);
-        let result = fs::read(&path).and_then(|content| decode_history(&content));
+        let result = read_history(&directory.get_store_path());
         let mut is_damaged = false;
         let history = result.unwrap_or_else(|cause| {
             if cause.kind() != io::ErrorKind::NotFound {
@@ -88,11 +88,15 @@ impl HistoryFile {
     }
 }
 
-pub(super) fn get_history_path(directory: &DataDirectory) -> PathBuf {
-    directory.get_store_path().join(FILE_NAME)
+fn get_history_path(directory: &DataDirectory) -> PathBuf {
+    directory.get_store_path().join(HISTORY_FILE_NAME)
 }
 
-fn encode_history(history: &ClusterHistory) -> Vec<u8> {
+pub(super) fn read_history(store_path: &Path) -> io::Result<ClusterHistory> {
+    decode_history(&fs::read(store_path.join(HISTORY_FILE_NAME))?)
+}
+
+pub(super) fn encode_history(history: &ClusterHistory) -> Vec<u8> {
     let body = codec::encode(history);
     [&Digest::compute(&body).0, &body[..]].concat()
 }

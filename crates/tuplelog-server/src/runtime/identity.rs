@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::{Digest, ShardKind, StoreId};
 use tuplelog_storage::fs::FenceDirectory;
 
+use super::bootstrap::CLAIM_FILE_NAME;
 use super::error::ServerError;
 use crate::engine::EngineLayout;
 
@@ -60,6 +61,18 @@ impl Identity {
         is_intact.then_some(identity).ok_or_else(|| "its checksum is wrong".into())
     }
 
+    /// Refuses the identity of `data_path` if a later release has written it.
+    pub fn check_format_version(&self, data_path: &Path) -> Result<(), ServerError> {
+        let Self { format_version, .. } = *self;
+        if format_version <= FORMAT_VERSION {
+            return Ok(());
+        }
+        let problem = format!(
+            "has format version {format_version}; this release reads up to version {FORMAT_VERSION}"
+        );
+        Err(ServerError::DataDirectory { path: data_path.to_owned(), problem })
+    }
+
     /// Returns a log of the store that the layout lacks. The shards of that log would be founded again.
     fn find_unlisted_log(&self, data_path: &Path) -> Option<String> {
         let names = get_store_path(data_path, self.store).as_path().list_names().ok()?;
@@ -87,13 +100,8 @@ pub(super) fn read_compatible_identity(
         Err(cause) => return Err(ServerError::from_io(format!("read {path:?}"))(cause)),
     };
     let damage = match identity {
-        Ok(Identity { format_version, .. }) if format_version > FORMAT_VERSION => {
-            let problem = format!(
-                "has format version {format_version}; this release reads up to version {FORMAT_VERSION}"
-            );
-            return Err(ServerError::DataDirectory { path: data_path.to_owned(), problem });
-        }
         Ok(identity) => {
+            identity.check_format_version(data_path)?;
             check_cluster_id(data_path, &identity.cluster_id, cluster_id)?;
             let Some(log) = identity.find_unlisted_log(data_path) else {
                 return Ok(Some(identity));
@@ -135,10 +143,28 @@ fn check_cluster_id(
         return Ok(());
     }
     let problem = format!(
-        "belongs to another cluster; use its cluster file or another directory, or, if its PEM \
-         files were replaced, run `tuplelog credentials renew --cluster-id {stored_id}`"
+        "belongs to another cluster, such as the one from which this one was restored; use its \
+         cluster file or an empty directory or, if its PEM files were replaced by mistake, run \
+         `tuplelog credentials renew --cluster-id {stored_id}`"
     );
     Err(ServerError::DataDirectory { path: data_path.to_owned(), problem })
+}
+
+/// Returns the store that `init` has created in `data_path`, until its first start has committed it.
+pub(super) fn find_founding_store(
+    data_path: &Path,
+    cluster_id: &str,
+) -> Result<Option<StoreId>, ServerError> {
+    let describe_io = || ServerError::from_io(format!("read {data_path:?}"));
+    let paths =
+        data_path.list_names().map_err(describe_io())?.into_iter().map(|name| data_path.join(name));
+    let is_founding = |path: &PathBuf| {
+        [CLAIM_FILE_NAME, UNCOMMITTED_FILE_NAME].iter().all(|name| path.join(name).exists())
+    };
+    let Some(store_path) = paths.into_iter().find(is_founding) else { return Ok(None) };
+    let stored_id =
+        fs::read_to_string(store_path.join(CLUSTER_ID_FILE_NAME)).map_err(describe_io())?;
+    check_cluster_id(data_path, &stored_id, cluster_id).map(|()| parse_store_id(&store_path))
 }
 
 /// Omits the stores that an interrupted first start has left, which never had a replica.

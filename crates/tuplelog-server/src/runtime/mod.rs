@@ -34,6 +34,7 @@ mod read_errors;
 mod record_file;
 mod stall_gate;
 mod stop_record;
+mod stopped_store;
 mod thread_layout;
 mod threads;
 mod upload;
@@ -68,6 +69,8 @@ use self::options::ServerConfig;
 pub use self::options::ServerOptions;
 use self::pacing::PacingConfig;
 use self::stop_record::StopRecord;
+pub use self::stop_record::read_run_records;
+pub use self::stopped_store::{RestoredStore, StoppedStore, StoreSummary, create_founding_store};
 use self::thread_layout::ThreadLayout;
 use self::threads::spawn_async_thread;
 use crate::engine::{ControlConfig, Engine, EngineConfig, EngineId, TupleLimits, open_engine};
@@ -105,8 +108,8 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
         if let ServerError::Store { cause: StoreFailure::Open(OpenError::Stale { .. }), .. } = error
         {
             tracing::warn!(
-                "{:?} is an old copy; if the whole cluster was restored on purpose, stop each \
-                 server, delete its rollback markers (here {:?}) and start it again",
+                "{:?} is an old copy, as its rollback markers in {:?} show; to go back to a backup, \
+                 use `tuplelog restore`",
                 config.data_directory,
                 directory.rollback_marker_directory()
             );

@@ -49,8 +49,8 @@ pub struct ServerOptions {
     /// Serve Prometheus metrics at http://IP:PORT/metrics, without authentication [default: off]
     #[arg(long, value_name = "IP:PORT")]
     pub metrics_listen: Option<SocketAddr>,
-    /// A directory on a memory file system, for the files that show that the data directory has
-    /// not been restored from a copy since this machine booted [default: /dev/shm]
+    /// A directory for the files that, with their shared memory segments, show that the data directory
+    /// has not been replaced by a copy since this machine booted [default: /dev/shm]
     #[arg(long = "rollback-marker-dir", value_name = "DIR")]
     pub rollback_marker_directory: Option<PathBuf>,
     /// The most disk space for tuples and chunks, such as 750GB [default: the free space]

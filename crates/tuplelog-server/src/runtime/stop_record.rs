@@ -8,12 +8,14 @@
 //! With `replica_count` 1 no peer can verify the store. Its server replaces the record by a start token
 //! instead of removing it, so a store that lacks the recorded token is an old copy, even after a crash.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tempfile::TempPath;
+use tuplelog_protocol::ids::StoreId;
 use tuplelog_storage::fs::{FenceDirectory, ignore_not_found};
 use tuplelog_transport::{ClusterFile, create_short_record, read_short_record};
 
@@ -23,6 +25,8 @@ use super::record_file::write_record_file;
 
 /// A store keeps a start token as the name of an empty file, which needs no data block on a full disk.
 const START_TOKEN_PREFIX: &str = "started-";
+/// The name of the stop token in a store, and the extension of a record in the rendezvous directory.
+const STOP_TOKEN_NAME: &str = "stopped";
 
 pub(super) struct StopRecord {
     store_path: PathBuf,
@@ -41,10 +45,11 @@ impl StopRecord {
         directory: &DataDirectory,
         replica_count: u32,
     ) -> Result<Self, ServerError> {
-        let store_path = directory.get_store_path().join("stopped");
+        let store_path = directory.get_store_path().join(STOP_TOKEN_NAME);
         let rendezvous = cluster.get_rendezvous_directory();
-        let rendezvous_path =
-            rendezvous.as_ref().map(|path| path.join(format!("{}.stopped", directory.store())));
+        let rendezvous_path = rendezvous
+            .as_ref()
+            .map(|path| path.join(format!("{}.{STOP_TOKEN_NAME}", directory.store())));
         let (is_sole_replica, mut is_latest_copy) = (replica_count == 1, false);
         if let Some((rendezvous, path)) = rendezvous.zip(rendezvous_path.as_ref())
             && let Some(record) = read_record(path)?
@@ -108,6 +113,35 @@ impl StopRecord {
     }
 }
 
+/// Returns the tokens in `store_path`. Unless it is an old copy, they include the record of its store.
+pub(super) fn read_run_tokens(store_path: &Path) -> io::Result<Vec<String>> {
+    let mut tokens = store_path.list_names()?;
+    tokens.retain(|name| name.starts_with(START_TOKEN_PREFIX));
+    tokens.extend(read_token(&store_path.join(STOP_TOKEN_NAME)));
+    Ok(tokens)
+}
+
+/// Returns the token of the last start or stop of each store that has recorded one in the rendezvous
+/// directory of `cluster`.
+pub fn read_run_records(cluster: &ClusterFile) -> BTreeMap<StoreId, String> {
+    let Some(directory) = cluster.get_rendezvous_directory() else { return BTreeMap::new() };
+    let read_entry = |name: String| {
+        let digits = name.strip_suffix(STOP_TOKEN_NAME)?.strip_suffix('.')?;
+        Some((StoreId(u64::from_str_radix(digits, 16).ok()?), read_token(&directory.join(&name))?))
+    };
+    directory
+        .as_path()
+        .list_names()
+        .unwrap_or_default()
+        .into_iter()
+        .filter_map(read_entry)
+        .collect()
+}
+
+fn read_token(path: &Path) -> Option<String> {
+    Some(String::from_utf8(read_short_record(path).ok()?).ok()?.trim_end().to_owned())
+}
+
 /// Returns `None` if there is no record at `path`.
 fn read_record(path: &Path) -> Result<Option<Vec<u8>>, ServerError> {
     match read_short_record(path) {
@@ -139,7 +173,7 @@ fn refuse_old_copy(
     }
     let problem = format!(
         "is an old copy: the store has {event} later, as {record_path:?} records; put the current \
-         directory back or, to continue from this copy, delete that file"
+         directory back or, to continue from this copy, use `tuplelog restore`"
     );
     Err(ServerError::DataDirectory { path, problem })
 }

@@ -9,6 +9,12 @@ pub fn is_log_file_name(name: &str) -> bool {
     FileName::parse(name).is_some()
 }
 
+/// Returns whether an open of the log may need the file `name`, which a backup therefore copies.
+pub fn is_recovery_file_name(name: &str) -> bool {
+    FileName::parse(name).is_some_and(|name| name.file.kind() != FileKind::Spare)
+        || Seal::parse(name).is_some()
+}
+
 /// The name of a file on disk: `NUMBER-EPOCH.KIND`, or `NUMBER.KIND` for epoch 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct FileName {

@@ -6,6 +6,7 @@ mod memory;
 mod paused;
 mod real;
 mod real_fence;
+mod real_marker;
 
 use std::io;
 
@@ -14,6 +15,7 @@ pub use bulk::{BulkQueue, run_with_deadline};
 pub use memory::{Fault, MemoryFileSystem};
 pub use paused::PausedTask;
 pub use real::{LogTraffic, RealFileSystem};
+pub use real_marker::MarkerMedium;
 
 use crate::ownership_epoch::OwnershipEpoch;
 

@@ -8,33 +8,27 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use memmap2::{MmapMut, MmapOptions};
-use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, retry_on_intr};
 use tuplelog_bulk::Share;
 
 use super::bulk::{BulkQueue, QueuedFile, TimedFile};
+use super::real_marker::{MarkerMedium, RealMarker};
 use super::{
     Ballast, FenceDirectory, FenceFile, File, FileSystem, LogUsage, ROLLBACK_MARKER_BYTES,
     is_not_found,
 };
-use crate::marker_directory::is_on_memory_file_system;
 use crate::ownership_epoch::OwnershipEpoch;
 
 /// The blocks of a removed file are freed this many bytes at a time. That occupies a device for
 /// about as long as one piece of a write.
 const DISCARD_STEP_BYTES: u64 = 4 << 20;
-const MARKER_IS_DETACHED: &str = "a log detaches its rollback marker when it opens";
 
 /// A directory on disk and a memory-mapped rollback marker.
 pub struct RealFileSystem {
     directory_path: PathBuf,
     directory: fs::File,
-    rollback_marker_path: PathBuf,
-    /// `None` until [`FileSystem::detach_rollback_marker`], as is `rollback_marker`.
-    rollback_marker_file: Mutex<Option<fs::File>>,
-    rollback_marker: Mutex<Option<MmapMut>>,
+    rollback_marker: RealMarker,
     bulk_queue: Option<(Arc<BulkQueue>, LogTraffic)>,
     parent_epoch: Option<Arc<OwnershipEpoch>>,
     ballast: Option<Arc<Ballast>>,
@@ -51,25 +45,29 @@ pub enum LogTraffic {
 }
 
 impl RealFileSystem {
-    /// Opens the log directory. Creates it and the directory of the rollback marker if needed.
-    ///
-    /// `rollback_marker_path` must be outside the data directory, and specific to the store id and the log.
-    pub fn open(directory_path: &Path, rollback_marker_path: &Path) -> io::Result<Self> {
+    /// Opens the log directory, and creates it if needed. The log has no rollback marker, as after a
+    /// reboot, unless [`Self::set_rollback_marker`] follows.
+    pub fn open(directory_path: &Path) -> io::Result<Self> {
         let directory_path = std::path::absolute(directory_path)?;
-        let rollback_marker_path = std::path::absolute(rollback_marker_path)?;
-        open_parent_directory(&rollback_marker_path).map_err(add_path(&rollback_marker_path))?;
         let directory = open_directory(&directory_path).map_err(add_path(&directory_path))?;
         Ok(Self {
             directory_path,
             directory,
-            rollback_marker_path,
-            rollback_marker_file: Mutex::default(),
-            rollback_marker: Mutex::default(),
+            rollback_marker: RealMarker::new(None),
             bulk_queue: None,
             parent_epoch: None,
             ballast: None,
             is_log_initialized: false,
         })
+    }
+
+    /// Gives the log the marker file at `path`, and creates its directory if needed. `path` must be
+    /// outside the data directory, and specific to the cluster, the store and the log.
+    pub fn set_rollback_marker(&mut self, path: &Path, medium: MarkerMedium) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        open_parent_directory(&path).map_err(add_path(&path))?;
+        self.rollback_marker = RealMarker::new(Some((path, medium)));
+        Ok(())
     }
 
     /// Makes the snapshots, packs, spares and removals of this log wait in `queue`, which other logs
@@ -98,40 +96,16 @@ impl RealFileSystem {
         self.parent_epoch = Some(epoch);
     }
 
-    /// Returns whether the rollback marker of the open log has lost its name, as to systemd's
-    /// `RemoveIPC`.
+    /// Returns whether the rollback marker of the open log has lost its file or its segment, as to
+    /// systemd's `RemoveIPC`.
     pub fn is_rollback_marker_removed(&self) -> io::Result<bool> {
-        let file = self.rollback_marker_file.lock();
-        Ok(file.as_ref().expect(MARKER_IS_DETACHED).metadata()?.nlink() == 0)
+        self.rollback_marker.is_removed()
     }
 
-    /// Stores the rollback marker of the open log under its name again. `epoch` must be revoked
-    /// before any successor opens the log.
+    /// Stores the rollback marker of the open log again. `epoch` must be revoked before any successor
+    /// opens the log.
     pub fn restore_rollback_marker(&self, epoch: &OwnershipEpoch) -> io::Result<()> {
-        // The log writer waits meanwhile, so the new file misses no mark.
-        let mut mapping = self.rollback_marker.lock();
-        let content = mapping.as_ref().expect(MARKER_IS_DETACHED).to_vec();
-        *mapping = Some(self.create_rollback_marker(epoch, &content)?);
-        Ok(())
-    }
-
-    /// Replaces the rollback marker by a new file with `content`, and maps that.
-    fn create_rollback_marker(
-        &self,
-        epoch: &OwnershipEpoch,
-        content: &[u8],
-    ) -> io::Result<MmapMut> {
-        assert_eq!(content.len(), ROLLBACK_MARKER_BYTES);
-        let file = epoch.replace_file(&self.rollback_marker_path, content)?;
-        // SAFETY: the file has at least `ROLLBACK_MARKER_BYTES`. No other server changes it: each writes
-        // only the copy that it has created.
-        let mapping = unsafe { MmapOptions::new().len(ROLLBACK_MARKER_BYTES).map_mut(&file) };
-        // A marker that receives no further mark would vouch for an old copy.
-        let mapping = mapping.inspect_err(|_| drop(file.set_len(0)))?;
-        // Without this, the marker is only as easy to copy as one from before 0.6.0.
-        _ = record_inode_number(&file);
-        *self.rollback_marker_file.lock() = Some(file);
-        Ok(mapping)
+        self.rollback_marker.restore(epoch)
     }
 
     /// Shortens `file` in steps if it has no name left. A file system that is mounted with
@@ -272,55 +246,22 @@ impl FileSystem for RealFileSystem {
     }
 
     fn detach_rollback_marker(&self, epoch: &OwnershipEpoch) -> io::Result<()> {
-        let path = &self.rollback_marker_path;
-        let mapping = read_marker_file(path, epoch)
-            .and_then(|content| self.create_rollback_marker(epoch, &content));
-        *self.rollback_marker.lock() = Some(mapping.map_err(add_path(path))?);
+        let Some(path) = self.rollback_marker.get_path() else { return Ok(()) };
+        self.rollback_marker.detach(epoch).map_err(add_path(path))?;
         open_parent_directory(path)?.sync_all()
     }
 
     fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES] {
-        self.rollback_marker.lock().as_ref().expect(MARKER_IS_DETACHED)[..]
-            .try_into()
-            .expect("the mapping has the length of a rollback marker")
+        self.rollback_marker.read_content()
     }
 
     fn write_rollback_marker(&self, offset: usize, bytes: &[u8]) {
-        let mut mapping = self.rollback_marker.lock();
-        mapping.as_mut().expect(MARKER_IS_DETACHED)[offset..][..bytes.len()].copy_from_slice(bytes);
+        self.rollback_marker.write_bytes(offset, bytes);
     }
 
     fn sync_rollback_marker(&self) -> io::Result<()> {
-        // This covers the mapped page too, and does not hold the lock that the log writer takes.
-        self.rollback_marker_file.lock().as_ref().expect(MARKER_IS_DETACHED).sync_data()
+        self.rollback_marker.sync()
     }
-}
-
-/// Appends the inode number of the rollback marker in `file`. A copy is in another inode, even if it
-/// overwrites a later marker, because each open of the log creates a new file.
-fn record_inode_number(file: &fs::File) -> io::Result<()> {
-    file.write_all_at(&file.metadata()?.ino().to_le_bytes(), ROLLBACK_MARKER_BYTES as u64)
-}
-
-/// Returns the content of the rollback marker at `path`, or zeros if there is none or it is a copy.
-fn read_marker_file(path: &Path, epoch: &OwnershipEpoch) -> io::Result<Vec<u8>> {
-    epoch.cancel_replacements(path)?;
-    let mut content = match fs::read(path) {
-        Err(error) if is_not_found(&error) => Vec::new(),
-        result => result?,
-    };
-    // Markers on a disk vouch for nothing, and their inode numbers may change at a reboot.
-    if let Some(&inode_number) = content.get(ROLLBACK_MARKER_BYTES..).and_then(<[u8]>::first_chunk)
-        && fs::metadata(path)
-            .is_ok_and(|metadata| metadata.ino() != u64::from_le_bytes(inode_number))
-        && is_on_memory_file_system(path)?
-    {
-        tracing::warn!("the rollback marker {path:?} is a copy; discarding it");
-        content.clear();
-    }
-    // The write allocates the block, so a store through the mapping cannot run out of space.
-    content.resize(ROLLBACK_MARKER_BYTES, 0);
-    Ok(content)
 }
 
 /// Calls `fallocate`, which a signal can interrupt.
@@ -363,8 +304,7 @@ mod tests {
     fn removal_shortens_a_file_unless_it_has_another_name() {
         let root = tempfile::tempdir().unwrap();
         let (log_path, link_path) = (root.path().join("log"), root.path().join("link"));
-        let mut file_system =
-            RealFileSystem::open(&log_path, &root.path().join("rollback-marker")).unwrap();
+        let mut file_system = RealFileSystem::open(&log_path).unwrap();
         file_system.set_bulk_queue(Arc::new(BulkQueue::new(0)), LogTraffic::Bulk);
         let length = 3 * DISCARD_STEP_BYTES + 1;
         let files = ["linked", "unlinked"].map(|name| {

@@ -67,10 +67,12 @@ impl LogBuilder {
 }
 
 impl Recovery<'_> {
-    /// Returns the log of each replica in `manifest`, or why it is incomplete.
+    /// Returns the log of each replica in `manifest`, or why it is incomplete. `visit` gets each entry
+    /// that is read, including those that a later one replaces.
     pub(crate) fn read_entry_logs(
         &mut self,
         manifest: &Manifest,
+        visit: &mut dyn FnMut(ShardId, &Entry),
     ) -> Result<BTreeMap<ShardId, Result<EntryLog, OpenError>>, OpenError> {
         let replicas = manifest.replicas.iter();
         let mut builders: BTreeMap<ShardId, LogBuilder> =
@@ -84,7 +86,7 @@ impl Recovery<'_> {
                 Some((*shard, (*run, builder)))
             };
             let mut runs = builders.iter_mut().filter_map(find_run).collect();
-            let error = match self.index_segment(segment, frames_end, &mut runs) {
+            let error = match self.index_segment(segment, frames_end, &mut runs, visit) {
                 Err(error @ OpenError::UnsupportedVersion { .. }) => return Err(error),
                 result => result.err(),
             };
@@ -107,6 +109,7 @@ impl Recovery<'_> {
         segment: FileId,
         frames_end: u32,
         runs: &mut BTreeMap<ShardId, (Run, &mut LogBuilder)>,
+        visit: &mut dyn FnMut(ShardId, &Entry),
     ) -> Result<(), OpenError> {
         let mut reader = self.open_segment(segment, frames_end.into())?;
         self.files.set_frames_end(segment, frames_end);
@@ -125,6 +128,7 @@ impl Recovery<'_> {
                 if let Record::Entry(shard, entry) = record
                     && let Some((run, builder)) = runs.get_mut(&shard)
                 {
+                    visit(shard, &entry);
                     builder.add_entry(*run, location, &entry);
                 }
             }

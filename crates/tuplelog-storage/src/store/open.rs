@@ -152,7 +152,7 @@ fn load_replicas(
             loaded.retired.push((shard, retire_replica(&replica, DataLoss::Tail)));
         }
     }
-    let logs = recovery.read_entry_logs(&tail.manifest)?.into_iter().collect();
+    let logs = recovery.read_entry_logs(&tail.manifest, &mut |_, _| {})?.into_iter().collect();
     let (recovery, manifests) = (&*recovery, &tail.manifest.replicas);
     let results = map_in_parallel(options.recovery_thread_count, logs, |(shard, log)| {
         let mut salvaged_tail = None;
@@ -185,7 +185,7 @@ fn load_replicas(
 }
 
 /// Passes the end of `log` to `keep_tail` if only the snapshot cannot be loaded.
-pub(super) fn load_replica(
+pub(crate) fn load_replica(
     recovery: &Recovery<'_>,
     mut state: ReplicaState,
     log: Result<EntryLog, OpenError>,

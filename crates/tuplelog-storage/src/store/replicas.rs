@@ -18,12 +18,12 @@ use crate::types::{RecoveredReplica, Snapshot, WriteTicket};
 /// A payload table with more rows is freed by a background job.
 const MAX_INLINE_DROP_COUNT: u64 = 100_000;
 
-pub(super) struct Replica {
+pub(crate) struct Replica {
     pub state: ReplicaState,
     pub log: EntryLog,
     pub table: PayloadTable,
-    pub snapshot: SnapshotProgress,
-    pub import: Option<Import>,
+    pub(super) snapshot: SnapshotProgress,
+    pub(super) import: Option<Import>,
     /// Followers need the entries after this index.
     pub follower_index: Option<LogIndex>,
     /// The ticket of the last write that the caller may be waiting for.
@@ -54,7 +54,7 @@ impl Replica {
     }
 
     /// Describes the replica, whose decoded snapshot is `snapshot`.
-    pub(super) fn describe(&self, shard: ShardId, snapshot: Option<Snapshot>) -> RecoveredReplica {
+    pub(crate) fn describe(&self, shard: ShardId, snapshot: Option<Snapshot>) -> RecoveredReplica {
         RecoveredReplica {
             shard,
             replica: self.state.replica,
@@ -123,6 +123,14 @@ impl LogStore {
         self.retirement.states.retain(|other, state| *other != shard || state.replica > replica);
         self.unreadable.retain(|other, own| *other != shard || own.get_id() > replica);
         self.write_change(&Change::Remove(shard, replica))
+    }
+
+    /// Removes any replica of `shard` and its tombstone, so that each id can be created again. That is
+    /// safe only in a restored cluster.
+    pub fn forget_shard(&mut self, shard: ShardId) {
+        self.remove_replica(shard, ReplicaId(u64::MAX));
+        self.tombstones.remove(&shard);
+        self.write_manifest();
     }
 
     /// Returns the highest removed replica id of `shard`, which need not have a replica.

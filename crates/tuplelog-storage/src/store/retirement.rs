@@ -19,7 +19,7 @@ use crate::types::{DataLoss, RetiredReplica, SalvagedTail, WriteTicket};
 
 const UNKNOWN_LAST_INDEX: LogIndex = LogIndex(u64::MAX);
 /// A tombstone for this shard, which no cluster has, carries a lost tail across restarts.
-pub(super) const LOST_TAIL_MARKER: ShardId = ShardId { kind: ShardKind::Control, number: u32::MAX };
+pub(crate) const LOST_TAIL_MARKER: ShardId = ShardId { kind: ShardKind::Control, number: u32::MAX };
 
 #[derive(Default)]
 pub(super) struct Retirement {

@@ -147,7 +147,7 @@ fn read_replica(
     mut manifest: Manifest,
 ) -> Result<(Replica, Option<Snapshot>), OpenError> {
     let mut recovery = Recovery::new(file_system, None)?;
-    let logs = recovery.read_entry_logs(&manifest)?;
+    let logs = recovery.read_entry_logs(&manifest, &mut |_, _| {})?;
     let (replica, log) = (manifest.replicas.pop_first().map(|(_, replica)| replica))
         .zip(logs.into_values().next())
         .expect("the manifest has one replica");

@@ -136,7 +136,13 @@ fn real_file_system_recovers_payloads_and_detects_an_empty_disk() {
     let root = tempfile::tempdir().unwrap();
     let (directory, rollback_marker) =
         (root.path().join("data/log"), root.path().join("rollback-markers/log"));
-    let open_file_system = || RealFileSystem::open(&directory, &rollback_marker).unwrap();
+    let open_file_system = || {
+        let mut file_system = RealFileSystem::open(&directory).unwrap();
+        file_system
+            .set_rollback_marker(&rollback_marker, tuplelog_storage::fs::MarkerMedium::File)
+            .unwrap();
+        file_system
+    };
     let mut driver = Driver::create_with(open_file_system(), Options::tiny());
     for _ in 0..200 {
         let id = driver.put_payload(SHARD, 3000);

@@ -28,7 +28,7 @@ fn moved_directory_loads_with_its_roles_and_settings() {
             (role == Role::Server).then(|| ClusterSettings::new(5))
         );
         assert_eq!(file.get_client_file_path(), new.join("client.toml"));
-        assert!(file.get_bootstrap_token_path().is_file());
+        assert!(!file.get_bootstrap_token_path().exists());
         let mode = fs::metadata(new.join(format!("{name}.pem"))).unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600);
     }

@@ -117,7 +117,13 @@ impl TestStore {
         let open = |id: EngineId| {
             let log_path = path.join(format!("store-{STORE}/{id}"));
             let rollback_marker_path = path.join(format!("rollback-markers/{STORE}-{id}"));
-            let file_system = RealFileSystem::open(&log_path, &rollback_marker_path).unwrap();
+            let mut file_system = RealFileSystem::open(&log_path).unwrap();
+            file_system
+                .set_rollback_marker(
+                    &rollback_marker_path,
+                    tuplelog_storage::fs::MarkerMedium::File,
+                )
+                .unwrap();
             let mut host = HostConfig::tiny();
             host.storage.snapshot_log_bytes = snapshot_log_bytes;
             let engine = open_engine(now, &file_system, build_config(id, host)).unwrap();

@@ -1,0 +1,124 @@
+//! What a restore reads: a backup, a stopped cluster directory, or a `tar` archive of one.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tuplelog_server::StoppedStore;
+use tuplelog_transport::{ClusterPaths, list_entries};
+
+use crate::cluster_directory::lock_cluster_directory;
+use crate::document::read_document;
+use crate::error::{BackupError, Result, describe_io};
+use crate::files::{FileRecord, verify_files};
+use crate::manifest::{FILES_NAME, MANIFEST_NAME, Manifest};
+
+pub(crate) enum Source {
+    /// A cluster directory at `root`, or the copy of one.
+    Directory { root: PathBuf, manifest: Manifest, _locks: Vec<StoppedStore> },
+    /// The manifest of each server. Their files may be on other machines.
+    Servers(Vec<Manifest>),
+}
+
+impl Source {
+    /// Reads the manifests at `path`. An archive is unpacked into the empty `scratch_path`.
+    pub fn open(path: &Path, scratch_path: &Path) -> Result<Self> {
+        if !path.metadata().map_err(describe_io("read", path))?.is_dir() {
+            unpack_archive(path, scratch_path)?;
+            return Self::lock_directory(scratch_path);
+        }
+        if ClusterPaths::new(path).server_file.exists() {
+            return Self::lock_directory(path);
+        }
+        if path.join(MANIFEST_NAME).exists() || path.join(FILES_NAME).exists() {
+            let manifest = read_manifest(path)?;
+            if manifest.stores.iter().any(|store| !store.name.contains('/')) {
+                return Err(BackupError::Refused(format!(
+                    "{path:?} is the backup of one server; give the directory that has those of all"
+                )));
+            }
+            return Ok(Self::Directory {
+                root: path.join(FILES_NAME),
+                manifest,
+                _locks: Vec::new(),
+            });
+        }
+        let parts = list_entries(path)
+            .map_err(describe_io("list", path))?
+            .into_iter()
+            .filter(|part| part.is_dir());
+        let read_part = |part: PathBuf| {
+            let manifest = read_manifest(&part)?;
+            match &manifest.stores[..] {
+                [store] if part.file_name() == Some(store.name.as_ref()) => Ok(manifest),
+                _ => Err(BackupError::Refused(format!(
+                    "{part:?} is not the backup of the server with that name; give one backup, and rename none of its directories"
+                ))),
+            }
+        };
+        parts.map(read_part).collect::<Result<_>>().map(Self::Servers)
+    }
+
+    fn lock_directory(path: &Path) -> Result<Self> {
+        let (manifest, locks) = lock_cluster_directory(path)?;
+        Ok(Self::Directory { root: path.to_owned(), manifest, _locks: locks })
+    }
+
+    pub fn list_manifests(&self) -> Vec<&Manifest> {
+        match self {
+            Self::Directory { manifest, .. } => vec![manifest],
+            Self::Servers(manifests) => manifests.iter().collect(),
+        }
+    }
+
+    /// Reads every file, and leaves out each store and each other file that is damaged. Returns the
+    /// damage to those other files.
+    pub fn remove_damaged_files(&mut self) -> Vec<String> {
+        let Self::Directory { root, manifest, .. } = self else { return Vec::new() };
+        manifest.stores.retain(|store| {
+            let result = verify_files(&root.join(&store.name), &store.files)
+                .into_iter()
+                .collect::<Result<()>>();
+            result
+                .map_err(|damage| {
+                    manifest.unreadable_stores.push((store.name.clone(), damage.to_string()))
+                })
+                .is_ok()
+        });
+        let (mut results, mut problems) =
+            (verify_files(root, &manifest.files).into_iter(), Vec::new());
+        manifest.files.retain(|_| {
+            let result = results.next().expect("each file has a result");
+            result.map_err(|damage| problems.push(damage.to_string())).is_ok()
+        });
+        problems
+    }
+}
+
+/// Reads the manifest of the part at `path`.
+pub(crate) fn read_manifest(path: &Path) -> Result<Manifest> {
+    if !path.join(MANIFEST_NAME).exists() {
+        return Err(BackupError::Refused(format!(
+            "{path:?} has no {MANIFEST_NAME}, so it is no backup, or its `tuplelog backup` has not completed"
+        )));
+    }
+    let manifest: Manifest = read_document(&path.join(MANIFEST_NAME))?;
+    manifest.stores.iter().try_for_each(|store| FileRecord::check_path(store.name.as_ref()))?;
+    Ok(manifest)
+}
+
+fn unpack_archive(archive_path: &Path, directory: &Path) -> Result<()> {
+    let mut command = Command::new("tar");
+    command
+        .args(["--extract", "--force-local", "--no-same-owner", "--no-overwrite-dir", "--file"])
+        .arg(archive_path);
+    let output = command
+        .current_dir(directory)
+        .output()
+        .map_err(describe_io("run `tar` for", archive_path))?;
+    if output.status.success() {
+        return Ok(());
+    }
+    let damage =
+        format!("cannot be unpacked: {}", String::from_utf8_lossy(&output.stderr).trim_end());
+    Err(BackupError::Damaged { path: archive_path.to_owned(), damage })
+}

@@ -1,0 +1,199 @@
+//! Data directories without a running server, as `init`, `backup` and `restore` use them.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tuplelog_protocol::cluster::ClusterHistory;
+use tuplelog_protocol::ids::{ShardId, StoreId};
+use tuplelog_replication::{LogSummary, ReplicaEdit, edit_log};
+use tuplelog_storage::fs::{FenceDirectory, RealFileSystem};
+use tuplelog_storage::{is_recovery_file_name, map_in_parallel};
+use tuplelog_transport::{DirectoryLock, check_restore_completion, create_trusted_directory};
+
+use super::bootstrap::CLAIM_FILE_NAME;
+use super::data_directory::generate_store_id;
+use super::error::ServerError;
+use super::history_file::{HISTORY_FILE_NAME, encode_history, read_history};
+use super::identity::{
+    CLUSTER_ID_FILE_NAME, FORMAT_VERSION, IDENTITY_FILE_NAME, Identity, UNCOMMITTED_FILE_NAME,
+    get_store_path, list_committed_stores,
+};
+use super::record_file::write_record_file;
+use super::stop_record::read_run_tokens;
+use crate::engine::EngineLayout;
+
+/// What a backup records about a store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreSummary {
+    /// The cluster of the store.
+    pub cluster_id: String,
+    /// The store.
+    pub id: StoreId,
+    /// Its engines.
+    pub layout: EngineLayout,
+    /// The token of its last clean stop, and with `replica_count` 1 that of its last start.
+    pub run_tokens: Vec<String>,
+    /// The history in which it has served, unless that file is damaged.
+    pub history: Option<ClusterHistory>,
+    /// Its logs.
+    pub logs: Vec<LogSummary>,
+}
+
+impl StoreSummary {
+    /// Returns the history of its replicas. A store without any may have the file of another history.
+    pub fn get_served_history(&self) -> Option<&ClusterHistory> {
+        self.history
+            .as_ref()
+            .filter(|_| self.logs.iter().any(|log| log.iter_shards().next().is_some()))
+    }
+}
+
+/// A data directory that no server can open while this value exists.
+#[derive(Debug)]
+pub struct StoppedStore {
+    path: PathBuf,
+    identity: Identity,
+    _lock: DirectoryLock,
+}
+
+impl StoppedStore {
+    /// Locks the data directory at `path`. Returns `None` if it has no store, and
+    /// [`ServerError::Damaged`] if its identity is damaged.
+    pub fn lock(path: &Path) -> Result<Option<Self>, ServerError> {
+        let describe_io = || ServerError::from_io(format!("read {path:?}"));
+        let refuse = |problem| ServerError::DataDirectory { path: path.to_owned(), problem };
+        check_restore_completion(path)?;
+        let identity_path = path.join(IDENTITY_FILE_NAME);
+        if !identity_path.exists() && list_committed_stores(path).map_err(describe_io())?.is_empty()
+        {
+            return Ok(None);
+        }
+        let lock = DirectoryLock::acquire(path, None).map_err(describe_io())?;
+        let mut lock =
+            lock.ok_or_else(|| refuse("is in use; stop every server of the cluster first".into()))?;
+        lock.start_answering().map_err(describe_io())?;
+        let identity = (fs::read(&identity_path).map_err(|cause| cause.to_string()))
+            .and_then(|text| Identity::decode(&text))
+            .map_err(|damage| {
+                ServerError::Damaged(format!("{identity_path:?} is invalid ({damage})"))
+            })?;
+        identity.check_format_version(path)?;
+        Ok(Some(Self { path: path.to_owned(), identity, _lock: lock }))
+    }
+
+    /// Reads every log in parallel, and modifies nothing.
+    pub fn read_summary(&self) -> Result<StoreSummary, ServerError> {
+        let Identity { cluster_id, store, layout, .. } = self.identity.clone();
+        let store_path = get_store_path(&self.path, store);
+        let engines = Vec::from_iter(layout.engines());
+        let logs = map_in_parallel(engines.len(), engines, |engine| {
+            let path = store_path.join(engine.to_string());
+            if !path.is_dir() {
+                return Err(ServerError::Damaged(format!("log {path:?} is missing")));
+            }
+            let mut file_system = open_log(&path)?;
+            file_system.set_log_initialized(true);
+            LogSummary::read(&file_system).map_err(|cause| ServerError::Store { engine, cause })
+        });
+        Ok(StoreSummary {
+            cluster_id,
+            id: store,
+            layout,
+            logs: logs.into_iter().collect::<Result<_, _>>()?,
+            run_tokens: read_run_tokens(&store_path)
+                .map_err(ServerError::from_io(format!("read {store_path:?}")))?,
+            history: read_history(&store_path).ok(),
+        })
+    }
+
+    /// Lists the files that the logs need, relative to the data directory.
+    pub fn list_log_files(&self) -> Result<Vec<PathBuf>, ServerError> {
+        let mut paths = Vec::new();
+        for engine in self.identity.layout.engines() {
+            let log = get_store_path(Path::new(""), self.identity.store).join(engine.to_string());
+            let path = self.path.join(&log);
+            let names = path
+                .as_path()
+                .list_names()
+                .map_err(ServerError::from_io(format!("list {path:?}")))?;
+            paths.extend(
+                names.iter().filter(|name| is_recovery_file_name(name)).map(|name| log.join(name)),
+            );
+        }
+        Ok(paths)
+    }
+}
+
+/// A store of a restored cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoredStore {
+    /// The id that it had in the original cluster. The memberships of its shards refer to it.
+    pub id: StoreId,
+    /// Its engines.
+    pub layout: EngineLayout,
+    /// `None` lets it join any history.
+    pub history: Option<ClusterHistory>,
+    /// The changes to its replicas.
+    pub edits: Vec<(ShardId, ReplicaEdit)>,
+}
+
+impl RestoredStore {
+    /// Turns the log files in `data_path` into a store of the cluster `cluster_id`. It creates an empty
+    /// log for each that `data_path` lacks.
+    pub fn commit(&self, data_path: &Path, cluster_id: &str) -> Result<(), ServerError> {
+        let (store_path, layout) = (get_store_path(data_path, self.id), self.layout);
+        let describe_io = || ServerError::from_io(format!("write to {store_path:?}"));
+        create_trusted_directory(&store_path, 0o700).map_err(describe_io())?;
+        let engines = Vec::from_iter(layout.engines());
+        let results = map_in_parallel(engines.len(), engines, |engine| {
+            let path = store_path.join(engine.to_string());
+            let edits = Vec::from_iter(
+                self.edits.iter().filter(|(shard, _)| layout.get_engine(*shard) == engine),
+            );
+            if edits.is_empty() && path.exists() {
+                return Ok(());
+            }
+            edit_log(&open_log(&path)?, edits, generate_store_id().0)
+                .map_err(|cause| ServerError::Store { engine, cause })
+        });
+        results.into_iter().collect::<Result<(), _>>()?;
+        let identity = Identity {
+            format_version: FORMAT_VERSION,
+            cluster_id: cluster_id.to_owned(),
+            store: self.id,
+            layout,
+            seed: None,
+        };
+        let files = BTreeMap::from([
+            (
+                store_path.join(HISTORY_FILE_NAME),
+                self.history.as_ref().map(encode_history).unwrap_or_default(),
+            ),
+            (store_path.join(CLUSTER_ID_FILE_NAME), cluster_id.into()),
+            (data_path.join(IDENTITY_FILE_NAME), identity.encode()),
+        ]);
+        let write_file = |(path, content): (PathBuf, Vec<u8>)| {
+            fs::write(&path, content)?;
+            path.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())
+        };
+        files.into_iter().try_for_each(write_file).map_err(describe_io())
+    }
+}
+
+fn open_log(path: &Path) -> Result<RealFileSystem, ServerError> {
+    RealFileSystem::open(path).map_err(ServerError::from_io(format!("open {path:?}")))
+}
+
+/// Creates, in the empty `data_path`, the only store that can found the cluster `cluster_id`. Its first
+/// start adds the logs, whose number depends on the options of the server.
+pub fn create_founding_store(data_path: &Path, cluster_id: &str) -> io::Result<()> {
+    let store_path =
+        create_trusted_directory(&get_store_path(data_path, generate_store_id()), 0o700)?;
+    let records =
+        [(UNCOMMITTED_FILE_NAME, ""), (CLUSTER_ID_FILE_NAME, cluster_id), (CLAIM_FILE_NAME, "")];
+    records.iter().try_for_each(|(name, text)| write_record_file(&store_path.join(name), text))?;
+    store_path.ancestors().skip(1).take(2).try_for_each(|path| File::open(path)?.sync_all())
+}
