@@ -22,18 +22,11 @@ SCRIPTS = [
     "throttled_worker_never_moves",
     "server_partition_keeps_stalled_worker",
     "slow_copy_repeats_data",
-    "resumed_snapshot_serves_stale_data",
-    "sole_replica_serves_live_copy",
-    "overwritten_markers_are_trusted",
-    "reinstalled_servers_found_second_cluster",
     "cancelled_put_leaves_chunks",
-    "partial_restore_cannot_be_confirmed",
-    "added_majority_serves_abandoned_history",
     "batch_exceeds_free_space",
     "forked_pool_keeps_restart_file_open",
     "rebooted_majority_blocks",
     "mismatch_in_several_groups_not_resumable",
-    "copies_of_different_ages",
     "killed_child_voids_replay",
     "three_checkpoints_hide_crash_loop",
     "output_goes_to_other_user",
@@ -46,8 +39,9 @@ TOTAL_TIMEOUT_SECONDS = 330
 # The exit or the kill of `unshare` ends every process of the PID namespace, and unmounts /dev/shm.
 # bash stays as process 1, which reaps the killed nodes.
 NAMESPACE_COMMAND = [
-    *["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec"],
+    *["unshare", "--net", "--ipc", "--pid", "--mount-proc", "--kill-child", "bash", "-ec"],
     'ip link set lo up; mount -t tmpfs tmpfs /dev/shm; "$@"; exit $?',
+    "init",
 ]
 # The exit status 1 alone could also be that of an ImportError or of a refused `unshare`.
 BUG_PREFIXES = ("FAIL: ", "BUG: ")

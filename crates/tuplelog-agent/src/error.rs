@@ -19,6 +19,11 @@ pub enum AgentError {
          other; this agent has killed its workers, and takes a new id when it is started again"
     )]
     Fenced(PathBuf),
+    #[error(
+        "the data directory {path:?} has a running worker (pid {pid}) of another cluster, such as the one \
+         from which this one was restored; end its workers, or choose another --data-dir"
+    )]
+    OtherCluster { path: PathBuf, pid: u32 },
     #[error("cannot set up the event loop")]
     Runtime(#[source] io::Error),
     #[error("the cluster does not accept the agent")]
