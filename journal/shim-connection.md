@@ -33,8 +33,10 @@ The shim blocks every signal. If one that stops a job is pending when the worker
 stop, the exit code is replaced by `Stopped`. That assumes that whoever signals all processes reaches the shim before the
 worker has handled its signal, committed a `finish` and exited. A SIGTERM to the worker alone is invisible to the shim.
 
-For `suspend`, the shim kills the ancestors from the outermost inwards, so each has SIGKILL pending before its child dies.
-It kills those of all streams at the first request, because the other ranks may die with their launcher. It then waits
+For `suspend`, the first version killed only the ancestors of the streams. Under MPICH 4.0.2, with
+`mpiexec -n 3 sh -c 'model; next'` and calls from rank 0 only, the scripts of ranks 1 and 2 still ran `next`. The shim now kills
+every process of the worker that has a child, except the programs. That leaves ranks and filters such as `tee`. It kills
+from the outermost inwards, so each has SIGKILL pending before its child dies. It then waits
 for their deaths: `wait4` looks for a zombie before it looks for a signal, so a dying shell could still reap the program.
 The program is then a child of the shim, and its exit ends the worker.
 

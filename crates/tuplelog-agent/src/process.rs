@@ -104,8 +104,8 @@ impl ProcessHandle {
         let is_root = |process: &ProcessStat| {
             (is_own_session && process.session == session) || is_known(process)
         };
-        for identity in list_process_trees(is_root) {
-            Self(identity).send_signal(Signal::KILL);
+        for process in list_process_trees(is_root) {
+            Self(process.identity).send_signal(Signal::KILL);
         }
     }
 

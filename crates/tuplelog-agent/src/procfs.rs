@@ -71,8 +71,8 @@ pub fn list_processes() -> Vec<ProcessStat> {
     pids.filter_map(|pid| ProcessStat::read(pid).ok()?).collect()
 }
 
-/// Lists the running processes that satisfy `is_root`, and their descendants.
-pub fn list_process_trees(is_root: impl Fn(&ProcessStat) -> bool) -> Vec<Identity> {
+/// Lists the running processes that satisfy `is_root`, and their descendants, each before its children.
+pub fn list_process_trees(is_root: impl Fn(&ProcessStat) -> bool) -> Vec<ProcessStat> {
     let mut others = list_processes();
     let mut generation: Vec<_> = others.extract_if(.., |process| is_root(process)).collect();
     let mut members = Vec::new();
@@ -82,7 +82,8 @@ pub fn list_process_trees(is_root: impl Fn(&ProcessStat) -> bool) -> Vec<Identit
         members.append(&mut generation);
         generation.extend(others.extract_if(.., |process| parents.contains(&process.parent)));
     }
-    members.iter().filter(|process| !process.has_exited).map(|process| process.identity).collect()
+    members.retain(|process| !process.has_exited);
+    members
 }
 
 /// Returns whether the process `pid` was started with all of `variables`.

@@ -14,7 +14,7 @@ use tuplelog_protocol::job::{AssignmentId, environment};
 use tuplelog_protocol::shim::{ShimReply, ShimRequest};
 use tuplelog_transport::{ShimListener, ShimSocket};
 
-use super::descendants::{kill_all_at_once, kill_ancestors};
+use super::descendants::{kill_all_at_once, kill_scripts};
 use super::streams::{ConnectionId, IncarnationEnd, StreamTable};
 use crate::directory::WorkerMetadata;
 use crate::process::ProcessHandle;
@@ -141,8 +141,8 @@ impl StreamServer {
             ShimRequest::Suspend if self.streams.get_end() == Some(&IncarnationEnd::Suspended) => {}
             ShimRequest::Suspend => {
                 self.streams.suspend_streams();
-                let other_pids = self.streams.iter_unfinished_pids();
-                self.suspended_program = kill_ancestors(pid, other_pids);
+                self.suspended_program =
+                    kill_scripts(pid, self.streams.iter_unfinished_pids().chain([pid]));
             }
             ShimRequest::Promote => {
                 let _ = self.standby_path.take().map(std::fs::remove_file);

@@ -1,15 +1,21 @@
 //! Finds and kills the OS processes of a worker. All of them are descendants of its shim.
 
+use std::collections::HashSet;
+
 use rustix::process::{RawPid, getpid};
 
 use super::CLEANUP_TIMEOUT;
 use crate::process::{ProcessHandle, Signal};
 use crate::procfs::{ProcessStat, list_process_trees};
 
+fn read_descendants() -> Vec<ProcessStat> {
+    let shim = getpid().as_raw_pid();
+    list_process_trees(move |process| process.parent == shim)
+}
+
 /// Iterates over the descendants of this shim, each before its children.
 pub(super) fn list_descendants() -> impl Iterator<Item = ProcessHandle> {
-    let shim = getpid().as_raw_pid();
-    list_process_trees(move |process| process.parent == shim).into_iter().map(ProcessHandle)
+    read_descendants().into_iter().map(|process| ProcessHandle(process.identity))
 }
 
 /// Kills every descendant so that none can react to the death of another.
@@ -19,37 +25,40 @@ pub(super) fn kill_all_at_once() {
     }
 }
 
-/// Kills the ancestors in the worker of the programs `pid` and `other_pids`, and returns the program `pid`,
-/// which is then a child of the shim. If a daemon has started it, as in a container, no descendant is known
-/// to be its ancestor, so all are killed.
-pub(super) fn kill_ancestors(
+/// Kills what could start a next stage after the exit of the program `pid`, or of a rank beside it: every
+/// descendant that has a child, except the programs of `stream_pids` and their own descendants. A filter such
+/// as `| tee log` has none, and still copies the output.
+///
+/// Returns the child of the shim whose exit now ends the worker. If a daemon has started it, as in a container, its
+/// ancestors are unknown, and all descendants are killed.
+pub(super) fn kill_scripts(
     pid: RawPid,
-    other_pids: impl Iterator<Item = RawPid>,
+    stream_pids: impl Iterator<Item = RawPid>,
 ) -> Option<ProcessHandle> {
-    let Some(mut ancestors) = list_lineage(pid) else {
+    let descendants = read_descendants();
+    let get_pid = |process: &ProcessStat| process.identity.pid.as_raw_pid();
+    let Some(program) = descendants.iter().find(|process| get_pid(process) == pid) else {
         kill_all_at_once();
         return None;
     };
-    let program = ancestors.pop();
-    for mut lineage in other_pids.filter_map(list_lineage) {
-        lineage.pop();
-        ancestors.extend(lineage.into_iter().filter(|other| other.pid() as RawPid != pid));
+    let parent_pids = HashSet::<_>::from_iter(descendants.iter().map(|process| process.parent));
+    let mut spared_pids = HashSet::<_>::from_iter(stream_pids);
+    let mut scripts = Vec::new();
+    for process in &descendants {
+        if spared_pids.contains(&get_pid(process)) || spared_pids.contains(&process.parent) {
+            spared_pids.insert(get_pid(process));
+        } else if parent_pids.contains(&get_pid(process)) {
+            scripts.push(ProcessHandle(process.identity));
+        }
     }
     // A parent precedes its child, so it has SIGKILL pending before it can see that child end.
-    ancestors.iter().for_each(|ancestor| ancestor.send_signal(Signal::KILL));
+    scripts.iter().for_each(|script| script.send_signal(Signal::KILL));
     // A dying parent could still reap the program.
-    ancestors.iter().all(|ancestor| ancestor.wait_for_exit(CLEANUP_TIMEOUT));
-    program
-}
-
-/// Returns the processes from a child of the shim down to `pid`, or `None` if that is no descendant.
-fn list_lineage(mut pid: RawPid) -> Option<Vec<ProcessHandle>> {
-    let mut lineage = Vec::new();
-    while pid != getpid().as_raw_pid() {
-        let process = ProcessStat::read(pid).ok()??;
-        lineage.push(ProcessHandle(process.identity));
-        pid = process.parent;
+    scripts.iter().all(|script| script.wait_for_exit(CLEANUP_TIMEOUT));
+    // The parent of the program may have another stream, and then ends the worker itself.
+    let mut outermost = program;
+    while spared_pids.contains(&outermost.parent) {
+        outermost = descendants.iter().find(|process| get_pid(process) == outermost.parent)?;
     }
-    lineage.reverse();
-    Some(lineage)
+    Some(ProcessHandle(outermost.identity))
 }

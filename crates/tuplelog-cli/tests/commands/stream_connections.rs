@@ -49,7 +49,6 @@ fn run_stream() {
                 // The other streams get the answer of stream 0 through the same term.
                 while index == 0 && !process.is_suspend_requested().unwrap() {}
                 process.suspend(sum.to_le_bytes().to_vec()).unwrap();
-                fs::write(format!("suspended-{index}"), "").unwrap();
                 std::process::exit(75);
             }
             Some(term) => {
@@ -68,9 +67,10 @@ fn wait_for_kill() {
     }
 }
 
-/// Runs each stream in a script of its own, which hides the exit status and has a next stage.
+/// Runs each stream in a script of its own, which hides the exit status and has a next stage. So has the
+/// script of its filter, as that of an MPI rank without a stream would.
 const SCRIPT: &str = r#"for index in $(seq 0 $((TUPLELOG_STREAM_COUNT - 1))); do
-        (STREAM=$index "$@" | cat; touch stage-$index) &
+        (STREAM=$index "$@" | (cat; touch stage-filter); touch stage-$index) &
     done
     wait; touch stage"#;
 
@@ -173,7 +173,7 @@ fn script_runs_no_next_stage_after_suspend() {
         assert_eq!(cluster.add_term(stream_count - 1, 1), 6);
         cluster.finish_workers(stream_count);
         cluster.expect_exit("job attach test", 0);
-        assert_eq!(list_files("stage").len(), stream_count as usize + 1);
+        assert_eq!(list_files("stage").len(), stream_count as usize + 2);
     }
 }
 
