@@ -51,7 +51,7 @@ def run_tuplelog(cluster: Path, *arguments: str | Path) -> subprocess.CompletedP
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
-def list_tuples(cluster: Path, space: str, *template: object) -> list[tuple[object, ...]]:
+def list_tuples(cluster: Path, space: str, *template: str | type) -> list[tuple[object, ...]]:
     with tuplelog.open(cluster, space, f"reader-{time.monotonic_ns()}") as process:
         return sorted(process.read_all(template))
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import os
 import pickle
 import shutil
 import stat
@@ -197,22 +198,35 @@ def test_checkpoint_is_refused_only_once_for_a_predecessor_that_has_the_path(
 def test_wait_for_a_predecessor_outlasts_the_progress_timeout(
     job_cluster: Path, space: str, tmp_path: Path
 ) -> None:
+    # The first incarnation runs outside its agent, and outlives its worker as on a paused machine.
     program = """if True:
-        import os, sys, time, tuplelog
-        reader, writer = os.pipe()
-        if os.fork() == 0:
-            process = tuplelog.open()
-            process.restore_file(sys.argv[1])
-            os.write(writer, b"1")
+        import json, os, pathlib, sys, time, tuplelog
+        os.chdir(sys.argv[1])
+        environment, locked = pathlib.Path("environment"), pathlib.Path("locked")
+        if sys.argv[2] == "predecessor":
+            os.environ.update(json.loads(environment.read_text()))
+            (process := tuplelog.open()).restore_file("state")
+            locked.write_text("")
             time.sleep(15)
-            os._exit(0)
-        os.read(reader, 1)
-        with tuplelog.open() as process:
-            assert process.incarnation == 2, "the worker has been restarted"
-            process.restore_file(sys.argv[1])
+        elif environment.exists():
+            environment.write_text(json.dumps(dict(os.environ)))
+            locked.read_text()
+            environment.unlink()
+            sys.exit(1)
+        else:
+            with tuplelog.open() as process:
+                assert process.incarnation == 2, "the worker has been restarted again"
+                process.restore_file("state")
     """
-    options = ["--progress-timeout", "6s", "--max-failures", "1"]
-    run_job(job_cluster, space, *options, "--", sys.executable, "-c", program, tmp_path / "state")
+    for name in ["environment", "locked"]:
+        os.mkfifo(tmp_path / name)
+    command = [sys.executable, "-c", program, str(tmp_path)]
+    with subprocess.Popen([*command, "predecessor"]) as predecessor:
+        try:
+            run_job(job_cluster, space, "--progress-timeout=6s", "--", *command, "worker")
+            assert predecessor.wait() == 0
+        finally:
+            predecessor.kill()
 
 
 def test_wait_for_a_predecessor_ends_at_the_deadline(
@@ -289,7 +303,7 @@ def test_recovery_removes_lock_files_and_leaves_the_working_directory_unchanged(
         path.write_text(step)
         program = f"process.checkpoint_file({str(path)!r}, wait=True); os.kill(os.getpid(), 9)"
         agent_file = str(tmp_path / name / "open")
-        assert run_worker(cluster, space, program, TUPLELOG_LAST_OPEN_FILE=agent_file) == ""
+        assert run_worker(cluster, space, program, TUPLELOG_SHIM_SOCKET=agent_file) == ""
         assert list(Path.cwd().iterdir()) == []
     assert [path.name for path in (tmp_path / "1").iterdir()] == ["model"]
 
@@ -406,7 +420,7 @@ def test_cooperative_stop_keeps_the_next_stage_of_a_script_from_its_put(
             if not process.restored_checkpoint:
                 process.suspend(b"state")
     """
-    script = f'"$0" -c "$1" {separator} tuplelog tuple put result'
+    script = f'"$0" -c "$1" {separator} tuplelog tuple put --external result'
     run_job(job_cluster, space, "--", "sh", "-c", script, sys.executable, model)
     output = run_command("job", "logs", "--cluster", str(job_cluster), find_job(job_cluster, space))
     assert output.count("next stage") == separator.count("next stage")

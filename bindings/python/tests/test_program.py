@@ -49,7 +49,7 @@ def run_program(
 def test_changed_file_fails_the_job_before_any_effect_until_it_is_resumed(
     job_cluster: Path, space: str, tmp_path: Path, edit: str, name: str
 ) -> None:
-    command = [sys.executable, write_program(tmp_path, EDITING_WORKER), edit]
+    command = [sys.executable, str(write_program(tmp_path, EDITING_WORKER)), edit]
     result = run_program(job_cluster, space, "--program-file=input.nml", "--", *command)
     assert result.returncode == 1, result.stderr
     assert name in result.stderr

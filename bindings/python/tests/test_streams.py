@@ -122,6 +122,13 @@ def test_misuse_of_streams_is_refused_without_an_effect(job_cluster: Path, space
     assert list_tuples(job_cluster, space, "early") == []
 
 
+def test_external_process_has_one_stream(cluster: Path, space: str) -> None:
+    with pytest.raises(tuplelog.ConfigurationError, match="--stream-count"):
+        tuplelog.open(cluster, space, "model", stream=1)
+    with tuplelog.open(cluster, space, "model", stream=0) as process:
+        assert (process.stream_index, process.stream_count, process.incarnation) == (0, 1, 1)
+
+
 def test_spawned_worker_has_its_own_stream_count(
     job_cluster: Path, space: str, tmp_path: Path
 ) -> None:
@@ -157,7 +164,7 @@ def test_replay_waits_for_every_stream_and_changes_nothing(
         threading.Thread(target=run_stream, args=[1], daemon=True).start()
         run_stream(0)
     """
-    command = ["--", sys.executable, write_program(tmp_path, program)]
+    command = ["--", sys.executable, str(write_program(tmp_path, program))]
     run_job(job_cluster, space, "--stream-count=2", "--detach", *command, "logged")
     wait_until(lambda: len(list_tuples(job_cluster, space, "sample", int, str)) == 2)
     replay = ["process", "replay", "--space", space, "worker-0", *command]

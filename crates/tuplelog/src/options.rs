@@ -281,6 +281,14 @@ impl OpenOptions {
     /// `count` is that of the worker, or `None` for another process, whose count only the cluster knows.
     fn resolve_stream(&self, count: Option<u32>) -> Result<StreamPosition> {
         let (index, count) = match (self.stream_index, count) {
+            (Some(index @ 1..), None)
+                if self.mode == OpenMode::Recover && self.copy_target.is_none() =>
+            {
+                return Err(Error::Configuration(format!(
+                    "stream is {index}, but an external process has only stream 0; start the program with \
+                     `tuplelog run --stream-count`"
+                )));
+            }
             (index, None) => return Ok(StreamPosition { index: index.unwrap_or(0), count: 1 }),
             (None, Some(1)) => (0, 1),
             (Some(index), Some(count)) if index < count => (index, count),
@@ -330,7 +338,7 @@ impl OpenOptions {
             && variables(environment::PROCESS).as_ref() == Some(&name);
         let process_variables = |variable: &str| variables(variable).filter(|_| is_default_process);
         // An external or read-only handle has no tie to the worker.
-        let is_worker = !self.is_external && self.mode == OpenMode::Recover;
+        let is_worker = is_in_worker && !self.is_external && self.mode == OpenMode::Recover;
         let worker_variables = |variable: &str| process_variables(variable).filter(|_| is_worker);
         let rank = parse_variable(&process_variables, environment::RANK)?;
         let size = parse_variable(&process_variables, environment::SIZE)?;
