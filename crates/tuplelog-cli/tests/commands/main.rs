@@ -35,6 +35,7 @@ mod opens;
 mod operations;
 mod outages;
 mod output;
+mod parts;
 mod peer_checkpoints;
 mod placement;
 mod read_errors;
