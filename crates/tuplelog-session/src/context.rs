@@ -1,6 +1,5 @@
 //! What every part of a session shares: the time, the identity, the requests and the events.
 
-use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
@@ -111,8 +110,6 @@ pub(crate) struct Context {
     pub is_cooperative: bool,
     /// See [`WorkerActivity::is_stoppable`](tuplelog_protocol::cluster::WorkerActivity::is_stoppable).
     pub is_stoppable: bool,
-    /// See [`WorkerActivity::uses_checkpoints`](tuplelog_protocol::cluster::WorkerActivity::uses_checkpoints).
-    pub uses_checkpoints: Cell<bool>,
     pub router: Router,
     pub backpressure: Backpressure,
     pub rollback_detector: RollbackDetector,
@@ -156,7 +153,6 @@ impl Context {
             are_timeouts_expired: false,
             is_cooperative: false,
             is_stoppable: false,
-            uses_checkpoints: Cell::new(false),
             router,
             backpressure: Backpressure::default(),
             rollback_detector: RollbackDetector::default(),

@@ -257,7 +257,6 @@ impl Process {
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
         self.checkpointer.check_part(context, durability)?;
-        context.uses_checkpoints.set(true);
         self.supervision.handle_call_end(context);
         // No checkpoint may precede the report of the frontier (R19). The next one is due after it.
         if self.is_promoting_in_background() {
@@ -310,7 +309,6 @@ impl Process {
         }
         check_first_stream(context, "is_checkpoint_due")?;
         self.begin_operation(context, "`is_checkpoint_due`")?;
-        context.uses_checkpoints.set(true);
         if !self.is_idle() || context.options.mode == OpenMode::ReadOnlyReplay {
             return Ok(false);
         }
@@ -639,7 +637,6 @@ impl Process {
                 Some(data)
             }
         };
-        *context.uses_checkpoints.get_mut() |= restored_checkpoint.is_some();
         let length = restored_checkpoint.as_ref().map_or(0, Bytes::len);
         self.executor.statistics.checkpoint_bytes = length as u64;
         self.report_frontier(context, &log);

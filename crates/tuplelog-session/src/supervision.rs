@@ -127,15 +127,12 @@ impl Supervision {
         let time_in_call = context.now - self.call_started_at.unwrap_or(context.now);
         let location = context.options.location.clone();
         let time_usage = self.sample_time_usage(context.now);
-        let (is_stoppable, uses_checkpoints) =
-            (context.is_stoppable, context.uses_checkpoints.get());
         let activity = WorkerActivity {
             location,
             time_since_call,
             time_in_call,
             is_opening: self.is_in_call() && self.call_started_at.is_none(),
-            is_stoppable,
-            uses_checkpoints,
+            is_stoppable: context.is_stoppable,
             time_usage,
         };
         let request = ServerRequest::RenewLease(holder, self.job, Some(activity));

@@ -90,9 +90,7 @@ fn is_write(message: &ClientMessage) -> bool {
     match request {
         Request::Control(request) => matches!(
             **request,
-            ControlRequest::Spawn { .. }
-                | ControlRequest::CommitParts { .. }
-                | ControlRequest::CommitCheckpoint { .. }
+            ControlRequest::Spawn { .. } | ControlRequest::CommitCheckpoint { .. }
         ),
         request => matches!(
             request,

@@ -49,7 +49,7 @@ fn run_worker() {
     let run_stream = |index: usize| -> tuplelog::Result<()> {
         let mut process = OpenOptions::new().stream(index as u32).open()?;
         let (mut step, mut value) =
-            process.restored_checkpoint().map_or((0, index as i64), |bytes| decode_part(bytes));
+            process.restored_checkpoint().map_or((0, index as i64), decode_part);
         let mut observer = OpenOptions::new()
             .external(true)
             .name(format!("observer-{index}-{}", process.incarnation()))
@@ -175,7 +175,7 @@ impl Fixture {
     fn finish_job(&self) {
         let mut process = self.0.open_process("collector");
         process.put(tuple!["stop"]).unwrap();
-        self.0.expect_exit("job wait test", 0);
+        self.0.expect_exit("job attach test", 0);
         for index in 0..STREAM_COUNT {
             let result = process
                 .take(&template!["result", index as i64, FieldType::Int, FieldType::Int])

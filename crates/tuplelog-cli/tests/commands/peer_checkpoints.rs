@@ -17,8 +17,6 @@ use crate::support::{Background, TestCluster, wait_until};
 
 /// Makes a checkpoint longer than the window of a transfer.
 const REPETITION_COUNT: usize = 400_000;
-/// Names a second process, which the worker then uses instead of its own.
-const CHILD_VARIABLE: &str = "CHILD_PROCESS";
 const DIRECTORY_VARIABLE: &str = "RESTORED_DIRECTORY";
 /// While this file exists, a new worker does not open its process.
 const OPEN_BARRIER_FILE: &str = "barrier";
@@ -36,8 +34,6 @@ fn run_worker() {
     }
     let mut process = tuplelog::open().unwrap();
     let rank = process.rank().unwrap();
-    let child = std::env::var(CHILD_VARIABLE).map(|name| OpenOptions::new().name(name).open());
-    let _parent = child.map(|child| std::mem::replace(&mut process, child.unwrap()));
     let mut sum = process.restored_checkpoint().map_or(0, |bytes| {
         assert!(bytes == bytes[..8].repeat(REPETITION_COUNT));
         i64::from_le_bytes(bytes[..8].try_into().unwrap())
@@ -66,8 +62,6 @@ struct Fixture {
     job: Background,
     cluster: TestCluster,
     restored_directory: TempDir,
-    /// The process that saves the checkpoints of rank 0.
-    process_name: &'static str,
 }
 
 impl Fixture {
@@ -97,11 +91,11 @@ impl Fixture {
             "peer_checkpoints::run_worker",
             "--ignored",
         ]));
-        Self { job, cluster, restored_directory, process_name: "worker-0" }
+        Self { job, cluster, restored_directory }
     }
 
     fn describe_process(&self) -> serde_json::Value {
-        self.cluster.get_json(&format!("process inspect {}", self.process_name))
+        self.cluster.get_json("process inspect worker-0")
     }
 
     fn wait_for_warning(&self, text: &str) {
@@ -349,9 +343,7 @@ fn r29_agents_drop_their_copies_when_free_memory_is_low_and_status_says_so() {
 #[test]
 fn status_names_what_keeps_a_worker_from_sharing_its_checkpoints() {
     let limited = Fixture::start_with_wrapper("", &["prlimit", "--fsize=1000000"]);
-    let script = "mount -t tmpfs none ${TUPLELOG_AGENT_SOCKET%/*/*} && exec \"$@\"";
-    let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"];
-    let contained = Fixture::start_with_wrapper("", &wrapper);
+    let contained = Fixture::start_with_wrapper("", &["env", "-u", "TUPLELOG_AGENT_SOCKET"]);
     for (fixture, warning) in [(limited, "ulimit -f"), (contained, "bind the --data-dir")] {
         assert_eq!(fixture.cluster.add_term(0, 1), 1);
         fixture.wait_for_warning(warning);
@@ -379,27 +371,12 @@ fn holders_that_restart_on_the_same_port_get_the_copy_of_a_blocked_worker_again(
     });
 }
 
-#[test]
-fn second_process_of_a_worker_resumes_from_a_holder() {
-    let fixture = Fixture::start_with_wrapper("", &["env", &format!("{CHILD_VARIABLE}=child")]);
-    let agent = wait_until("the worker is assigned", || {
-        let has_worker = |name: &String| !fixture.cluster.0.list_workers(name).unwrap().is_empty();
-        list_agents().find(has_worker)
-    });
-    let fixture = Fixture { process_name: "child", ..fixture };
-    (1..=2).for_each(|sum| fixture.increment_sum(sum));
-    assert!(fixture.describe_process()["checkpoint_sequence"].is_null());
-
-    fixture.cluster.0.kill_machine(&agent).unwrap();
-
-    assert_eq!(fixture.wait_for_restored_sum(2), 2);
-}
-
 /// The second incarnation saves a checkpoint in its replay, and then blocks its runtime.
 #[tokio::test]
 #[ignore = "this is the worker of another test"]
 async fn run_asynchronous_worker() {
-    let mut process = OpenOptions::new().open_async().await.unwrap();
+    // A sync could outlast the replay.
+    let mut process = OpenOptions::new().sync_output(false).open_async().await.unwrap();
     let first_step = process.restored_checkpoint().map_or(0, |bytes| bytes[0]);
     for step in first_step..40 {
         match (process.incarnation().0, step) {

@@ -13,6 +13,7 @@ use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
+use tuplelog_protocol::parts::CommitKind;
 
 use crate::support::{Background, TestCluster, wait_until};
 
@@ -445,7 +446,11 @@ fn standby_counts_retention_from_a_checkpoint_that_committed_after_its_gather() 
             length: 0,
             digest: Digest::compute(&[]),
         };
-        let request = ControlRequest::CommitCheckpoint { process: opened.process, manifest };
+        let request = ControlRequest::CommitCheckpoint {
+            process: opened.process,
+            manifests: vec![manifest],
+            kind: CommitKind::Current,
+        };
         admin.request_control(request).await.unwrap();
     });
     fixture.write_file("standby-continues", "");

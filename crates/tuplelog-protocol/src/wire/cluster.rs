@@ -173,8 +173,6 @@ pub struct WorkerActivity {
     /// Whether its newest checkpoint is durable, it is in a call or has made none since that
     /// checkpoint, and it has not asked `is_suspend_requested`.
     pub is_stoppable: bool,
-    /// Whether it has restored or saved a checkpoint, or has asked whether one is due.
-    pub uses_checkpoints: bool,
     /// How it has spent about the last minute.
     pub time_usage: TimeUsage,
 }

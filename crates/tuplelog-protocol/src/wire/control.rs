@@ -56,15 +56,8 @@ pub enum ControlRequest {
     ReportSlowRecovery(SlowRecovery),
     /// Waits until a flush may start, or renews its admission. It is not logged.
     AdmitFlush(FlushRequest),
-    /// Commits a checkpoint whose chunks are stored (R3).
-    CommitCheckpoint { process: ProcessId, manifest: CheckpointManifest },
-    /// Like `CommitCheckpoint`, for one that may be older than the current suspension of the job,
-    /// which therefore keeps waiting for the process.
-    CommitDeferredCheckpoint { process: ProcessId, manifest: CheckpointManifest },
-    /// Commits the checkpoint of `suspend`. The exit of the worker is then no failure.
-    CommitFinalCheckpoint { process: ProcessId, manifest: CheckpointManifest },
-    /// Commits a checkpoint of a worker with several streams. `manifests` has the part of each (R35).
-    CommitParts { process: ProcessId, manifests: Vec<CheckpointManifest>, kind: CommitKind },
+    /// Commits a checkpoint whose chunks are stored (R3). `manifests` has the part of each stream (R35).
+    CommitCheckpoint { process: ProcessId, manifests: Vec<CheckpointManifest>, kind: CommitKind },
     /// Records that holders have every part of the checkpoint `id` of a worker (R34).
     CompleteCheckpoint { process: ProcessId, id: CheckpointId },
     /// Restarts the worker of the stream `process` without its complete checkpoint `id`, whose part that

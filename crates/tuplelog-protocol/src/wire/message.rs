@@ -314,10 +314,7 @@ impl ControlRequest {
             | Self::Promote(_)
             | Self::ReportRecovery { .. }
             | Self::AdmitFlush(_)
-            | Self::CommitDeferredCheckpoint { .. }
             | Self::CommitCheckpoint { .. }
-            | Self::CommitFinalCheckpoint { .. }
-            | Self::CommitParts { .. }
             | Self::CompleteCheckpoint { .. }
             | Self::DiscardCheckpoint { .. }
             | Self::PollDirective(_)

@@ -218,8 +218,7 @@ pub struct CopyReport {
     pub quota_bytes: u64,
     /// Its copies, those of its own workers included.
     pub copies: Vec<CopyHeader>,
-    /// The processes of the copies that its own workers have saved. A worker may have opened others
-    /// than the one that is assigned to it.
+    /// The processes of the copies that its own workers have saved.
     pub local_processes: Vec<ProcessId>,
     /// The holders of its processes in the last [`HolderPlan`].
     pub holders: Vec<(ProcessId, Vec<AgentId>)>,

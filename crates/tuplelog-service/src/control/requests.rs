@@ -7,7 +7,7 @@ use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::MapVersion;
 use tuplelog_protocol::job::{AssignmentId, ExitReport, WorkerHistory};
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
-use tuplelog_state::control::{CommitKind, ControlCommand, ControlState};
+use tuplelog_state::control::{ControlCommand, ControlState};
 
 use super::{ControlService, servers, validation};
 use crate::{Leader, Origin};
@@ -82,11 +82,6 @@ impl ControlService {
         request: ControlRequest,
     ) -> Result<ControlCommand, Refusal> {
         use {ControlCommand as Command, ControlRequest as Request};
-        let build_commit = |process, manifest, kind| Command::CommitCheckpoint {
-            process,
-            manifests: vec![manifest],
-            kind,
-        };
         Ok(match request {
             Request::Open(open, guard) => Command::Open(open, guard),
             Request::OpenStream(open) => Command::OpenStream(open),
@@ -100,16 +95,7 @@ impl ControlService {
             Request::ReportRecovery { process, incarnation, progress } => {
                 Command::ReportRecovery { process, incarnation, progress }
             }
-            Request::CommitCheckpoint { process, manifest } => {
-                build_commit(process, manifest, CommitKind::Current)
-            }
-            Request::CommitDeferredCheckpoint { process, manifest } => {
-                build_commit(process, manifest, CommitKind::Deferred)
-            }
-            Request::CommitFinalCheckpoint { process, manifest } => {
-                build_commit(process, manifest, CommitKind::Final)
-            }
-            Request::CommitParts { process, manifests, kind } => {
+            Request::CommitCheckpoint { process, manifests, kind } => {
                 Command::CommitCheckpoint { process, manifests, kind }
             }
             Request::CompleteCheckpoint { process, id } => Command::CompleteCheckpoint(process, id),

@@ -63,12 +63,7 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
                 format!("stored_bytes is {stored_bytes}; it must not exceed the length, {length}")
             })
         }
-        ControlRequest::CommitCheckpoint { manifest, .. }
-        | ControlRequest::CommitFinalCheckpoint { manifest, .. }
-        | ControlRequest::CommitDeferredCheckpoint { manifest, .. } => {
-            validate_checkpoint_length(manifest.length)
-        }
-        ControlRequest::CommitParts { manifests, .. } => {
+        ControlRequest::CommitCheckpoint { manifests, .. } => {
             manifests.iter().try_for_each(|manifest| validate_checkpoint_length(manifest.length))
         }
         ControlRequest::JoinGroup(Join { group, members, .. }) => {

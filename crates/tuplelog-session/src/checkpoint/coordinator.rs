@@ -219,7 +219,8 @@ impl Coordinator {
         }) && let Some(manifests) = self.reports.iter().map(get_manifest).collect()
         {
             self.flush.iter_mut().for_each(|flush| flush.admission.stop_renewing(context));
-            let commit = ControlRequest::CommitParts { process: context.process, manifests, kind };
+            let commit =
+                ControlRequest::CommitCheckpoint { process: context.process, manifests, kind };
             context.send_control(commit, Purpose::Checkpoint(CheckpointRequest::Commit));
         }
     }

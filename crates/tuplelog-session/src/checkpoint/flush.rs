@@ -6,7 +6,6 @@
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::parts::CommitKind;
 
 use crate::checkpoint::SavedCheckpoint;
 use crate::checkpoint::admission::{Admission, FlushGoal};
@@ -38,12 +37,8 @@ impl Flush {
             return upload.send_chunk(context, self.admission.due_at);
         };
         self.admission.stop_renewing(context);
-        let process = context.process;
-        let request = match upload.checkpoint.get_commit_kind(context) {
-            CommitKind::Current => ControlRequest::CommitCheckpoint { process, manifest },
-            CommitKind::Deferred => ControlRequest::CommitDeferredCheckpoint { process, manifest },
-            CommitKind::Final => ControlRequest::CommitFinalCheckpoint { process, manifest },
-        };
+        let (process, kind) = (context.process, upload.checkpoint.get_commit_kind(context));
+        let request = ControlRequest::CommitCheckpoint { process, manifests: vec![manifest], kind };
         context.send_control(request, Purpose::Checkpoint(CheckpointRequest::Commit));
     }
 }

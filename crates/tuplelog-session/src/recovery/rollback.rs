@@ -394,9 +394,6 @@ fn is_write(body: &ClientMessageBody) -> bool {
         ClientMessageBody::Shard(_, Request::Control(request)) => matches!(
             **request,
             ControlRequest::CommitCheckpoint { .. }
-                | ControlRequest::CommitDeferredCheckpoint { .. }
-                | ControlRequest::CommitFinalCheckpoint { .. }
-                | ControlRequest::CommitParts { .. }
                 | ControlRequest::CompleteCheckpoint { .. }
                 | ControlRequest::JoinGroup(_)
                 | ControlRequest::Promote(_)

@@ -25,9 +25,10 @@ fn start_checkpoint(script: &mut Script, data: impl Into<Bytes>) -> CheckpointId
 fn commit_checkpoint(script: &mut Script) -> (CheckpointManifest, Chunks) {
     let chunks = accept_chunks(script);
     let commit = script.take_request();
-    let &ControlRequest::CommitCheckpoint { manifest, .. } = commit.get_control_request() else {
+    let ControlRequest::CommitCheckpoint { manifests, .. } = commit.get_control_request() else {
         panic!("{commit:?}");
     };
+    let manifest = manifests[0];
     assert_eq!(script.take_events(), []);
     script.reply(&commit, Response::Done);
     assert_eq!(script.session.poll_event(), Some(Event::CheckpointCommitted(manifest.mark.id)));

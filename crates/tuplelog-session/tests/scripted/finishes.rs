@@ -19,10 +19,8 @@ fn commit_flush(script: &mut Script) -> u64 {
     accept_chunks(script);
     let commit = script.take_request();
     script.reply(&commit, Response::Done);
-    match *commit.get_control_request() {
-        ControlRequest::CommitCheckpoint { manifest, .. }
-        | ControlRequest::CommitDeferredCheckpoint { manifest, .. }
-        | ControlRequest::CommitFinalCheckpoint { manifest, .. } => manifest.length,
+    match commit.get_control_request() {
+        ControlRequest::CommitCheckpoint { manifests, .. } => manifests[0].length,
         _ => panic!("{commit:?}"),
     }
 }

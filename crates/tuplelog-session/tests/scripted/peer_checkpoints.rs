@@ -9,6 +9,7 @@ use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, JobId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{Request, Response};
+use tuplelog_protocol::parts::CommitKind;
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, TransferCost};
 use tuplelog_protocol::tuple;
 use tuplelog_session::{
@@ -252,7 +253,10 @@ fn checkpoint_that_no_holder_takes_is_flushed() {
     script.advance_time(Duration::from_secs(9));
     script.assert_no_request();
     script.advance_time(Duration::from_secs(1));
-    assert!(matches!(commit_flush(&mut script), ControlRequest::CommitDeferredCheckpoint { .. }));
+    assert!(matches!(
+        commit_flush(&mut script),
+        ControlRequest::CommitCheckpoint { kind: CommitKind::Deferred, .. }
+    ));
 }
 
 #[test]
@@ -299,10 +303,16 @@ fn suspension_flushes_the_held_checkpoint_but_awaits_a_newer_one() {
     let renewal = script.lease_renewals.pop().unwrap();
     script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: Some(1) }));
 
-    assert!(matches!(commit_flush(&mut script), ControlRequest::CommitDeferredCheckpoint { .. }));
+    assert!(matches!(
+        commit_flush(&mut script),
+        ControlRequest::CommitCheckpoint { kind: CommitKind::Deferred, .. }
+    ));
     assert!(script.is_checkpoint_due());
     start_checkpoint(&mut script);
-    assert!(matches!(commit_flush(&mut script), ControlRequest::CommitCheckpoint { .. }));
+    assert!(matches!(
+        commit_flush(&mut script),
+        ControlRequest::CommitCheckpoint { kind: CommitKind::Current, .. }
+    ));
 }
 
 /// Saves a checkpoint, and returns its id and a reference to its buffer.
@@ -486,10 +496,12 @@ fn checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed() {
     assert!(matches!(script.session.poll_agent_request(), Some(AgentRequest::Restore(_))));
     script.session.handle_agent_event(script.now, AgentEvent::Restored(Some(copy)));
 
-    let ControlRequest::CommitDeferredCheckpoint { manifest, .. } = commit_flush(&mut script)
+    let ControlRequest::CommitCheckpoint { manifests, kind: CommitKind::Deferred, .. } =
+        commit_flush(&mut script)
     else {
         panic!("no checkpoint is flushed");
     };
+    let manifest = manifests[0];
     assert_eq!((manifest.mark.id, manifest.digest), (label.id, digest));
 }
 

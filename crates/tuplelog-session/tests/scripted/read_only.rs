@@ -18,10 +18,11 @@ fn commit_checkpoints() -> [(Opened, Chunks); 2] {
         let chunks = accept_chunks(&mut script);
         let commit = script.take_request();
         script.reply(&commit, Response::Done);
-        let &ControlRequest::CommitCheckpoint { manifest, .. } = commit.get_control_request()
+        let ControlRequest::CommitCheckpoint { manifests, .. } = commit.get_control_request()
         else {
             panic!("{commit:?}")
         };
+        let manifest = manifests[0];
         (Opened { checkpoint: Some(manifest), ..create_opened(1) }, chunks)
     })
 }

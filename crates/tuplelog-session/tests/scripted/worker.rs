@@ -108,7 +108,7 @@ impl Worker {
                     result = self.admission_refusal.clone().map_or(result, Err);
                 }
                 Some(ControlRequest::CompleteCheckpoint { id, .. }) => self.completions.push(id),
-                Some(ControlRequest::CommitParts { manifests, kind, .. }) => {
+                Some(ControlRequest::CommitCheckpoint { manifests, kind, .. }) => {
                     self.progress.durable_counter = manifests[0].mark.id.counter;
                     self.commits.push((manifests, kind));
                 }

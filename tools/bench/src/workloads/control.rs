@@ -22,6 +22,7 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse, OpenStream};
 use tuplelog_protocol::ids::{AgentId, CheckpointId, Digest, JobId, Sequence};
 use tuplelog_protocol::job::{AgentDescriptor, Assignment, Launch, ProcessGroup};
 use tuplelog_protocol::message::ServerRequest;
+use tuplelog_protocol::parts::CommitKind;
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer};
 
 use crate::driver::Bench;
@@ -253,7 +254,13 @@ async fn run_process(
                 digest: Digest::compute(&[]),
             };
             let started_at = Instant::now();
-            client.request_control(ControlRequest::CommitCheckpoint { process, manifest }).await?;
+            client
+                .request_control(ControlRequest::CommitCheckpoint {
+                    process,
+                    manifests: vec![manifest],
+                    kind: CommitKind::Current,
+                })
+                .await?;
             let sample = Sample {
                 intended_at: started_at,
                 started_at,

@@ -17,6 +17,7 @@ use tuplelog_protocol::ids::*;
 use tuplelog_protocol::inspect::{Inspection, ProcessFilter, ProcessState, Report};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, JobSpec, Launch, ProcessGroup};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
+use tuplelog_protocol::parts::CommitKind;
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_protocol::tuple::{ANY, Tuple};
 use tuplelog_protocol::{template, tuple};
@@ -250,8 +251,11 @@ impl TestStore {
             let call = Call { header: run.build_header(sequence), operation };
             self.send_request(TUPLE_SHARD, Request::Call(call));
         }
-        let commit =
-            ControlRequest::CommitCheckpoint { process: run.get_process(), manifest: MANIFEST };
+        let commit = ControlRequest::CommitCheckpoint {
+            process: run.get_process(),
+            manifests: vec![MANIFEST],
+            kind: CommitKind::Current,
+        };
         self.run_request(ShardId::CONTROL, commit.into());
         let response = self.query_control(ControlRequest::GetFeed { after: FeedVersion(0) });
         let ControlResponse::Feed(update) = response else { panic!("{response:?}") };

@@ -47,7 +47,7 @@ struct AgentEntry {
     reported_at: Uptime,
     quota_bytes: u64,
     copied_processes: Vec<ProcessId>,
-    /// The processes that are assigned to this agent, or that its workers have opened.
+    /// The workers that are assigned to this agent.
     plans: BTreeMap<ProcessId, Plan>,
     /// Why checkpoints of this machine lack peer copies, and since when some have.
     problem: Option<(String, Uptime)>,
@@ -102,10 +102,7 @@ impl Holders {
         }
         let mut current_holders: BTreeMap<_, _> = report.holders.iter().cloned().collect();
         let failed_holders = BTreeSet::from_iter(report.failed_holders.iter().copied());
-        let is_unassigned =
-            |id: &ProcessId| state.get_process(*id).is_some_and(|row| row.agent().is_none());
-        let opened_processes = report.local_processes.iter().copied().filter(is_unassigned);
-        for process in BTreeSet::from_iter(agent.processes().chain(opened_processes)) {
+        for process in agent.processes() {
             let current = current_holders.remove(&process).unwrap_or_default();
             let mut excluded_holders = failed_holders.clone();
             excluded_holders.extend(self.find_fallback_holder(state, process, id));
@@ -211,11 +208,15 @@ impl Holders {
         is_suspected: impl Fn(AgentId) -> bool,
         now: Uptime,
     ) -> Result<Vec<CopyLocation>, Refusal> {
+        let worker = state.get_process(process).map(|row| row.get_stream().worker);
         let locate = |agent: AgentId| {
             let entry = self.agents.get(&agent)?;
             let reported_id = self.copies.get(&(process, agent)).map(|header| header.label.id);
             let is_listed = match reported_id {
-                Some(_) => !(is_suspected(agent) && entry.plans.contains_key(&process)),
+                Some(_) => {
+                    !(is_suspected(agent)
+                        && worker.is_some_and(|worker| entry.plans.contains_key(&worker)))
+                }
                 None => !is_suspected(agent) && !self.faulty_agents.contains(&agent),
             };
             (is_listed && !state.agents().get(&agent)?.is_lost)
@@ -269,11 +270,7 @@ impl Holders {
     /// Sets `held_checkpoint` in each of `processes`.
     pub fn add_held_checkpoints(&self, processes: &mut [ProcessSummary]) {
         for process in processes {
-            // An external process is assigned to no agent.
-            let mut agents = self.iterate_copies(process.id).map(|(agent, _)| agent);
-            let is_owner = |agent: &AgentId| self.agents[agent].plans.contains_key(&process.id);
-            let owner = process.agent.or_else(|| agents.find(is_owner));
-            process.held_checkpoint = self.find_held_copy(process.id, owner);
+            process.held_checkpoint = self.find_held_copy(process.id, process.agent);
         }
     }
 

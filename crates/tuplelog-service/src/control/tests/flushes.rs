@@ -4,6 +4,7 @@ use tuplelog_protocol::control::{JobChange, RecoveryProgress};
 use tuplelog_protocol::ids::{CallHash, CheckpointId, Digest, Sequence};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::limits::CHUNK_BYTES;
+use tuplelog_protocol::parts::CommitKind;
 
 use super::leases::start_job;
 use super::*;
@@ -35,7 +36,13 @@ fn commit_checkpoint(harness: &mut Harness, request: FlushRequest, counter: u64)
     let mark = CheckpointMark { id: CheckpointId { incarnation, counter }, sequence: Sequence(1) };
     let (call_hash, digest) = (CallHash::default(), Digest([0; 16]));
     let manifest = CheckpointManifest { mark, call_hash, length, digest };
-    harness.call(ControlRequest::CommitCheckpoint { process, manifest }).unwrap();
+    harness
+        .call(ControlRequest::CommitCheckpoint {
+            process,
+            manifests: vec![manifest],
+            kind: CommitKind::Current,
+        })
+        .unwrap();
 }
 
 #[test]

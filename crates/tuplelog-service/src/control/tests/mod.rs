@@ -157,7 +157,6 @@ fn build_activity(seconds: u64) -> WorkerActivity {
         time_in_call: Duration::ZERO,
         is_opening: false,
         is_stoppable: false,
-        uses_checkpoints: true,
         time_usage: Default::default(),
     }
 }

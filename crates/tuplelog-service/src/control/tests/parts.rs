@@ -95,7 +95,7 @@ impl Harness {
             digest: Digest::compute(&[]),
         };
         let (manifests, kind) = (vec![manifest; STREAM_COUNT as usize], CommitKind::Deferred);
-        self.call(ControlRequest::CommitParts { process, manifests, kind }).unwrap();
+        self.call(ControlRequest::CommitCheckpoint { process, manifests, kind }).unwrap();
     }
 
     fn complete_checkpoint(&mut self, process: ProcessId, id: CheckpointId) {

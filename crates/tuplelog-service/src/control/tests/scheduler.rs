@@ -322,7 +322,6 @@ fn failing_process_without_a_free_slot_fails_its_job_once_the_others_are_blocked
             time_in_call,
             is_opening: false,
             is_stoppable: false,
-            uses_checkpoints: true,
             time_usage,
         });
         let renewals = vec![(LeaseHolder::Process(opened.process, opened.incarnation), activity)];
@@ -468,7 +467,6 @@ fn progress_timeout_fails_a_worker_that_reports_its_hang_although_its_agent_is_d
         time_in_call: Duration::ZERO,
         is_opening: false,
         is_stoppable: false,
-        uses_checkpoints: true,
         time_usage: Default::default(),
     };
     let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{CallHash, Sequence};
+use tuplelog_protocol::parts::CommitKind;
 use tuplelog_scenarios::{Client, Cluster, Message};
 use tuplelog_session::{Call, Durability, Error, Event};
 
@@ -14,7 +15,10 @@ fn count_determinants(cluster: &mut Cluster) -> u64 {
 }
 
 fn is_deferred_commit(message: &Message) -> bool {
-    matches!(message.as_control_request(), Some(ControlRequest::CommitDeferredCheckpoint { .. }))
+    matches!(
+        message.as_control_request(),
+        Some(ControlRequest::CommitCheckpoint { kind: CommitKind::Deferred, .. })
+    )
 }
 
 /// Runs four steps, with a durable checkpoint after the first and peer checkpoints after the next two.

@@ -7,6 +7,7 @@ use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, SpaceId};
 use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::message::Request;
+use tuplelog_protocol::parts::CommitKind;
 use tuplelog_protocol::space::SpaceLimits;
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::FieldType;
@@ -119,7 +120,10 @@ pub fn is_chunk_store(message: &Message) -> bool {
 }
 
 pub fn is_checkpoint_commit(message: &Message) -> bool {
-    matches!(message.as_control_request(), Some(ControlRequest::CommitCheckpoint { .. }))
+    matches!(
+        message.as_control_request(),
+        Some(ControlRequest::CommitCheckpoint { kind: CommitKind::Current, .. })
+    )
 }
 
 pub fn is_recovery_report(message: &Message) -> bool {

@@ -1,0 +1,132 @@
+//! When the newest checkpoint needs a flush, how soon, and what waits for it.
+
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::flush::MAX_FLUSH_DEADLINE;
+
+use crate::checkpoint::Checkpointer;
+use crate::checkpoint::admission::is_flush_refused;
+use crate::context::Context;
+use crate::error::Error;
+
+/// A call that takes this long while a flush is refused counts as waiting for that flush.
+const BLOCKED_CALL_DURATION: Duration = Duration::from_secs(20);
+
+impl Checkpointer {
+    /// Starts to flush the newest checkpoint, which the job keeps after the `finish` (R31).
+    pub fn start_finish(&mut self) {
+        self.is_finishing = true;
+    }
+
+    /// Returns whether that flush has ended, or does not fit on the disks.
+    pub fn poll_finish(&self, context: &mut Context) -> bool {
+        if !self.is_finishing || !self.has_unflushed() {
+            return true;
+        }
+        let (is_ended, is_refused) = match &self.parts {
+            Some(parts) => (!self.can_flush(), parts.is_flush_refused()),
+            None => (false, is_flush_refused(context)),
+        };
+        if is_refused {
+            context.warning = Some(format!(
+                "process {:?} finishes without storing its last checkpoint, because the servers are \
+                 out of disk",
+                context.options.name
+            ));
+        }
+        is_ended || is_refused
+    }
+
+    /// Returns whether this process has the data of a checkpoint that may yet become durable.
+    pub fn can_flush(&self) -> bool {
+        let last_counter = self.parts.as_ref().and_then(|parts| parts.get_last_counter());
+        self.has_unflushed() && last_counter.is_none_or(|counter| counter > self.committed_counter)
+    }
+
+    pub(super) fn is_flush_requested(&self) -> bool {
+        self.parts.as_ref().map_or(!self.flusher.is_idle(), |parts| parts.is_flush_requested())
+    }
+
+    /// Returns whether the program waits for the flush, or for room that the flush would free.
+    pub(super) fn is_blocked(&self, context: &Context) -> bool {
+        let duration = self.schedule.get_wait_duration(context.now).unwrap_or_default();
+        self.is_awaited()
+            || (duration >= BLOCKED_CALL_DURATION
+                && (self.schedule.is_trim_due()
+                    || context.router.get_pressure(context.now) >= Pressure::Full))
+    }
+
+    pub(super) fn is_flush_awaited(&self) -> bool {
+        self.is_awaited() || self.is_finishing || self.schedule.is_trim_due()
+    }
+
+    /// Returns the time in which the newest checkpoint should be durable, if its flush is due.
+    pub(super) fn get_flush_deadline(&self, context: &Context) -> Option<Duration> {
+        let (now, schedule) = (context.now, &self.schedule);
+        let (usage, pressure) = (self.get_unflushed()?.usage, context.router.get_pressure(now));
+        let frees_space = schedule.is_flush_due_for_space(now, usage, pressure);
+        if self.is_awaiting_sync() {
+            None
+        } else if self.is_flush_awaited() || (frees_space && pressure >= Pressure::Full) {
+            Some(Duration::ZERO)
+        } else if self.requested_counter > self.committed_counter
+            || self.get_holder_timeout().is_some_and(|timeout_at| timeout_at <= now)
+        {
+            Some(schedule.get_remaining_budget(now))
+        } else if frees_space {
+            Some(schedule.get_replay_limit())
+        } else {
+            (schedule.get_idle_flush_time(usage) <= now).then_some(MAX_FLUSH_DEADLINE)
+        }
+    }
+
+    /// Returns whether something waits for a checkpoint in `unsynced`, which an older flush would delay.
+    pub(super) fn is_awaiting_sync(&self) -> bool {
+        let oldest = self.unsynced.front().map(|(_, checkpoint)| checkpoint.label.id.counter);
+        oldest.is_some_and(|counter| self.is_finishing || counter <= self.urgent_counter)
+    }
+
+    /// Returns when the process stops waiting for a holder, and flushes instead.
+    pub(super) fn get_holder_timeout(&self) -> Option<Instant> {
+        Some(self.sharing.as_ref()?.unreplicated_since()? + self.schedule.get_holder_timeout())
+    }
+
+    pub(super) fn poll_sharing_timeout(&self) -> Option<Instant> {
+        let sharing = self.sharing.as_ref()?;
+        let unflushed = (self.get_unflushed())
+            .filter(|_| !self.is_flush_requested() && self.is_live() && !self.is_awaiting_sync());
+        let flush_time = unflushed.map(|newest| {
+            let idle_time = self.schedule.get_idle_flush_time(newest.usage);
+            self.get_holder_timeout().map_or(idle_time, |timeout_at| timeout_at.min(idle_time))
+        });
+        flush_time.into_iter().chain(sharing.poll_timeout()).min()
+    }
+
+    /// Returns whether the process may log more determinants. At the retention limit it must wait
+    /// for a flush (R18); without a checkpoint to flush, waiting would never end. A program that was
+    /// told to save none may then use the whole limit from that answer on.
+    pub fn has_retention_capacity(&mut self, context: &mut Context) -> Result<bool, Error> {
+        let retained_bytes = self.schedule.get_retained_bytes();
+        let limit_bytes = self.schedule.get_retention_limit_bytes();
+        if retained_bytes > limit_bytes && !self.can_flush() && self.restored.is_none() {
+            if self.replayed.is_none() {
+                if self.schedule.measure_bytes_since_declined() <= limit_bytes {
+                    return Ok(true);
+                }
+                let process = context.get_name();
+                return Err(Error::RetentionLimit { process, retained_bytes, limit_bytes });
+            }
+            self.adopt_replayed(context);
+            self.urgent_counter = self.last_counter;
+        }
+        if let Some(parts) = self.parts.as_mut().filter(|_| retained_bytes > limit_bytes) {
+            parts.warn_of_awaited_stream(context);
+        }
+        // A blocked take admits overdue puts, which would use up the space of the flush.
+        let must_yield = (self.parts.as_ref())
+            .map_or(self.flusher.needs_disk_space(), |parts| parts.is_uploading())
+            && context.router.get_pressure(context.now) == Pressure::Exhausted;
+        Ok(retained_bytes <= limit_bytes && !must_yield)
+    }
+}
