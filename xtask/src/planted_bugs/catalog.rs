@@ -1,12 +1,14 @@
 //! The bugs, each as substitutions in the production source.
 
-use self::SeedClass::{Features, Protocol};
+use self::SeedClass::{Features, Protocol, Streams};
 
 /// The first seeds of the classes of the simulator.
 #[derive(Clone, Copy)]
+#[repr(u64)]
 pub enum SeedClass {
     Protocol = 0,
     Features = 1_000_000_000,
+    Streams = 4_000_000_000,
 }
 
 /// A deliberate bug that breaks a promise.
@@ -26,6 +28,8 @@ pub struct Substitution {
 
 const SESSION: &str = "crates/tuplelog-state/src/session.rs";
 const DETERMINANTS: &str = "crates/tuplelog-state/src/tuple/determinants.rs";
+const PROCESS: &str = "crates/tuplelog-session/src/process.rs";
+const COMMITS: &str = "crates/tuplelog-state/src/control/checkpoints.rs";
 const CHECKPOINT: &str = "crates/tuplelog-session/src/checkpoint/mod.rs";
 
 pub const PLANTED_BUGS: &[PlantedBug] = &[
@@ -134,12 +138,13 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "trim-before-commit",
         class: Protocol,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-state/src/control/recoveries.rs",
-            original: "let mark = manifest.mark;",
-            replacement: "let mark = manifest.mark;
-                if self.get_unfinished(id)?.checkpoint.is_none_or(|old| old.mark.id < mark.id) {
+            path: COMMITS,
+            original: "let is_new = parts",
+            replacement: "let mark = manifests[0].mark;
+                if true && self.tables.logs[&id].checkpoint.is_none_or(|old| old.mark.id < mark.id) {
                     self.tables.feed.publish_checkpoint(id, mark);
-                }",
+                }
+                let is_new = parts",
         }],
     },
     // A snapshot has the determinants of a process, but not its row.
@@ -198,8 +203,8 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-service/src/control/leases.rs",
-            original: "|(id, _)| needs_successor(state, *id)",
-            replacement: "|(id, _)| false && needs_successor(state, *id)",
+            original: "|(lost, _)| needs_successor(",
+            replacement: "|(lost, _)| false && needs_successor(",
         }],
     },
     // A worker whose call has lost its link moves after a quarter of the lease.
@@ -227,9 +232,9 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "finish-by-old-incarnation",
         class: Protocol,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-state/src/control/processes.rs",
-            original: "if incarnation != current || current == Incarnation(0) {",
-            replacement: "if current == Incarnation(0) {",
+            path: "crates/tuplelog-state/src/control/finishes.rs",
+            original: "self.check_opener(id, incarnation)?",
+            replacement: "self.check_opener(id, if true { self.tables.logs[&id].incarnation } else { incarnation })?",
         }],
     },
     // After a reboot, a majority suffices as if the disk could vouch for itself.
@@ -291,12 +296,12 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     },
     // A process of a resumed job makes new calls before the others have checked their logs (R26).
     PlantedBug {
-        name: "no-hold-after-resume",
+        name: "no-barrier-after-resume",
         class: Features,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-state/src/control/processes.rs",
-            original: "is_held: self.is_held(id)",
-            replacement: "is_held: false && self.is_held(id)",
+            path: "crates/tuplelog-state/src/control/opens.rs",
+            original: "is_barrier_closed: self.",
+            replacement: "is_barrier_closed: false && self.",
         }],
     },
     // A process whose replay ends at the retention limit has no checkpoint to flush, and fails.
@@ -345,6 +350,148 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             path: "crates/tuplelog-session/src/execution/live.rs",
             original: "self.discard_earlier_chunks(context, &tuples, &reached_shards);",
             replacement: "",
+        }],
+    },
+    // A stream makes new calls before the others of its worker have checked their logs (R26).
+    PlantedBug {
+        name: "no-barrier-among-streams",
+        class: Streams,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-state/src/control/barrier.rs",
+            original: "if streams.len() > 1 {",
+            replacement: "if false && streams.len() > 1 {",
+        }],
+    },
+    // A stream counts as verified before it has reached its frontier (R26).
+    PlantedBug {
+        name: "verify-before-frontier",
+        class: Streams,
+        substitutions: &[Substitution {
+            path: PROCESS,
+            original: "if context.is_barrier_closed\n            && self.has_reported_live",
+            replacement: "if context.is_barrier_closed && (true || self.has_reported_live)",
+        }],
+    },
+    // A stream with an empty log counts as verified before it has accepted its checkpoint (R26).
+    PlantedBug {
+        name: "verify-before-restore",
+        class: Streams,
+        substitutions: &[Substitution {
+            path: PROCESS,
+            original: "&& self.is_restore_complete",
+            replacement: "&& (true || self.is_restore_complete)",
+        }],
+    },
+    // A complete frontier call waits for the barrier, although the replay of another stream needs its result.
+    PlantedBug {
+        name: "await-barrier-in-complete-call",
+        class: Streams,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-session/src/recovery/replay.rs",
+            original: "|| context.is_barrier_closed {",
+            replacement: "|| false && context.is_barrier_closed {",
+        }],
+    },
+    // A `finish` waits for the barrier, although a logged call of another stream depends on it.
+    PlantedBug {
+        name: "await-barrier-in-finish",
+        class: Streams,
+        substitutions: &[Substitution {
+            path: PROCESS,
+            original: "(!context.is_barrier_closed || context.has_other_streams())",
+            replacement: "(!context.is_barrier_closed || false && context.has_other_streams())",
+        }],
+    },
+    // A stream whose part is unavailable restores an older one by itself (R34).
+    PlantedBug {
+        name: "restore-older-part",
+        class: Streams,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-session/src/recovery/restore.rs",
+            original: "if let Some(id) = self.required_id {",
+            replacement: "if false && let Some(id) = self.required_id {",
+        }],
+    },
+    // A commit stores only the part of stream 0.
+    PlantedBug {
+        name: "commit-first-part",
+        class: Streams,
+        substitutions: &[Substitution {
+            path: COMMITS,
+            original: "parts.for_each(",
+            replacement: "parts.take(if true { 1 } else { usize::MAX }).for_each(",
+        }],
+    },
+    // A worker that fails after the `finish` of its streams counts as finished (R10).
+    PlantedBug {
+        name: "finish-by-any-exit",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-state/src/control/exits.rs",
+            original: "_ => ExitOutcome::Failure,",
+            replacement: "(_, AssignmentState::Finishing) if true => ExitOutcome::Success,
+                _ => ExitOutcome::Failure,",
+        }],
+    },
+    // A checkpoint counts before the earlier output of its program is synced (R32).
+    PlantedBug {
+        name: "checkpoint-before-output-sync",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: CHECKPOINT,
+            original: "context.is_output_synced(*sync))",
+            replacement: "true || context.is_output_synced(*sync))",
+        }],
+    },
+    // A `finish` does so (R32).
+    PlantedBug {
+        name: "finish-before-output-sync",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: PROCESS,
+            original: "&& context.is_output_synced(sync)",
+            replacement: "&& (true || context.is_output_synced(sync))",
+        }],
+    },
+    // Only the executable of a program is pinned.
+    PlantedBug {
+        name: "ignore-changed-library",
+        class: Features,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-state/src/control/programs.rs",
+            original: "pinned_digest.is_some_and(",
+            replacement: "false && pinned_digest.is_some_and(",
+        }],
+    },
+    // The control log omits the removal of a row.
+    PlantedBug {
+        name: "log-no-removed-row",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-state/src/control/table/map.rs",
+            original: "(_, None) => writer",
+            replacement: "(_, None) if true => {}
+                (_, None) => writer",
+        }],
+    },
+    // The control log omits a changed row.
+    PlantedBug {
+        name: "log-no-changed-row",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-state/src/control/table/map.rs",
+            original: "if Arc::ptr_eq(old, new) =>",
+            replacement: "if true || Arc::ptr_eq(old, new) =>",
+        }],
+    },
+    // The control leader runs a command on the applied state, without the changes that it has proposed since.
+    PlantedBug {
+        name: "forget-proposed-changes",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-service/src/control/proposals.rs",
+            original: "if proposals.outputs.is_empty() {",
+            replacement: "if true || proposals.outputs.is_empty() {",
         }],
     },
 ];
