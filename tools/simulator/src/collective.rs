@@ -78,6 +78,7 @@ impl TupleSpace for RecordedSpace<'_> {
 /// another operation until its log has the abort of that attempt, as if its program were then corrected.
 pub(crate) fn evaluate_collective(
     collective: &Collective,
+    stream_index: usize,
     has_mismatch: bool,
     outputs: &[CallOutput],
 ) -> Progress {
@@ -92,7 +93,7 @@ pub(crate) fn evaluate_collective(
     let collective = &Collective { operation, ..collective.clone() };
     let mut space = RecordedSpace { outputs: outputs.iter(), next_call: None, has_aborted: false };
     let poll =
-        pin!(run_collective(&mut space, collective)).poll(&mut Context::from_waker(Waker::noop()));
+        pin!(run_collective(&mut space, collective, stream_index)).poll(&mut Context::from_waker(Waker::noop()));
     match poll {
         Poll::Pending => Progress::NextCall(space.next_call.expect("only a call is awaited")),
         Poll::Ready(Err(_)) if must_abort && space.has_aborted => Progress::Aborted,
@@ -106,10 +107,13 @@ pub(crate) fn evaluate_collective(
 async fn run_collective(
     space: &mut RecordedSpace<'_>,
     collective: &Collective,
+    stream_index: usize,
 ) -> Result<Vec<Value>> {
     let Collective { rank, size, operation, root, operand, element_count, .. } = *collective;
     let names = Vec::from_iter((0..size as usize).map(format_process_name));
-    let group = BoundGroup::new(&collective.group, &names, &names[rank as usize], 0)?;
+    // The streams of every index use the same name for their own group.
+    let name = format!("first-{size}");
+    let group = BoundGroup::new(&name, &names, &names[rank as usize], stream_index as u32)?;
     let member = Member { space, group, version: Version::V4 };
     let create_array = |offset: u32| {
         let elements = vec![operand + i64::from(offset); element_count as usize];

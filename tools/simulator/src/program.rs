@@ -160,6 +160,7 @@ impl Program {
             Step::Collective { collective, has_mismatch } => {
                 match evaluate_collective(
                     &self.bind_operand(&collective),
+script.stream_index,
                     has_mismatch,
                     &self.collective_outputs,
                 ) {
@@ -227,6 +228,7 @@ impl Program {
         self.collective_outputs.push(output.clone());
         let progress = evaluate_collective(
             &self.bind_operand(collective),
+script.stream_index,
             *has_mismatch,
             &self.collective_outputs,
         );

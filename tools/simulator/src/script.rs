@@ -353,11 +353,12 @@ impl Generator {
             return;
         };
         let (operation, root) = (choose(random, Operation::ALL), random.u32(..size));
+        let stream_index = random.usize(..self.stream_count);
         for rank in 0..size {
-            let group = format!("first-{size}");
+            let group = format!("first-{size}-of-stream-{stream_index}");
             let collective =
                 Collective { group, rank, size, operation, root, operand: 0, element_count };
-            self.add(rank as usize, Step::Collective { collective, has_mismatch });
+            self.add(stream_index * job_size + rank as usize, Step::Collective { collective, has_mismatch });
         }
     }
 
