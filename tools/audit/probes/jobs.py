@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import numpy
-import tuplelog
 
+import tuplelog
 from audit.cluster import kill_processes, pause_processes
 from audit.probes.space import Space, expect_error, fork_client
 

@@ -14,6 +14,7 @@ use super::{Action, StopSignal, WorkerExit};
 
 /// The desired state of one process.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every target is `Assigned`")]
 pub(super) enum Target {
     /// No list has arrived since the agent started.
     Unknown,

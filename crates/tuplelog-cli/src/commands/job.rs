@@ -67,7 +67,7 @@ pub enum Arguments {
         #[command(flatten)]
         reference: JobReference,
         #[command(flatten)]
-        update: JobUpdate,
+        update: Box<JobUpdate>,
     },
     /// Copy a job whose workers have stopped with `suspend` to a new space, as a suspended job
     Branch {
