@@ -51,8 +51,9 @@ class FaultyCluster:
         subprocess.run(["sync", "--file-system", self.disk], check=True)
         return self.disk / name
 
-    def get_incarnations(self) -> dict[str, int]:
-        return {row["name"]: row["incarnation"] for row in self.run_command("process", "list")}
+    def get_incarnations(self, space: str) -> dict[str, int]:
+        rows = self.run_command("process", "list", "--space", space)
+        return {row["name"]: row["incarnation"] for row in rows}
 
     def start(self) -> None:
         subprocess.run(["mount", "-o", "loop", self._image, self.disk], check=True)

@@ -58,7 +58,7 @@ def test_output_after_a_rack_loss_and_a_power_loss_equals_that_of_an_undisturbed
     )
     cluster.kill_rack_of("worker-1")
     wait_for_further_files()
-    assert cluster.get_incarnations() == {"worker-0": 1, "worker-1": 2}, run_command(
+    assert cluster.get_incarnations("actual") == {"worker-0": 1, "worker-1": 2}, run_command(
         "job", "events", "actual"
     )
     cluster.cycle_power()

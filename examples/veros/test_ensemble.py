@@ -50,7 +50,7 @@ def test_output_after_a_rack_loss_a_suspension_and_a_power_loss_equals_that_of_a
     )
     cluster.kill_rack_of("worker-1")
     cluster.wait_until((actual_directory / f"member-1.{CYCLE_COUNT // 2:04}.nc").exists)
-    assert cluster.get_incarnations() == {"worker-0": 1, "worker-1": 2, "worker-2": 1}
+    assert cluster.get_incarnations("veros") == {"worker-0": 1, "worker-1": 2, "worker-2": 1}
     assert list_restored_starts(cluster) == ["worker-1"]
     job = run_command("job", "suspend", "veros")
     assert (job["state"], job["finished_count"]) == ("suspended", 0)
@@ -59,7 +59,7 @@ def test_output_after_a_rack_loss_a_suspension_and_a_power_loss_equals_that_of_a
     cluster.cycle_power()
     assert run_command("job", "attach", "veros")["state"] == "finished"
 
-    assert cluster.get_incarnations() == {"worker-0": 3, "worker-1": 4, "worker-2": 3}
+    assert cluster.get_incarnations("veros") == {"worker-0": 3, "worker-1": 4, "worker-2": 3}
     assert plain_run.wait() == 0
     names = sorted(path.name for path in expected_directory.iterdir())
     assert len(names) == MEMBER_COUNT * CYCLE_COUNT
