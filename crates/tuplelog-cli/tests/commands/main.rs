@@ -17,6 +17,7 @@ mod draining;
 mod events;
 mod exits;
 mod fencing;
+mod finished_jobs;
 mod flushes;
 mod health;
 mod hung_disk;

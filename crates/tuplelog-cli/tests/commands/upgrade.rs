@@ -260,6 +260,14 @@ fn read_results(cluster: &TestCluster, space: &str, count: u32) -> Vec<i64> {
 #[test]
 fn every_job_of_format_7_runs_to_the_results_of_its_release() {
     let cluster = start_model("format-7/servers.tar.gz", "run_format_7_model");
+    // The workers then write below this cluster, as after a move of its directory.
+    for job in cluster.get_json("job list").as_array().unwrap() {
+        if let Some((_, suffix)) =
+            job["output_directory"].as_str().and_then(|path| path.split_once("/cluster/"))
+        {
+            std::fs::create_dir_all(cluster.0.directory().join(suffix)).unwrap();
+        }
+    }
     let expected = read_results(&cluster, "reference", format_7_model::RANK_COUNT);
     let side = cluster.get_json("process inspect side-1");
     assert_eq!((&side["job"], &side["checkpoint_bytes"]), (&Value::Null, &4.into()));

@@ -81,3 +81,26 @@ fn every_cursor_reaches_same_state_after_deletion_and_compaction() {
         assert!(reader == expected);
     }
 }
+
+#[test]
+fn lagging_reader_gets_each_retained_finish_in_one_page_with_its_checkpoint() {
+    let (mut feed, mark) = (Feed::default(), build_manifest(1, 1, 1).mark);
+    let ids = (1..=4 * RECENT_END_COUNT as u64).map(ProcessId);
+    for id in ids.clone() {
+        feed.publish_checkpoint(id, mark);
+        feed.publish_retained_finish(id);
+    }
+    ids.clone().filter(|id| id.0 % 2 == 0).for_each(|id| feed.publish_finish(id));
+
+    let (mut cursor, mut retained, mut freed) = (FeedVersion(0), BTreeSet::new(), BTreeSet::new());
+    while cursor < feed.version() {
+        let update = feed.read_page(cursor);
+        let checkpoints = BTreeSet::from_iter(update.checkpoints.iter().map(|&(id, _)| id));
+        for id in update.finished.into_iter().flatten().map(ProcessId) {
+            if checkpoints.contains(&id) { &mut retained } else { &mut freed }.insert(id);
+        }
+        cursor = update.to;
+    }
+
+    assert_eq!((retained, freed), ids.partition(|id| id.0 % 2 == 1));
+}

@@ -1,0 +1,66 @@
+//! What a finished job keeps, and what deletes it.
+
+use serde_json::Value;
+use tuplelog::OpenOptions;
+
+use crate::support::{TestCluster, wait_until};
+
+/// Runs a job whose workers end with the checkpoints -5 and -7, and with a log after those.
+fn run_job(cluster: &TestCluster) {
+    let job = cluster.spawn_job("--count 2");
+    for (rank, term) in [(0, -5), (1, -7)] {
+        cluster.add_term(rank, term);
+    }
+    cluster.finish_workers(2);
+    job.expect_exit(0);
+}
+
+fn wait_for_stored_bytes(cluster: &TestCluster, checkpoint_bytes: u64) {
+    wait_until("the shards have freed the rest", || {
+        let status = cluster.get_json("status");
+        let counters = ["checkpoint_bytes", "pinned_bytes", "session_count"];
+        (counters.map(|name| status[name].as_u64().unwrap()) == [checkpoint_bytes, 0, 0])
+            .then_some(())
+    });
+}
+
+#[test]
+fn last_checkpoint_of_a_finished_worker_is_readable_until_its_job_is_deleted() {
+    let mut cluster = TestCluster::start(1);
+    run_job(&cluster);
+    wait_for_stored_bytes(&cluster, 16);
+    cluster.0.stop().unwrap();
+    cluster.0.start_stopped_nodes().unwrap();
+
+    let path = cluster.0.directory().join("checkpoint");
+    cluster.expect_exit(&format!("process export worker-1 {} --format raw", path.display()), 0);
+    assert_eq!(std::fs::read(&path).unwrap(), (-7i64).to_le_bytes());
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
+    let options = options.name("worker-0").read_only(true);
+    assert_eq!(options.open().unwrap().restored_checkpoint().unwrap(), (-5i64).to_le_bytes());
+
+    cluster.get_json("tuple put result");
+    cluster.expect_exit("job delete test", 0);
+
+    wait_for_stored_bytes(&cluster, 0);
+    assert!(options.open().is_err());
+    assert_eq!(cluster.get_json("job list"), Value::Array(Vec::new()));
+    assert_eq!(cluster.get_json("tuple list").as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn names_of_a_deleted_job_start_afresh_and_a_space_deletion_frees_their_checkpoints() {
+    let cluster = TestCluster::start(1);
+    run_job(&cluster);
+    cluster.expect_exit("job delete test", 0);
+
+    let job = cluster.spawn_job("--count 2");
+    assert_eq!(cluster.add_term(0, -1), -1);
+    let (_, errors) = cluster.expect_exit("job delete test", 1);
+    assert!(errors.contains("tuplelog job cancel 2"), "{errors}");
+    cluster.finish_workers(2);
+    job.expect_exit(0);
+    cluster.expect_exit("space delete test", 0);
+
+    wait_for_stored_bytes(&cluster, 0);
+}
