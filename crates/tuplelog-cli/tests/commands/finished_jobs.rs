@@ -18,7 +18,7 @@ fn run_job(cluster: &TestCluster) {
 fn wait_for_stored_bytes(cluster: &TestCluster, checkpoint_bytes: u64) {
     wait_until("the shards have freed the rest", || {
         let status = cluster.get_json("status");
-        let counters = ["checkpoint_bytes", "pinned_bytes", "session_count"];
+        let counters = ["checkpoint_bytes", "determinant_count", "session_count"];
         (counters.map(|name| status[name].as_u64().unwrap()) == [checkpoint_bytes, 0, 0])
             .then_some(())
     });
