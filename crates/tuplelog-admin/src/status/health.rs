@@ -219,6 +219,13 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
 
 fn describe_server_problem(server: &ServerSummary, shards: &[ShardSummary]) -> Option<String> {
     let name = &server.descriptor.name;
+    if let Some(stall) = server.write_stall {
+        return Some(format!(
+            "the disk of {name} has completed no write for {} s, so its replicas count as lost; \
+             repair or replace that disk",
+            stall.as_secs()
+        ));
+    }
     if server.is_up {
         return (server.pressure >= Pressure::Full).then(|| {
             format!("{name} is full, so puts wait; take tuples, checkpoint, or add servers")

@@ -6,6 +6,7 @@ use std::{fs, ptr, thread};
 
 use tuplelog::{ANY, Error, OpenOptions, template, tuple};
 use tuplelog_local::LocalOptions;
+use tuplelog_protocol::cluster::ClusterSettings;
 
 use crate::backlog::*;
 use crate::support::{TestCluster, wait_until};
@@ -35,21 +36,25 @@ fn stop_at_next_write(tid: libc::pid_t) -> bool {
     false
 }
 
-/// Lists the engines and the writers of the tuple logs of `server`, with their names.
-fn list_tuple_threads(cluster: &TestCluster, server: &str) -> Vec<(libc::pid_t, String)> {
+/// Lists the threads of `server` whose names contain `pattern`, with those names.
+fn list_threads(cluster: &TestCluster, server: &str, pattern: &str) -> Vec<(libc::pid_t, String)> {
     let tasks = fs::read_dir(format!("/proc/{}/task", cluster.0.get_node(server).unwrap().pid));
     let threads = tasks.unwrap().flatten().filter_map(|task| {
         let name = fs::read_to_string(task.path().join("comm")).ok()?;
         Some((task.file_name().to_str()?.parse().ok()?, name))
     });
-    threads.filter(|(_, name)| name.contains("tuple-")).collect()
+    threads.filter(|(_, name)| name.contains(pattern)).collect()
 }
 
-/// Returns the names of the threads as they hang, and senders whose drop releases them.
-fn hang_tuple_writes(
-    cluster: &TestCluster,
-    server: &str,
-) -> (mpsc::Receiver<String>, Vec<mpsc::Sender<()>>) {
+/// The names of threads as they hang, and senders whose drop releases them.
+type HungThreads = (mpsc::Receiver<String>, Vec<mpsc::Sender<()>>);
+
+/// Hangs the engines and the writers of the tuple logs of `server`.
+fn hang_tuple_writes(cluster: &TestCluster, server: &str) -> HungThreads {
+    hang_writes(list_threads(cluster, server, "tuple-"))
+}
+
+fn hang_writes(threads: Vec<(libc::pid_t, String)>) -> HungThreads {
     let (hang_sender, hung_threads) = mpsc::channel();
     let start_tracer = |(tid, name)| {
         let (hang_sender, (release_sender, release)) = (hang_sender.clone(), mpsc::channel::<()>());
@@ -60,7 +65,6 @@ fn hang_tuple_writes(
         });
         release_sender
     };
-    let threads = list_tuple_threads(cluster, server);
     let release_senders: Vec<_> = threads.into_iter().map(start_tracer).collect();
     assert!(!release_senders.is_empty());
     (hung_threads, release_senders)
@@ -94,6 +98,31 @@ fn calls_continue_while_a_tuple_log_write_hangs_and_its_server_catches_up_afterw
     assert_servers_intact(&cluster);
     cluster.0.kill_node(SERVERS[1]).unwrap();
     take_items(&cluster, item_count, |_| PAYLOAD_BYTES);
+}
+
+#[test]
+fn server_whose_writes_hang_is_named_and_replaced_so_that_its_shards_survive_another_loss() {
+    let settings =
+        ClusterSettings { repair_delay: Duration::from_secs(5), ..ClusterSettings::new(4) };
+    let cluster = TestCluster::start_with(LocalOptions {
+        server_count: 4,
+        settings: Some(settings),
+        ..Default::default()
+    });
+    let writers = list_threads(&cluster, SERVERS[0], "write-");
+    let (_hung_threads, _release_senders) = hang_writes(writers);
+    let mut producer = open_process(&cluster, "producer");
+    producer
+        .put_many((0..BATCH_LENGTH).map(|id| create_item(id, PAYLOAD_BYTES)).collect())
+        .unwrap();
+
+    wait_for_status(&cluster, "the server is named, and has no replica", |status| {
+        status.problems.iter().any(|problem| problem.contains("the disk of server-0"))
+            && status.servers[0].replica_count == 0
+    });
+
+    cluster.0.kill_node(SERVERS[1]).unwrap();
+    take_items(&cluster, BATCH_LENGTH, |_| PAYLOAD_BYTES);
 }
 
 /// The server still answers queries for routes, and names itself as the leader.

@@ -108,6 +108,8 @@ pub struct HealthReport {
     /// Whether it refuses connections at its descriptor limit. Most clients then time out in its backlog
     /// before they learn that.
     pub is_refusing: bool,
+    /// The longest time for which one of its logs has waited for a write, or its engine has been blocked.
+    pub write_stall: Duration,
     /// What agents and clients have sent to it since its last heartbeat.
     pub forwarded_reports: Vec<(Reporter, LinkReport)>,
     /// The eviction in the last reply to the sender, from which a new control leader learns it.

@@ -57,6 +57,8 @@ pub struct ServerSummary {
     pub state: ServerState,
     /// Whether a recent heartbeat has arrived.
     pub is_up: bool,
+    /// For how long one of its logs has completed no write, if that is abnormal.
+    pub write_stall: Option<Duration>,
     /// Why its leaders are evicted, if they are.
     pub eviction: Option<EvictionCause>,
     /// The bytes that repairs, moves and catch-ups have copied to it since it started.

@@ -5,7 +5,7 @@ use tuplelog_protocol::cluster::{ClusterHistory, Pressure, ReplicaStatus, ShardR
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
 use tuplelog_protocol::verification::UnverifiedReplica;
 use tuplelog_state::StateMachine;
-use tuplelog_storage::DiskUsage;
+use tuplelog_storage::{DiskUsage, LogMark};
 
 use super::ReplicaHost;
 use super::dispatch::CRITICAL_MEMORY_FRACTION;
@@ -120,6 +120,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     pub fn get_replica_statuses(&self) -> Vec<ReplicaStatus> {
         let replicas = self.replicas.keys().filter_map(|shard| self.get_replica(*shard));
         replicas.map(|replica| replica.get_status(&self.context)).collect()
+    }
+
+    /// Returns the mark of the frame that the log is writing or syncing, if there is one.
+    pub fn get_pending_write(&self) -> Option<LogMark> {
+        self.context.resources.store.get_pending_write()
     }
 
     /// Returns the disk space of the log.

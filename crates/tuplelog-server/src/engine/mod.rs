@@ -29,7 +29,7 @@ pub use tuplelog_service::control::{ControlConfig, HealthConfig};
 use tuplelog_service::tuple::TupleService;
 use tuplelog_service::{Backlog, ConnectionId, Origin};
 pub use tuplelog_state::tuple::TupleLimits;
-use tuplelog_storage::{FileSystem, OtherLogs};
+use tuplelog_storage::{FileSystem, LogMark, OtherLogs};
 
 pub use self::layout::{EngineId, EngineLayout};
 use self::shard_engine::ShardEngine;
@@ -99,6 +99,8 @@ pub struct EngineReport {
     pub failed_replicas: Vec<(ShardId, ReplicaId)>,
     /// Whether a replica does not run now, but may run again. `verification` omits it.
     pub has_stopped_replica: bool,
+    /// The frame that its log is writing or syncing.
+    pub pending_write: Option<LogMark>,
     /// What its replicas wait for if the log has no rollback marker.
     pub verification: VerificationReport,
     /// The background work of the tuple or chunk shards that it leads.

@@ -268,6 +268,7 @@ impl<S: Service> ShardEngine<S> {
             engine: self.id,
             replicas,
             failed_replicas: host.list_failed_replicas(),
+            pending_write: host.get_pending_write(),
             has_stopped_replica: host.has_stopped_replica(),
             verification: VerificationReport {
                 is_latest_copy: false,

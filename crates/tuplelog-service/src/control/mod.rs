@@ -31,6 +31,7 @@ mod suspensions;
 #[cfg(test)]
 mod tests;
 mod validation;
+mod write_stalls;
 
 use std::time::{Duration, Instant};
 

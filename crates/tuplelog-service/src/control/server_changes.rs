@@ -1,6 +1,5 @@
 //! The changes that operators make to servers, and the guard of a declared loss.
 
-use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::{ControlResponse, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
@@ -42,42 +41,47 @@ impl ControlService {
     }
 }
 
-/// Returns a shard of `store` that does not serve without it. A member that is down, declared lost,
-/// replaced or still joining is no part of a majority, and only a leader proves that there is one.
+/// Returns a shard of `store` that does not serve without it. A member that is down, stalled, declared
+/// lost, replaced or still joining is no part of a majority, and only a leader proves that there is one.
 fn find_shard_without_majority(
     servers: &[ServerSummary],
     shards: &[ShardSummary],
     store: StoreId,
     is_running: bool,
 ) -> Option<ShardId> {
-    let is_usable = |server: &&ServerSummary| server.is_up && server.state != ServerState::Lost;
-    let is_remaining = |member: &&Member| {
-        member.store != store
-            && (servers.iter().filter(is_usable)).any(|own| own.descriptor.store == member.store)
+    let is_usable = |server: &&ServerSummary| {
+        server.is_up && server.write_stall.is_none() && server.state != ServerState::Lost
+    };
+    let is_remaining = |voter: StoreId| {
+        voter != store
+            && (servers.iter().filter(is_usable)).any(|own| own.descriptor.store == voter)
     };
     // Such a member may be in the majority of the leader, which then proves nothing of the others.
-    let is_lost_but_running = |member: &&Member| {
+    let is_lost_but_running = |voter: StoreId| {
         let is_lost = |own: &&ServerSummary| own.is_up && own.state == ServerState::Lost;
-        (member.store == store && is_running)
-            || servers.iter().filter(is_lost).any(|own| own.descriptor.store == member.store)
+        (voter == store && is_running)
+            || servers.iter().filter(is_lost).any(|own| own.descriptor.store == voter)
     };
     let lacks_majority = |summary: &&ShardSummary| {
-        let ShardSummary { placement, leader, voters, current_voters, .. } = summary;
-        let replicas = placement.members.iter().chain(&placement.retiring);
-        let is_voter = |member: &&Member| voters.contains(&member.store);
-        let is_current = |member: &&Member| current_voters.contains(&member.store);
-        let lost_count = replicas.clone().filter(is_lost_but_running).filter(is_current).count();
-        let current_count = current_voters.len().saturating_sub(lost_count);
-        replicas.clone().any(|member| member.store == store)
+        let ShardSummary { placement, leader, current_voters, .. } = summary;
+        let has_replica = |voter| {
+            placement.members.iter().chain(&placement.retiring).any(|member| member.store == voter)
+        };
+        let has_lost_voter =
+            current_voters.iter().any(|&voter| has_replica(voter) && is_lost_but_running(voter));
+        let is_current =
+            |&voter: &StoreId| current_voters.contains(&voter) && !is_lost_but_running(voter);
+        has_replica(store)
             && (leader.is_none_or(|leader| leader == store && !is_running)
-                || (lost_count > 0 && current_count <= voters.len() / 2)
-                || replicas.filter(is_remaining).filter(is_voter).count() <= voters.len() / 2)
+                || (has_lost_voter && !summary.is_quorum(is_current))
+                || !summary.is_quorum(|&voter| has_replica(voter) && is_remaining(voter)))
     };
     shards.iter().find(lacks_majority).map(|shard| shard.placement.shard)
 }
 
 #[cfg(test)]
 mod tests {
+    use tuplelog_protocol::cluster::Member;
     use tuplelog_protocol::cluster::{Pressure, ServerDescriptor, ShardPlacement};
     use tuplelog_protocol::ids::{PlacementVersion, ReplicaId};
 
@@ -88,6 +92,7 @@ mod tests {
             descriptor: ServerDescriptor { store: StoreId(id), name: "".into(), rack: "".into() },
             state: ServerState::Active,
             is_up: true,
+            write_stall: None,
             eviction: None,
             copied_bytes: 0,
             disk_used_bytes: 0,

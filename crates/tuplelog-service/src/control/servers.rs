@@ -18,6 +18,7 @@ use super::full_servers::FullServers;
 use super::health::HealthTable;
 use super::planner::{self, Health, LoadMonitor, MovementConfig, ServerView, ShardView};
 use super::replacements::ReplacementLimiter;
+use super::write_stalls::WriteStalls;
 
 /// The report of a shard's leader is current for this long.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,6 +64,7 @@ pub(super) struct ServerMonitor {
     /// As in [`planner::Outcome`].
     awaited_racks: BTreeMap<ShardId, BTreeSet<String>>,
     full_servers: FullServers,
+    write_stalls: WriteStalls,
     replacements: ReplacementLimiter,
     loads: LoadMonitor,
 }
@@ -111,6 +113,12 @@ impl ServerMonitor {
             failed_replicas,
         };
         self.servers.insert(store, report);
+        self.write_stalls.record_heartbeat(
+            store,
+            heartbeat.health.write_stall,
+            cluster.servers().len(),
+            now,
+        );
         let mut converged = Vec::new();
         for status in &heartbeat.replicas {
             let shard = status.route.shard;
@@ -260,6 +268,7 @@ impl ServerMonitor {
         health: &HealthTable,
         now: Uptime,
     ) -> Option<ClusterCommand> {
+        self.write_stalls.retain_stores(|store| health.is_up(store, now));
         let is_obsolete = |server: &&Server| {
             is_replaced(cluster, health, &server.descriptor, now)
                 && cluster.count_replicas(server.descriptor.store) == 0
@@ -378,6 +387,11 @@ impl ServerMonitor {
             true => health.measure_total_silence(store, now),
             false => health.measure_server_silence(store, now),
         };
+        if let Some(stall) = self.write_stalls.measure_own_stall(store, now) {
+            let is_dead = server.state == ServerState::Lost
+                || stall >= self.compute_repair_delay(cluster, settings, store);
+            return if is_dead { Health::Dead } else { Health::Silent };
+        }
         match server.state {
             ServerState::Lost => Health::Dead,
             ServerState::Active if health.is_up(store, now) => {
@@ -440,6 +454,7 @@ impl ServerMonitor {
                 descriptor: server.descriptor.clone(),
                 state: server.state,
                 is_up: health.is_up(server.descriptor.store, now),
+                write_stall: self.write_stalls.get_stall(server.descriptor.store),
                 eviction: self.get_eviction(health, server.descriptor.store),
                 copied_bytes: report.map_or(0, |report| report.copied_bytes),
                 disk_used_bytes: report.map_or(0, |report| report.disk_used_bytes),

@@ -76,6 +76,11 @@ impl LogStore {
         self.commit.boots.get_last_mark()
     }
 
+    /// Returns the mark of the frame that is being written or synced, if one is.
+    pub fn get_pending_write(&self) -> Option<LogMark> {
+        self.commit.writer.is_none().then_some(self.commit.next_mark)
+    }
+
     /// Returns false if `mark`, which this log once reported, proves that the disk has been rolled
     /// back since. Later syncs do not change the answer, nor do the next 63 restarts.
     pub fn contains_mark(&self, mark: LogMark) -> bool {

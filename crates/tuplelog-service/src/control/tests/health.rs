@@ -98,6 +98,8 @@ impl Harness {
             own_report: self.build_link_report(Machine::Server(store)),
             load: self.network.loads.get(&Machine::Server(store)).copied().unwrap_or_default(),
             is_starting: self.network.are_servers_starting,
+            write_stall: (self.write_stall_starts.get(&store))
+                .map_or(Duration::ZERO, |start| self.leader.now - *start),
             is_refusing: self.network.refusing_servers.contains(&Machine::Server(store)),
             forwarded_reports: if self.has_network && store == StoreId(0) {
                 reports.collect()

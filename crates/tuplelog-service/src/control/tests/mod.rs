@@ -95,6 +95,8 @@ struct Harness {
     live_servers: BTreeMap<StoreId, ServerDescriptor>,
     /// What each server reports as failed.
     failed_replicas: BTreeMap<StoreId, Vec<(ShardId, ReplicaId)>>,
+    /// Since when the disk of each of these servers hangs.
+    write_stall_starts: BTreeMap<StoreId, Instant>,
     /// They renew every 2 s, each at its own offset.
     live_holders: BTreeSet<LeaseHolder>,
     /// Whether the agents among them report the links of `network`, every 500 ms.
@@ -190,6 +192,7 @@ impl Harness {
             tick_count: 0,
             live_servers: BTreeMap::new(),
             failed_replicas: BTreeMap::new(),
+            write_stall_starts: BTreeMap::new(),
             live_holders: BTreeSet::new(),
             has_network: false,
             network: health::Network::default(),

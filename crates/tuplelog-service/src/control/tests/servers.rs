@@ -61,6 +61,39 @@ fn silent_server_is_repaired_after_delay_and_is_used_again_when_it_returns() {
 }
 
 #[test]
+fn server_whose_disk_hangs_is_named_and_repaired_after_the_delay_and_is_used_again_afterwards() {
+    let mut harness = Harness::start(4);
+    harness.write_stall_starts.insert(StoreId(3), harness.leader.now);
+    harness.run_for_seconds(29.0);
+    let stalls =
+        harness.get_status().servers.into_iter().map(|server| server.write_stall.is_some());
+    assert_eq!(Vec::from_iter(stalls), [false, false, false, true]);
+    assert!(count_replicas(&harness, 3) >= 18);
+    let declaration = ServerChange::DeclareLost { is_running: true };
+    let response =
+        harness.call(ControlRequest::ChangeServer { store: StoreId(2), change: declaration });
+    assert!(format!("{response:?}").contains("NoMajority"), "{response:?}");
+    harness.run_for_seconds(30.0);
+    assert!(count_replicas(&harness, 3) == 0 && is_fully_replicated(&mut harness));
+
+    harness.write_stall_starts.clear();
+    harness.run_for_seconds(20.0);
+    assert_eq!(count_replicas(&harness, 3), 18);
+}
+
+#[test]
+fn nothing_is_repaired_after_a_stall_of_all_disks_that_ends_unevenly() {
+    let mut harness = Harness::start(5);
+    let map = harness.leader.state.build_map();
+    harness.write_stall_starts.extend((0..5).map(|store| (StoreId(store), harness.leader.now)));
+    harness.run_for_seconds(300.0);
+    while harness.write_stall_starts.pop_first().is_some() {
+        harness.run_for_seconds(5.0);
+    }
+    assert_eq!(harness.leader.state.build_map(), map);
+}
+
+#[test]
 fn control_shard_shrinks_when_one_of_five_servers_dies_and_stays_so_under_new_leader() {
     let mut harness = Harness::start(5);
     harness.live_servers.remove(&StoreId(4));
