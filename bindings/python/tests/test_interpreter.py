@@ -109,3 +109,31 @@ def test_destructor_stores_a_checkpoint_while_the_interpreter_exits(
     variables = open_process("worker").restore_variables()
     assert variables is not None
     assert variables["u"].tolist() == [0, 2]
+
+
+@pytest.mark.parametrize(
+    "start_statement",
+    [
+        "thread = threading.Thread(target=wait_for_stop); thread.start(); join = thread.join",
+        "join = concurrent.futures.ThreadPoolExecutor().submit(wait_for_stop).result",
+    ],
+    ids=["thread", "executor"],
+)
+def test_uncaught_exception_restarts_a_worker_whose_thread_waits(
+    job_cluster: Path, space: str, start_statement: str
+) -> None:
+    program = f"""if True:
+        import concurrent.futures, threading, tuplelog
+        def wait_for_stop():
+            with tuplelog.open(stream=1) as handle:
+                handle.complete_restore()
+                handle.take(("stop",))
+        process = tuplelog.open(stream=0)
+        process.complete_restore()
+        {start_statement}
+        assert process.incarnation > 1, "the first worker crashes"
+        process.put(("stop",))
+        join()
+        process.finish()
+    """
+    run_job(job_cluster, space, "--stream-count=2", "--", sys.executable, "-c", program)

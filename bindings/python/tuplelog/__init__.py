@@ -9,6 +9,7 @@ logged result of every later call. A program that is deterministic between calls
 exactly where it stopped.
 """
 
+from tuplelog import _shutdown
 from tuplelog._errors import (
     AlreadyFinishedError,
     AuthenticationError,
@@ -45,3 +46,5 @@ __all__ = [
     "__version__",
     "open",
 ]
+
+_shutdown.register_shutdown_hook()
