@@ -17,6 +17,9 @@ run: that of an inspecting script, and that of a worker whose SIGTERM handler on
 | `is_checkpoint_due` on another stream than 0 | `ValueError` in Python. Rust, C and Fortran return a bare bool, so there it fails the handle. | Returning false: stream 0 saves its part, no other does, and the job runs without any checkpoint. |
 | New options in C | Three functions. | New fields in `tuplelog_options`: a program built with the old header would pass a shorter struct to the new library. |
 
+The first test of two streams on one thread hung in its recovery: `finish` waited for the replay barrier, but it is not logged, so a logged call
+of another stream can depend on it. Joining a thread and then putting its result is enough. One of several streams now finishes behind the barrier.
+
 ## Who may finish
 
 Exit code 0, the shim's refusal of a second opener, and the control shard's refusal of an open without an assignment close most of

@@ -44,3 +44,11 @@ of 1 MiB or more in the directory of the agent; the others wait for its lock.
 | and JAX (SciPy's were cached) | 1,043 | 163 ms, 372 MB | 27 ms, 21 MB |
 
 The guess that build ids would cover every large library was wrong: 350 MB of JAX's have none, so the cache is needed.
+
+The whole `open` of the first worker of a job, which also commits the pin, in four alternating runs on three servers. 0.6.0 is a release build and the new
+one a debug build, on four cores of a machine with a load of about 60.
+
+| Imports | 0.6.0 | With the check |
+|---|---|---|
+| none | 7.9, 5.6, 5.7, 6.3 ms | 8.6, 10.3, 12.8, 10.9 ms |
+| JAX and SciPy | 6.1, 17.4, 6.2, 10.0 ms | 300 (empty cache), 43, 36, 41 ms |

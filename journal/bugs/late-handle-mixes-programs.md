@@ -32,5 +32,5 @@ handle at its first use would need an operator at each resume, and so in each Sl
 imports, and would take an output file for a change of the program.
 
 **Tests.** `r26_new_command_that_omits_an_old_handle_fails_the_job_and_changes_nothing`, `r26_new_command_stays_held_while_the_replay_of_a_child_advances`
-and `r26_new_command_may_omit_a_handle_that_has_stopped_cooperatively`. [`late_handle_mixes_programs.py`](../../tools/known_issues/late_handle_mixes_programs.py)
+and `r26_new_command_may_omit_a_handle_that_has_stopped_cooperatively`. `late_handle_mixes_programs.py` (removed with further handles)
 now edits the file of its program, and is expected to fail.

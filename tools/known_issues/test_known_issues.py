@@ -24,6 +24,8 @@ SCRIPTS = [
     "slow_copy_repeats_data",
     "cancelled_put_leaves_chunks",
     "batch_exceeds_free_space",
+    "blocked_stream_disables_progress_timeout",
+    "system_exit_joins_blocked_thread",
     "forked_pool_keeps_restart_file_open",
     "rebooted_majority_blocks",
     "mismatch_in_several_groups_not_resumable",

@@ -5,7 +5,8 @@ import sys
 from pathlib import Path
 
 import numpy
-from conftest import Opener
+import pytest
+from conftest import Opener, run_job
 
 
 def run_program(cluster: Path, space: str, program: str) -> str:
