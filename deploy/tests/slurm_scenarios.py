@@ -412,6 +412,18 @@ def batch_host_loss_near_time_limit_requeues() -> None:
 
 
 @register_scenario
+def restored_directory_resumes_its_job() -> None:
+    SlurmCluster(3)
+    cancel_job(start_job(PROGRAM, 2, "--nodes=3", **THREE_SERVER_VARIABLES))
+    run_command("tuplelog", "backup", "--dir", "cluster", "backup")
+    shutil.rmtree("cluster")
+    run_command("tuplelog", "restore", "backup", "--dir", "cluster")
+    job_id = submit_job("--nodes=3")
+    wait_for_output("resumed job")
+    complete_job(job_id)
+
+
+@register_scenario
 def drain_stays_with_its_node() -> None:
     SlurmCluster(3)
     job_id = start_job(
