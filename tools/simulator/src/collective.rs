@@ -92,8 +92,8 @@ pub(crate) fn evaluate_collective(
     };
     let collective = &Collective { operation, ..collective.clone() };
     let mut space = RecordedSpace { outputs: outputs.iter(), next_call: None, has_aborted: false };
-    let poll =
-        pin!(run_collective(&mut space, collective, stream_index)).poll(&mut Context::from_waker(Waker::noop()));
+    let poll = pin!(run_collective(&mut space, collective, stream_index))
+        .poll(&mut Context::from_waker(Waker::noop()));
     match poll {
         Poll::Pending => Progress::NextCall(space.next_call.expect("only a call is awaited")),
         Poll::Ready(Err(_)) if must_abort && space.has_aborted => Progress::Aborted,

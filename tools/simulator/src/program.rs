@@ -160,7 +160,7 @@ impl Program {
             Step::Collective { collective, has_mismatch } => {
                 match evaluate_collective(
                     &self.bind_operand(&collective),
-script.stream_index,
+                    script.stream_index,
                     has_mismatch,
                     &self.collective_outputs,
                 ) {
@@ -228,7 +228,7 @@ script.stream_index,
         self.collective_outputs.push(output.clone());
         let progress = evaluate_collective(
             &self.bind_operand(collective),
-script.stream_index,
+            script.stream_index,
             *has_mismatch,
             &self.collective_outputs,
         );

@@ -358,7 +358,10 @@ impl Generator {
             let group = format!("first-{size}-of-stream-{stream_index}");
             let collective =
                 Collective { group, rank, size, operation, root, operand: 0, element_count };
-            self.add(stream_index * job_size + rank as usize, Step::Collective { collective, has_mismatch });
+            self.add(
+                stream_index * job_size + rank as usize,
+                Step::Collective { collective, has_mismatch },
+            );
         }
     }
 

@@ -141,8 +141,9 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
         "agent --data-dir data",
     ));
     wait_until_healthy();
-    let mut run = build_operator_command("run --space test --");
-    Background::spawn(run.args([EXECUTABLE, "tuple", "put", "found", "1"])).expect_exit(0);
+    let mut run = build_operator_command("run --space test --stream-count 0 --");
+    Background::spawn(run.args([EXECUTABLE, "tuple", "put", "--external", "found", "1"]))
+        .expect_exit(0);
 
     // An answer of another seed does not admit a moved one, if that seed has no majority.
     drop((first, third));
@@ -332,7 +333,7 @@ fn worker_recovers_while_the_only_seed_is_down() {
     cluster.wait_for_status("it is healthy", |status| status["healthy"] == true);
     let script = r#"cd "$1"
         if mkdir started; then until [ -e crash ]; do sleep 0.05; done; exit 1; fi
-        "$0" tuple put item && "$0" job list && touch recovered"#;
+        "$0" tuple put --external item && "$0" job list && touch recovered"#;
     let mut run = build_machine_command(
         parent,
         "operator",
