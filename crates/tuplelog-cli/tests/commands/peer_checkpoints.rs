@@ -412,3 +412,36 @@ fn checkpoint_of_an_asynchronous_replay_reaches_the_agent_before_the_frontier() 
     let restored = cluster.open_process("observer").take(&template!["restored", FieldType::Int]);
     assert_eq!(restored.unwrap().get_int(1).unwrap(), 10);
 }
+
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_worker_with_oversized_checkpoint() {
+    let mut process = OpenOptions::new().sync_output(false).open().unwrap();
+    process.checkpoint_and_wait(vec![1]).unwrap();
+    process.checkpoint(vec![2; 260 << 20]).unwrap();
+    process.finish().unwrap();
+}
+
+#[test]
+fn r31_worker_whose_last_checkpoint_exceeds_the_disks_finishes_and_keeps_the_previous_one() {
+    let server_arguments = ["--disk-quota", "256MiB"].map(String::from).into();
+    let cluster = TestCluster::start_with(LocalOptions {
+        agent_count: 1,
+        server_arguments,
+        ..LocalOptions::default()
+    });
+    let mut command = cluster.build_command("run --space test --");
+    command.arg(std::env::current_exe().unwrap());
+    command.args([
+        "--exact",
+        "peer_checkpoints::run_worker_with_oversized_checkpoint",
+        "--ignored",
+    ]);
+
+    let (output, errors) = Background::spawn(&mut command).expect_exit(0);
+
+    assert!((output + &errors).contains("without storing its last checkpoint"));
+    let options =
+        OpenOptions::new().cluster(cluster.0.cluster_file()).space("test").name("worker-0");
+    assert_eq!(options.read_only(true).open().unwrap().restored_checkpoint().unwrap()[..], [1]);
+}

@@ -1,0 +1,31 @@
+# What a checkpoint and a finish wait for
+
+## Problem
+
+A finished worker keeps its last durable checkpoint, but with peer checkpoints that may be ten replay budgets old, or absent. And a checkpoint
+that counts before the program's files are synced loses those files in a power loss. Neither wait may pause the program at a checkpoint, or hang on full disks.
+
+## The flush at `finish`
+
+| How to give up on full disks | Verdict |
+|---|---|
+| A timeout of 30 s, as further handles had | A hundred members that finish together on slow disks lose their checkpoints, and a full cluster delays each by 30 s. |
+| At the first refusal of the admission | A new leader refuses everything until the servers have reported, and so does one whose room other flushes have reserved. |
+| The request says that it is optional, and the leader answers whether room can come (chosen) | No timer. It can come if the leader has no report yet, or if another flush is running and this one fits the room without that. |
+
+An external process does not flush, because its `finish` frees the checkpoint.
+
+## The sync of the output
+
+The first idea was one flag on the newest checkpoint. A program that saves faster than its machine syncs would then never have a synced one.
+So the session keeps at most two checkpoints aside: the one whose sync is running, and the newest, which waits for the next sync. A sync covers only what was written before it
+started, so requests during one share the next.
+
+A restored checkpoint needs no sync, since it had left its process.
+
+## The read-only open
+
+It reuses the read-only replay, without the gather: the shards refuse that for a finished process, and only the log can show that a peer checkpoint is
+valid. So it returns the durable checkpoint. If a commit frees that during the download, the open starts again instead of failing.
+
+## The call path
