@@ -171,6 +171,15 @@ impl Process {
         if self.is_restore_complete && context.options.mode != OpenMode::ReadOnly {
             return Ok(());
         }
+        self.begin_first_operation(context, operation)
+    }
+
+    #[cold]
+    fn begin_first_operation(
+        &mut self,
+        context: &Context,
+        operation: &str,
+    ) -> Result<(), ArgumentError> {
         let SessionOptions { name, stream_index, mode, .. } = &context.options;
         if *mode == OpenMode::ReadOnly {
             return Err(ArgumentError::Other(format!(

@@ -439,15 +439,17 @@ impl CheckpointSchedule {
 
     /// Returns whether a checkpoint is due in order to shorten the replay.
     pub fn is_due_for_replay(&self, now: Instant) -> bool {
-        let unsaved = self.get_usage(now) - self.started_usage;
-        let replay_time = unsaved.estimate_replay_time(&self.fetch_rate);
-        let has_period_ended = self.period.as_ref().is_some_and(|period| {
-            let is_worthwhile = replay_time >= period.get_duration() / MAX_PERIOD_PER_REPLAY
-                || unsaved.retained_bytes > self.checkpoint_bytes;
-            now >= period.ends_at() && is_worthwhile
+        let is_worthwhile = |period: &CheckpointPeriod| {
+            let unsaved = self.get_usage(now) - self.started_usage;
+            unsaved.estimate_replay_time(&self.fetch_rate)
+                >= period.get_duration() / MAX_PERIOD_PER_REPLAY
+                || unsaved.retained_bytes > self.checkpoint_bytes
+        };
+        // A newer checkpoint could not overtake a transfer, and would need another buffer (R27).
+        let has_period_ended = (self.period.as_ref()).is_some_and(|period| {
+            now >= period.ends_at() && !period.is_in_transfer() && is_worthwhile(period)
         });
-        // A newer checkpoint could not overtake that transfer, and would need another buffer (R27).
-        has_period_ended && !self.is_in_transfer() || self.is_near_replay_limit(now)
+        has_period_ended || self.is_near_replay_limit(now)
     }
 
     /// Returns whether a checkpoint is due for the replay, whatever the period.
