@@ -63,3 +63,17 @@ Holders are planned for the worker. Chosen for each stream, 64 parts would be on
   worker that crashes near its end. Instead the control shard keeps this invariant: if a successor restores from holders, no `finish` has returned since that checkpoint.
 - **The retention limit.** A single stream may use the whole limit from its last answer false. The other streams get no answers, and a replay keeps no
   checkpoint for them. So their allowance counts from the last moment at which no checkpoint was due or possible. A scripted stream whose worker never saves fails after 1.0 to 1.6 limits.
+- **The recovery deadline.** It assumed that a replay saves checkpoints, so that a second machine loss repeats little. With several streams none does. The longest period is now
+  that of two whole replays, about 18 s instead of 24 s.
+
+## Measured
+
+The time of `finish` on stream 0, with its flush of a checkpoint that only holders had. Python, three servers and three agents on four cores of a loaded machine, without the output sync, one run each.
+
+| Streams | 1 KB for each stream | 64 MB in all |
+|---|---|---|
+| 1 | 24 ms | 653 ms |
+| 4 | 33 ms | 192 ms |
+| 64 | 167 ms | 235 ms |
+
+Parts upload in parallel, and a single stream has one chunk in flight.

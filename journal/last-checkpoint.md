@@ -29,3 +29,14 @@ It reuses the read-only replay, without the gather: the shards refuse that for a
 valid. So it returns the durable checkpoint. If a commit frees that during the download, the open starts again instead of failing.
 
 ## The call path
+
+One put and one `is_checkpoint_due` of a single stream, in a session with scripted responses, 200,000 times in the optimized test profile. The counts are those of
+`valgrind --tool=callgrind`, and include the script.
+
+| Session | Instructions for each iteration |
+|---|---|
+| 0.6.0 | 14,872 |
+| With streams, first version | 15,317 |
+| After `is_checkpoint_due` estimated the replay once instead of twice | 15,022 |
+
+The times did not separate them on a loaded machine: the best of 11 alternating runs was 1,564 ns for 0.6.0 and 1,573 ns now, and the worst 2,637 and 2,652 ns.

@@ -4,7 +4,7 @@
 
 **How it shows.** The machine of a worker and its holders in two other racks are killed together. The successor restores the durable checkpoint, and replays the longer log. Nothing is lost.
 
-**Cause.** A peer checkpoint exists only in the memory of those machines. [A failure in a hold](held-replay-saves-no-checkpoint.md) has a like effect on the checkpoints of its replays.
+**Cause.** A peer checkpoint exists only in the memory of those machines. A worker with several streams keeps only its newest complete checkpoint there, so the loss of one holder with it suffices; see [checkpoint-parts.md](../checkpoint-parts.md).
 
 **Open.** No live machine has the checkpoint, so the only fix is to flush every one to the servers, which peer checkpoints exist to avoid. It was not attempted.
 

@@ -113,6 +113,8 @@ pub(crate) struct CheckpointSchedule {
     due_fraction: f64,
     /// `None` without an agent.
     period: Option<CheckpointPeriod>,
+    /// Whether a replay gives checkpoints to peers. That of several streams saves none.
+    saves_in_replay: bool,
 }
 
 impl CheckpointSchedule {
@@ -140,6 +142,7 @@ impl CheckpointSchedule {
             flush_time: Duration::ZERO,
             checkpoint_bytes,
             due_fraction: MAX_DUE_FRACTION,
+            saves_in_replay: !context.has_other_streams(),
             period: peer_config.map(|config| CheckpointPeriod::new(config, created_at, now)),
         };
         schedule.record_commit(
@@ -392,7 +395,10 @@ impl CheckpointSchedule {
         let replay_time = self.estimate_replay_time(now, saved_usage).max(max_age);
         RecoveryEstimate {
             replay_time,
-            unreplicated_replay_time: replay_time - period_excess,
+            unreplicated_replay_time: match self.saves_in_replay {
+                true => replay_time - period_excess,
+                false => replay_time,
+            },
             start_time: self.start_time.get_total_at(self.get_usage(now).compute_time),
             ..self.estimate_recovery_without_replay()
         }
@@ -417,7 +423,8 @@ impl CheckpointSchedule {
     pub fn get_replay_limit(&self) -> Duration {
         let (estimate, budget) =
             (self.estimate_recovery_without_replay(), self.limits.replay_budget);
-        let max_unreplicated_time = self.period.as_ref().map_or(Duration::MAX, |period| {
+        let replay_period = self.period.as_ref().filter(|_| self.saves_in_replay);
+        let max_unreplicated_time = replay_period.map_or(Duration::MAX, |period| {
             period.get_replay_duration() + period.get_max_transfer_time()
         });
         let deadline = RECOVERY_DEADLINE.max(2 * budget);

@@ -74,18 +74,28 @@ fn checkpoint_is_complete_once_holders_have_every_part_and_none_is_due_before() 
 }
 
 #[test]
-fn most_expensive_part_sets_the_period() {
-    let mut worker = Worker::open();
-    let seconds = [(); 3].map(|()| {
-        let seconds = worker.wait_until_due();
-        for (index, cpu_ms) in [0, 160, 0].into_iter().enumerate() {
-            let copy = worker.save_part(index, 10).unwrap();
-            let cpu_time = Duration::from_millis(cpu_ms);
-            worker.report_held(index, &copy, TransferCost { cpu_time, ..TransferCost::default() });
-        }
-        seconds
-    });
-    assert_eq!(seconds, [2, 8, 8]);
+fn most_expensive_part_sets_the_period_within_a_deadline_that_allows_two_whole_replays() {
+    for (cpu_ms, expected_seconds) in [(160, 8), (1000, 18)] {
+        let mut worker = Worker::open();
+        let seconds = [(); 3].map(|()| {
+            let seconds = worker.wait_until_due();
+            for (index, cpu_ms) in [0, cpu_ms, 0].into_iter().enumerate() {
+                let copy = worker.save_part(index, 10).unwrap();
+                let cpu_time = Duration::from_millis(cpu_ms);
+                worker.report_held(
+                    index,
+                    &copy,
+                    TransferCost { cpu_time, ..TransferCost::default() },
+                );
+            }
+            seconds
+        });
+        assert!(
+            seconds[0] == 2
+                && seconds[1..].iter().all(|seconds| seconds.abs_diff(expected_seconds) <= 1),
+            "{seconds:?}"
+        );
+    }
 }
 
 #[test]

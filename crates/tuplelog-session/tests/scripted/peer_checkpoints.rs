@@ -463,7 +463,7 @@ fn checkpoint_of_a_replay_goes_to_the_agent() {
 }
 
 #[test]
-fn checkpoint_of_a_replay_goes_to_the_agent_while_the_job_is_held() {
+fn checkpoint_of_a_replay_goes_to_the_agent_behind_the_replay_barrier() {
     assert!(is_replayed_checkpoint_shared(true), "a crash repeats the replay");
 }
 
