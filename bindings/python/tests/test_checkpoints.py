@@ -195,17 +195,24 @@ def test_checkpoint_is_refused_only_once_for_a_predecessor_that_has_the_path(
         successor.checkpoint_file(path, wait=True)
 
 
+@pytest.mark.parametrize("stream_count", [1, 2])
 def test_wait_for_a_predecessor_outlasts_the_progress_timeout(
-    job_cluster: Path, space: str, tmp_path: Path
+    job_cluster: Path, space: str, tmp_path: Path, stream_count: int
 ) -> None:
     # The first incarnation runs outside its agent, and outlives its worker as on a paused machine.
+    # Its last stream has the path, and then stream 0 of the successor needs it.
     program = """if True:
         import json, os, pathlib, sys, time, tuplelog
         os.chdir(sys.argv[1])
         environment, locked = pathlib.Path("environment"), pathlib.Path("locked")
+        def open_streams():
+            count = int(os.environ["TUPLELOG_STREAM_COUNT"])
+            streams = [tuplelog.open(stream=index) for index in range(count)]
+            [stream.complete_restore() for stream in streams]
+            return streams
         if sys.argv[2] == "predecessor":
             os.environ.update(json.loads(environment.read_text()))
-            (process := tuplelog.open()).restore_file("state")
+            (streams := open_streams())[-1].restore_file("state")
             locked.write_text("")
             time.sleep(15)
         elif environment.exists():
@@ -214,16 +221,18 @@ def test_wait_for_a_predecessor_outlasts_the_progress_timeout(
             environment.unlink()
             sys.exit(1)
         else:
-            with tuplelog.open() as process:
-                assert process.incarnation == 2, "the worker has been restarted again"
-                process.restore_file("state")
+            streams = open_streams()
+            assert streams[0].incarnation == 2, "the worker has been restarted again"
+            streams[0].restore_file("state")
+            [stream.finish() for stream in streams]
     """
     for name in ["environment", "locked"]:
         os.mkfifo(tmp_path / name)
     command = [sys.executable, "-c", program, str(tmp_path)]
     with subprocess.Popen([*command, "predecessor"]) as predecessor:
         try:
-            run_job(job_cluster, space, "--progress-timeout=6s", "--", *command, "worker")
+            options = ["--progress-timeout=6s", f"--stream-count={stream_count}"]
+            run_job(job_cluster, space, *options, "--", *command, "worker")
             assert predecessor.wait() == 0
         finally:
             predecessor.kill()

@@ -62,3 +62,20 @@ impl ProgramLists {
         Ok(ProgramVerdict::FilesNeeded)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_worker_at_a_time_is_asked_for_a_list() {
+        let mut lists = ProgramLists::default();
+        let mut is_asked = |digest: u8, now: Uptime| {
+            lists.handle_tick(now);
+            lists.request_list(Digest([digest; 16]), now).is_ok()
+        };
+        assert!(is_asked(1, Uptime::ZERO) && is_asked(2, Uptime::ZERO));
+        assert!(!is_asked(1, LIST_TIMEOUT / 2));
+        assert!(is_asked(1, LIST_TIMEOUT));
+    }
+}
