@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::control::ControlResponse;
 use tuplelog_protocol::ids::Digest;
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::program::{ProgramCheck, ProgramVerdict};
 use tuplelog_state::control::{ControlCommand, ProgramComparison};
@@ -19,8 +20,13 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A list has thousands of files, and all workers of a job open at once with the same one.
 #[derive(Default)]
 pub(super) struct ProgramLists {
-    /// The lists that a worker has been asked for.
-    deadlines: BTreeMap<Digest, Uptime>,
+    requests: BTreeMap<Digest, ListRequest>,
+}
+
+struct ListRequest {
+    /// The assignment and the stream index that were asked.
+    sender: (AssignmentId, u32),
+    deadline: Uptime,
 }
 
 impl ProgramLists {
@@ -34,15 +40,15 @@ impl ProgramLists {
         let result = match leader.state().compare_program(&check) {
             Ok(ProgramComparison::Known(ProgramVerdict::Pinned)) => Ok(ProgramVerdict::Pinned),
             Ok(ProgramComparison::Known(ProgramVerdict::FilesNeeded)) => {
-                self.request_list(check.list_digest, now)
+                self.request_list(check.list_digest, (check.assignment, check.stream_index), now)
             }
             // A deposed leader may lack the assignment, so a refusal goes through the log too.
             _ => {
                 // From the next tick, another group may be asked for the same list.
-                if let Some(deadline) =
-                    self.deadlines.get_mut(&check.list_digest).filter(|_| check.files.is_some())
+                if let Some(request) =
+                    self.requests.get_mut(&check.list_digest).filter(|_| check.files.is_some())
                 {
-                    *deadline = now;
+                    request.deadline = now;
                 }
                 return leader.propose(ControlCommand::CheckProgram(check), Some(origin));
             }
@@ -51,31 +57,40 @@ impl ProgramLists {
     }
 
     pub fn handle_tick(&mut self, now: Uptime) {
-        self.deadlines.retain(|_, deadline| now < *deadline);
+        self.requests.retain(|_, request| now < request.deadline);
     }
 
-    fn request_list(&mut self, digest: Digest, now: Uptime) -> Result<ProgramVerdict, Refusal> {
-        if self.deadlines.contains_key(&digest) {
+    /// A sender that has lost the answer gets it again, without a later deadline.
+    fn request_list(
+        &mut self,
+        digest: Digest,
+        sender: (AssignmentId, u32),
+        now: Uptime,
+    ) -> Result<ProgramVerdict, Refusal> {
+        let request = ListRequest { sender, deadline: now + LIST_TIMEOUT };
+        if self.requests.entry(digest).or_insert(request).sender != sender {
             return Err(Refusal::Busy(BusyCause::AwaitingProgram));
         }
-        self.deadlines.insert(digest, now + LIST_TIMEOUT);
         Ok(ProgramVerdict::FilesNeeded)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tuplelog_protocol::ids::{AssignmentEpoch, ProcessId};
+
     use super::*;
 
     #[test]
     fn one_worker_at_a_time_is_asked_for_a_list() {
         let mut lists = ProgramLists::default();
-        let mut is_asked = |digest: u8, now: Uptime| {
+        let assignment = AssignmentId { process: ProcessId(1), epoch: AssignmentEpoch(1) };
+        let mut is_asked = |digest: u8, stream_index: u32, now: Uptime| {
             lists.handle_tick(now);
-            lists.request_list(Digest([digest; 16]), now).is_ok()
+            lists.request_list(Digest([digest; 16]), (assignment, stream_index), now).is_ok()
         };
-        assert!(is_asked(1, Uptime::ZERO) && is_asked(2, Uptime::ZERO));
-        assert!(!is_asked(1, LIST_TIMEOUT / 2));
-        assert!(is_asked(1, LIST_TIMEOUT));
+        assert!(is_asked(1, 0, Uptime::ZERO) && is_asked(2, 1, Uptime::ZERO));
+        assert!(is_asked(1, 0, LIST_TIMEOUT / 2) && !is_asked(1, 1, LIST_TIMEOUT / 2));
+        assert!(is_asked(1, 1, LIST_TIMEOUT));
     }
 }
