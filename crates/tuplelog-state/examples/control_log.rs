@@ -32,6 +32,8 @@ const JOB: JobId = JobId(1);
 struct Benchmark {
     machine: ControlMachine,
     version: u64,
+    /// The time before the entries exist, during which the leader sends no heartbeat.
+    decision_time: Duration,
 }
 
 impl Benchmark {
@@ -39,7 +41,9 @@ impl Benchmark {
     fn execute(&mut self, command: ControlCommand) -> usize {
         self.version += 1;
         let (time, version) = (Duration::from_secs(1 << 31), StateVersion(u64::MAX - self.version));
+        let start = Instant::now();
         let (entries, output) = self.machine.create_working_copy().execute(command, time, version);
+        self.decision_time += start.elapsed();
         output.result.unwrap();
         let apply = |entry: bytes::Bytes| {
             self.machine.apply(codec::decode(&entry).unwrap(), &mut Vec::new());
@@ -52,10 +56,11 @@ impl Benchmark {
         let commands = Vec::from_iter(commands);
         let (count, start) = (commands.len(), Instant::now());
         let bytes: usize = commands.into_iter().map(|command| self.execute(command)).sum();
-        let microseconds = start.elapsed().as_secs_f64() * 1e6 / count as f64;
+        let [total, decision] = [start.elapsed(), std::mem::take(&mut self.decision_time)]
+            .map(|time| time / count as u32);
+        let bytes = bytes / count;
         println!(
-            "{step:<12} {count:>7} commands {microseconds:>10.1} us {:>9} bytes",
-            bytes / count
+            "{step:<10} {count:>6} x {bytes:>8} bytes in {total:>8.1?}, decided in {decision:>8.1?}"
         );
     }
 }

@@ -239,7 +239,11 @@ impl ControlState {
     fn estimate_memory_bytes(&self) -> u64 {
         const PROCESS_BYTES: usize = 900;
         const FINISHED_PROCESS_BYTES: usize = 180;
-        let Tables { logs, finished, .. } = &self.tables;
-        (logs.len() * PROCESS_BYTES + finished.len() * FINISHED_PROCESS_BYTES) as u64
+        const OTHER_ROW_BYTES: usize = 250;
+        let Tables { logs, finished, agents, cluster, .. } = &self.tables;
+        let other_row_count = agents.records.len() + cluster.placements.len();
+        (logs.len() * PROCESS_BYTES
+            + finished.len() * FINISHED_PROCESS_BYTES
+            + other_row_count * OTHER_ROW_BYTES) as u64
     }
 }
