@@ -2,7 +2,8 @@
 //! that is not logged, such as watches and leases.
 //!
 //! This crate does no I/O. It depends on `tuplelog-protocol` and `tuplelog-state`, and sees
-//! replication only through [`Leader`].
+//! replication only through [`Leader`]. It starts a thread only for a control state larger than any
+//! simulated one.
 
 mod admission;
 pub mod chunk;

@@ -6,6 +6,7 @@
 
 mod barriers;
 mod clock;
+mod decisions;
 mod flush;
 mod formations;
 mod full_servers;

@@ -1,33 +1,27 @@
 //! Turns the commands of [`ControlService`] into entries of row changes.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, StoreId};
 use tuplelog_protocol::message::{Refusal, Request, Response};
-use tuplelog_state::control::{
-    ControlCommand, ControlMachine, ControlOutput, ControlState, EntryOutcome, StateVersion,
-    WorkingCopy,
-};
+use tuplelog_state::control::{ControlCommand, ControlMachine, ControlState, EntryOutcome};
 
+use super::decisions::{Decisions, Proposal};
 use super::{ControlConfig, ControlService};
 use crate::{ConnectionId, Leader, Origin, Proposer, Service};
 
-/// The service of the control shard. It runs each command when that is proposed, and passes the output
+/// How often the thread of [`Decisions`] is polled while it runs.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The service of the control shard. It logs the changes of each proposed command, and passes the output
 /// to the [`ControlService`] when the entry has been applied. All of this ends with the leadership.
 pub struct ControlLeader {
     service: ControlService,
-    proposals: Proposals,
-}
-
-struct Proposals {
-    /// The applied state and all unapplied changes. It exists only while there are any.
-    working_copy: Option<WorkingCopy>,
-    last_version: StateVersion,
-    /// The outputs of the unapplied commands, oldest first.
-    outputs: VecDeque<(StateVersion, ControlOutput)>,
+    decisions: Decisions,
+    /// When the decisions were last polled.
+    polled_at: Instant,
 }
 
 impl Proposer for ControlService {
@@ -36,8 +30,17 @@ impl Proposer for ControlService {
 }
 
 impl ControlLeader {
-    fn split<'a, L>(&'a mut self, leader: &'a mut L) -> (&'a mut ControlService, Decider<'a, L>) {
-        (&mut self.service, Decider { leader, proposals: &mut self.proposals })
+    /// Calls the service, and logs what it has proposed.
+    fn call_service<L: Leader<Self>>(
+        &mut self,
+        leader: &mut L,
+        call: impl FnOnce(&mut ControlService, &mut Decider<'_, L>),
+    ) {
+        call(&mut self.service, &mut Decider { leader, decisions: &mut self.decisions });
+        self.polled_at = leader.now();
+        for (entry, origin) in self.decisions.poll_entries(leader.state()) {
+            leader.propose(entry, origin);
+        }
     }
 }
 
@@ -45,9 +48,8 @@ impl Service for ControlLeader {
     type Machine = ControlMachine;
 
     fn new(now: Instant, seed: u64) -> Self {
-        let (last_version, outputs) = (StateVersion(seed), VecDeque::new());
-        let proposals = Proposals { working_copy: None, last_version, outputs };
-        Self { service: ControlService::new(now, seed), proposals }
+        let service = ControlService::new(now, seed);
+        Self { service, decisions: Decisions::new(seed), polled_at: now }
     }
 
     fn set_config(&mut self, config: &ControlConfig) {
@@ -55,8 +57,9 @@ impl Service for ControlLeader {
     }
 
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {
-        let (service, mut leader) = self.split(leader);
-        service.handle_request(&mut leader, origin, request);
+        self.call_service(leader, |service, leader| {
+            service.handle_request(leader, origin, request)
+        });
     }
 
     fn handle_applied(
@@ -66,19 +69,10 @@ impl Service for ControlLeader {
         origin: Option<Origin>,
         outcome: EntryOutcome,
     ) {
-        if outcome == EntryOutcome::Staged {
-            return;
-        }
-        let proposals = &mut self.proposals;
-        let (version, output) = proposals.outputs.pop_front().expect("each entry has an output");
-        // The entries of one term apply in order. Otherwise this panic ends the leadership, and with it the
-        // working copy and every output that depends on the entry.
-        assert_eq!(outcome, EntryOutcome::Applied(version), "the working copy has diverged");
-        if proposals.outputs.is_empty() {
-            proposals.working_copy = None;
-        }
-        let (service, mut leader) = self.split(leader);
-        service.handle_applied(&mut leader, index, origin, output);
+        let Some(output) = self.decisions.take_output(outcome) else { return };
+        self.call_service(leader, |service, leader| {
+            service.handle_applied(leader, index, origin, output)
+        });
     }
 
     fn handle_confirmed(
@@ -87,8 +81,9 @@ impl Service for ControlLeader {
         origin: Origin,
         request: Request,
     ) {
-        let (service, mut leader) = self.split(leader);
-        service.handle_confirmed(&mut leader, origin, request);
+        self.call_service(leader, |service, leader| {
+            service.handle_confirmed(leader, origin, request)
+        });
     }
 
     fn handle_disconnect(&mut self, connection: ConnectionId) {
@@ -96,12 +91,16 @@ impl Service for ControlLeader {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.service.poll_timeout()
+        let next_poll = self.decisions.is_running().then(|| self.polled_at + POLL_INTERVAL);
+        self.service.poll_timeout().into_iter().chain(next_poll).min()
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
-        let (service, mut leader) = self.split(leader);
-        service.handle_timeout(&mut leader);
+        self.call_service(leader, |service, leader| {
+            if service.poll_timeout().is_some_and(|timeout| timeout <= leader.now()) {
+                service.handle_timeout(leader);
+            }
+        });
     }
 
     fn list_servers(machine: &ControlMachine) -> Vec<ServerDescriptor> {
@@ -113,18 +112,13 @@ impl Service for ControlLeader {
 /// The replica as the [`ControlService`] sees it.
 struct Decider<'a, L> {
     leader: &'a mut L,
-    proposals: &'a mut Proposals,
+    decisions: &'a mut Decisions,
 }
 
 impl<L: Leader<ControlLeader>> Leader<ControlService> for Decider<'_, L> {
     fn propose(&mut self, command: ControlCommand, origin: Option<Origin>) {
-        let Proposals { working_copy, last_version, outputs } = self.proposals;
-        *last_version = StateVersion(last_version.0.wrapping_add(1));
-        let (entries, output) = working_copy
-            .get_or_insert_with(|| self.leader.state().create_working_copy())
-            .execute(command, self.leader.get_unix_time(), *last_version);
-        outputs.push_back((*last_version, output));
-        entries.into_iter().for_each(|entry| self.leader.propose(entry, origin));
+        let unix_time = self.leader.get_unix_time();
+        self.decisions.push_proposal(Proposal { command, unix_time, origin });
     }
 
     fn state(&self) -> &ControlState {

@@ -19,7 +19,7 @@ use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 
 use super::conversion::convert_state;
 use super::table::{ChangeReader, Diff};
-use super::{ControlCommand, ControlOutput, ControlState};
+use super::{ControlCommand, ControlOutput, ControlState, PROCESS_BYTES};
 use crate::versioned::{VersionedSnapshot, decode_any_format};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
@@ -211,9 +211,8 @@ impl StateMachine for ControlMachine {
     }
 
     fn estimate_memory_bytes(&self) -> u64 {
-        const OLD_PROCESS_BYTES: u64 = 900;
         let state_bytes = match &self.contents {
-            Contents::Old(state, _) => state.count_processes() as u64 * OLD_PROCESS_BYTES,
+            Contents::Old(state, _) => (state.count_processes() * PROCESS_BYTES) as u64,
             Contents::Current(_, state) => state.estimate_memory_bytes(),
         };
         state_bytes + self.staged.bytes.len() as u64
@@ -227,6 +226,20 @@ pub struct WorkingCopy {
 }
 
 impl WorkingCopy {
+    /// Estimates the memory of the state with the jobs that `commands` submit. The time of a command is
+    /// at most proportional to that.
+    pub fn estimate_bytes_after<'a>(
+        &self,
+        commands: impl Iterator<Item = &'a ControlCommand>,
+    ) -> u64 {
+        let groups = commands.flat_map(|command| match command {
+            ControlCommand::SubmitJob { spec, .. } => &spec.groups[..],
+            _ => &[],
+        });
+        let process_count: u64 = groups.map(|group| u64::from(group.count)).sum();
+        self.state.estimate_memory_bytes() + process_count * PROCESS_BYTES as u64
+    }
+
     /// Runs `command`, and returns the entries that create `version`, at least one. The output holds only
     /// once those have been applied, even if it is a refusal: it may depend on earlier entries.
     pub fn execute(

@@ -71,6 +71,9 @@ use self::table::{Diff, Table};
 use self::workers::Worker;
 pub use tuplelog_protocol::parts::CommitKind;
 
+/// The approximate memory of an unfinished process.
+const PROCESS_BYTES: usize = 900;
+
 /// The state of the control shard.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Diff)]
 pub struct ControlState {
@@ -237,7 +240,6 @@ impl ControlState {
     }
 
     fn estimate_memory_bytes(&self) -> u64 {
-        const PROCESS_BYTES: usize = 900;
         const FINISHED_PROCESS_BYTES: usize = 180;
         const OTHER_ROW_BYTES: usize = 250;
         let Tables { logs, finished, agents, cluster, .. } = &self.tables;

@@ -1,5 +1,6 @@
 //! Tests of the control service, in virtual time, on a replica that commits at once.
 
+mod decisions;
 mod flushes;
 mod formations;
 mod health;
