@@ -20,7 +20,7 @@ PROBE_GROUPS = (
     "groups",
     "variables",
     "rescue",
-    "holds",
+    "program_changes",
     "replays",
     "generations",
     "aging",

@@ -1,4 +1,4 @@
-"""The hold after the loss of every worker, suspensions of idle workers, and replaced workers."""
+"""Programs that change while every worker is down, suspensions of idle workers, and replaced workers."""
 
 import contextlib
 import shutil
@@ -42,10 +42,8 @@ if os.environ["TUPLELOG_RANK"] == "0":
     process.put(("first",))
     pause(2)
     process.put(("second", version if pause_index < 3 else "old"))
-    child = tuplelog.open(name="child")
-    child.put(("third",))
     pause(3)
-    child.put(("fourth", version))
+    process.put(("third", version))
 else:
     process = tuplelog.open()
     version == "new" and process.put(("done", version))
@@ -118,6 +116,7 @@ def replace_lost_program(
         directory = space.create_directory()
         (directory / "version").write_text("old")
         options = ["-n", str(RANK_COUNT), "--max-failures", "1", *job_options]
+        options += ["--program-file", str(directory / "version")]
         space.submit_job(*options, *create_command(VERSIONED_PROGRAM, directory))
         space.wait_for_output("waiting", RANK_COUNT - 1)
         space.wait_for_tuples(("done", 0, "old"), 1)
@@ -126,7 +125,7 @@ def replace_lost_program(
         stop(space.cluster, [int(path.read_text()) for path in directory.glob("*.pid")])
         (directory / "gate").touch()
         start(space.cluster)
-        assert "DivergenceError" in space.wait_for_job(1)
+        assert "ProgramChanged" in space.wait_for_job(1)
         assert (tuples := space.read_all(("done", int, "new"))) == [], f"committed {tuples}"
         (directory / "version").write_text("old")
         space.control_job("resume")
@@ -138,11 +137,11 @@ def kill_cluster(cluster: Cluster, worker_pids: list[int]) -> None:
     kill_processes([*get_pids(cluster, "server", "agent"), *worker_pids])
 
 
-def probe_hold_after_cluster_stop(space: Space) -> None:
+def probe_pin_after_cluster_stop(space: Space) -> None:
     replace_lost_program(space, lambda cluster, _: cluster.stop())
 
 
-def probe_hold_after_cluster_crash(space: Space) -> None:
+def probe_pin_after_cluster_crash(space: Space) -> None:
     replace_lost_program(space, kill_cluster, job_options=("--standby",))
 
 
@@ -154,16 +153,16 @@ def start_new_machines(cluster: Cluster) -> None:
     cluster.start()
 
 
-def probe_hold_on_new_machines(space: Space) -> None:
+def probe_pin_on_new_machines(space: Space) -> None:
     replace_lost_program(space, kill_cluster, start_new_machines, job_options=("--standby",))
 
 
-def probe_hold_with_few_slots(space: Space) -> None:
-    """The held workers fill an agent that the diverging process has not tried."""
+def probe_pin_with_few_slots(space: Space) -> None:
+    """The job has more workers than one agent has slots."""
     replace_lost_program(space, kill_cluster, start_new_machines, slot_count=2)
 
 
-def probe_hold_with_late_machine(space: Space) -> None:
+def probe_pin_with_late_machine(space: Space) -> None:
     """The machine of the only rank with a log returns after its lease."""
     commands: list[list[str]] = []
 
@@ -186,11 +185,11 @@ def kill_worker_machines(cluster: Cluster, worker_pids: list[int]) -> None:
     kill_processes([*get_pids(cluster, "agent"), *worker_pids])
 
 
-def probe_hold_after_reboot_of_agents(space: Space) -> None:
+def probe_pin_after_reboot_of_agents(space: Space) -> None:
     replace_lost_program(space, kill_worker_machines)
 
 
-def probe_hold_after_loss_of_agents(space: Space) -> None:
+def probe_pin_after_loss_of_agents(space: Space) -> None:
     def start_late(cluster: Cluster) -> None:
         time.sleep(3 * LEASE_SECONDS)
         cluster.start()
@@ -198,12 +197,12 @@ def probe_hold_after_loss_of_agents(space: Space) -> None:
     replace_lost_program(space, kill_worker_machines, start_late)
 
 
-def probe_hold_after_loss_of_workers(space: Space) -> None:
+def probe_pin_after_loss_of_workers(space: Space) -> None:
     replace_lost_program(space, lambda _, worker_pids: kill_processes(worker_pids))
 
 
-def probe_hold_with_slow_replays(space: Space) -> None:
-    """The divergence comes later than the timeout for idle workers, before or after `open`."""
+def probe_barrier_with_slow_replays(space: Space) -> None:
+    """The barrier has no timeout. The divergence comes 40 s late, before or after `open`."""
     spaces = [Space(space.cluster, f"slow-{index}") for index in range(4)]
     for index, own in enumerate(spaces):
         command = create_command(SLOW_PROGRAM, "old", index)
@@ -220,7 +219,7 @@ def probe_hold_with_slow_replays(space: Space) -> None:
     assert not any(tuples), f"committed {tuples}"
 
 
-def probe_hold_with_missing_slots(space: Space) -> None:
+def probe_barrier_with_missing_slots(space: Space) -> None:
     """Five independent processes continue in two slots, after a changed program has failed."""
     with space.start_own_cluster("--agents", "3", "--slots", "2", "--spare-slots", "0") as space:
         directory = space.create_directory()
@@ -239,7 +238,7 @@ def probe_hold_with_missing_slots(space: Space) -> None:
         assert space.read_all(("done", int, str)) == [("done", r, "old") for r in range(RANK_COUNT)]
 
 
-def probe_no_hold_for_survivors(space: Space) -> None:
+def probe_no_barrier_for_survivors(space: Space) -> None:
     """Every server restarts while the workers are paused, and one worker is killed."""
     with start_cluster(space) as space:
         directory = space.create_directory()
