@@ -131,7 +131,6 @@ impl Supervision {
             location,
             time_since_call,
             time_in_call,
-            is_opening: self.is_in_call() && self.call_started_at.is_none(),
             is_stoppable: context.is_stoppable,
             time_usage,
         };

@@ -125,7 +125,8 @@ def replace_lost_program(
         stop(space.cluster, [int(path.read_text()) for path in directory.glob("*.pid")])
         (directory / "gate").touch()
         start(space.cluster)
-        assert "ProgramChanged" in space.wait_for_job(1)
+        space.wait_for_job(1)
+        assert "ProgramChanged" in space.control_job("events")
         assert (tuples := space.read_all(("done", int, "new"))) == [], f"committed {tuples}"
         (directory / "version").write_text("old")
         space.control_job("resume")

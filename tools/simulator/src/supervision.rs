@@ -77,7 +77,7 @@ enum WorkerPhase {
     Open,
 }
 
-struct WorkerHistory {
+struct ExitCredentials {
     assignment: AssignmentId,
     machine_index: usize,
     phase: WorkerPhase,
@@ -109,7 +109,7 @@ pub(crate) struct SupervisionHistory {
     control_state: ControlState,
     machines: Vec<MachineHistory>,
     /// The running workers that agents started, by their id.
-    workers: BTreeMap<usize, WorkerHistory>,
+    workers: BTreeMap<usize, ExitCredentials>,
     /// The processes whose worker has exited with 0, which can be reported after a restart.
     finishing_processes: BTreeSet<ProcessId>,
     /// The processes whose program has failed and made no new call since. They may try other agents.
@@ -154,7 +154,7 @@ impl SupervisionHistory {
             !is_repeated || self.unrecorded_epochs.remove(&epoch),
             "assignment {assignment} was started twice"
         );
-        let worker = WorkerHistory {
+        let worker = ExitCredentials {
             assignment,
             machine_index,
             phase,
@@ -259,7 +259,7 @@ impl SupervisionHistory {
                 || environment.get_muted_machine() == Some(machine_index)
                 || !relays.iter().any(|&relay| is_connected(environment, node, relay))
         };
-        let is_heard = |worker: &WorkerHistory| {
+        let is_heard = |worker: &ExitCredentials| {
             let mut executions = worker.open_executions.iter();
             executions.any(|&index| !is_silent(Node::Worker(index), worker.machine_index))
         };
@@ -337,7 +337,7 @@ impl SupervisionHistory {
         worker_id: usize,
     ) -> Result<(), Violation> {
         let Some(worker) = self.workers.get_mut(&worker_id) else { return Ok(()) };
-        let WorkerHistory { assignment, phase, .. } = *worker;
+        let ExitCredentials { assignment, phase, .. } = *worker;
         if phase == WorkerPhase::Standby || std::mem::replace(&mut worker.is_replaced, true) {
             return Ok(());
         }
@@ -439,7 +439,7 @@ mod tests {
             let mut environment = Environment::new(Scenario::generate(0));
             environment.scenario.agent_count = 1;
             let mut history = SupervisionHistory::new(&environment);
-            let worker = WorkerHistory {
+            let worker = ExitCredentials {
                 assignment: AssignmentId { process: ProcessId(1), epoch: AssignmentEpoch(2) },
                 machine_index: 0,
                 phase: WorkerPhase::Open,

@@ -7,7 +7,7 @@
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport, WorkerHistory};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitCredentials, ExitReport};
 
 use super::context::{Context, ControlResult, Purpose};
 use super::{Action, StopSignal, WorkerExit};
@@ -182,11 +182,11 @@ impl Supervisor {
             }
             (WorkerState::Exited { report, send_at }, _) => {
                 if send_at.take_if(|time| *time <= now).is_some() {
-                    let history = WorkerHistory {
+                    let credentials = ExitCredentials {
                         placement_token: self.placement_token,
                         agent_epoch: context.epoch,
                     };
-                    let request = ControlRequest::ReportExit(report.clone(), history);
+                    let request = ControlRequest::ReportExit(report.clone(), credentials);
                     context.send_control(request, Purpose::ExitReport(report.process));
                 }
             }

@@ -168,8 +168,6 @@ pub struct WorkerActivity {
     pub time_since_call: Duration,
     /// The time since its current call started, or zero between calls.
     pub time_in_call: Duration,
-    /// Whether its open or its promotion has yet to complete. Both times are zero until then.
-    pub is_opening: bool,
     /// Whether its newest checkpoint is durable, it is in a call or has made none since that
     /// checkpoint, and it has not asked `is_suspend_requested`.
     pub is_stoppable: bool,

@@ -16,8 +16,8 @@ use crate::ids::{
 };
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{
-    AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec, StreamPosition,
-    WorkerHistory,
+    AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitCredentials, ExitReport,
+    JobSpec, StreamPosition,
 };
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
@@ -92,7 +92,7 @@ pub enum ControlRequest {
     /// soon as their version differs from `known_version`.
     PollAssignments { agent: AgentDescriptor, known_version: Option<u64> },
     /// Agents only. Ends the assignment. The response is `Restart`.
-    ReportExit(ExitReport, WorkerHistory),
+    ReportExit(ExitReport, ExitCredentials),
     /// Agents only. The response is `HolderPlan`. It is not logged.
     ReportCopies(CopyReport),
     /// Agents only. The response is `Holders`: those that may have a peer checkpoint of `process`.

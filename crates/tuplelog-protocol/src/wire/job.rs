@@ -188,7 +188,7 @@ impl FromStr for AssignmentId {
 
 /// Shows that an [`ExitReport`] is from the current agent of the current assignment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WorkerHistory {
+pub struct ExitCredentials {
     /// See [`Assignment::placement_token`].
     pub placement_token: u64,
     /// See [`AgentDescriptor::epoch`].

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tuplelog_protocol::cluster::ServerHeartbeat;
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::MapVersion;
-use tuplelog_protocol::job::{AssignmentId, ExitReport, WorkerHistory};
+use tuplelog_protocol::job::{AssignmentId, ExitCredentials, ExitReport};
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
 use tuplelog_state::control::{ControlCommand, ControlState};
 
@@ -37,8 +37,8 @@ impl ControlService {
                 self.program_lists.handle_check(leader, origin, check, now)
             }
             Request::AdmitFlush(request) => self.handle_flush_request(leader, origin, request),
-            Request::ReportExit(report, history) => {
-                self.handle_exit(leader, origin, report, history)
+            Request::ReportExit(report, credentials) => {
+                self.handle_exit(leader, origin, report, credentials)
             }
             Request::PollAssignments { agent, known_version } => {
                 self.handle_poll(leader, origin, agent, known_version);
@@ -149,15 +149,15 @@ impl ControlService {
         leader: &mut impl Leader<Self>,
         origin: Origin,
         report: ExitReport,
-        history: WorkerHistory,
+        credentials: ExitCredentials,
     ) {
         let state = leader.state();
         let worker = AssignmentId { process: report.process, epoch: report.epoch };
         let agent = state.get_assigned_agent(worker.process, worker.epoch);
         let agent = agent.or_else(|| state.get_standby_agent(worker));
-        if agent.is_some_and(|agent| state.is_agent_fenced(agent, history.agent_epoch)) {
+        if agent.is_some_and(|agent| state.is_agent_fenced(agent, credentials.agent_epoch)) {
             leader.reply(origin, Ok(ControlResponse::AgentFenced.into()));
-        } else if state.is_assignment_reused(worker, history.placement_token) {
+        } else if state.is_assignment_reused(worker, credentials.placement_token) {
             leader.reply(origin, Ok(ControlResponse::Restart(None).into()));
         } else if self.standbys.defer_exit(state, &report) {
             leader.reply(origin, Err(Refusal::Busy(BusyCause::StandbyReplaying)));

@@ -75,8 +75,9 @@ impl ControlState {
         if !job.is_active() {
             return BTreeSet::new();
         }
-        let barriers = job.remaining.iter().filter_map(|&id| self.get_worker_barrier(id));
-        let barriers = barriers.chain([&job.barrier]);
+        let ranges = job.process_ids.iter().map(|ids| ProcessId(ids.start)..ProcessId(ids.end));
+        let assignments = ranges.flat_map(|ids| self.tables.assignments.range(ids));
+        let barriers = assignments.map(|(_, row)| &row.barrier).chain([&job.barrier]);
         barriers.flat_map(|barrier| barrier.awaited_streams.iter()).copied().collect()
     }
 

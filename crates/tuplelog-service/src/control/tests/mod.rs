@@ -29,7 +29,7 @@ use tuplelog_protocol::ids::{
     StoreId, Term,
 };
 use tuplelog_protocol::job::{
-    Assignment, AssignmentId, ExitReport, JobSpec, Launch, ProcessGroup, WorkerHistory,
+    Assignment, AssignmentId, ExitCredentials, ExitReport, JobSpec, Launch, ProcessGroup,
 };
 use tuplelog_protocol::message::RequestId;
 use tuplelog_protocol::space::SpaceSettings;
@@ -158,7 +158,6 @@ fn build_activity(seconds: u64) -> WorkerActivity {
         time_since_call: Duration::from_secs(seconds),
         location: Default::default(),
         time_in_call: Duration::ZERO,
-        is_opening: false,
         is_stoppable: false,
         time_usage: Default::default(),
     }
@@ -237,7 +236,7 @@ impl Harness {
     fn report_exit(&mut self, report: ExitReport) {
         let assignment = self.leader.state.build_next_assignment(report.process);
         let placement_token = assignment.map_or(0, |assignment| assignment.placement_token);
-        let history = WorkerHistory { placement_token, agent_epoch: Default::default() };
+        let history = ExitCredentials { placement_token, agent_epoch: Default::default() };
         self.call_control(ControlRequest::ReportExit(report, history));
     }
 

@@ -292,7 +292,7 @@ fn reboot_machine_of(mut harness: Harness) -> (Harness, AssignmentId, ControlReq
     harness.start_agent(0);
     harness.run_with_reports(0.5);
     let report = ExitReport { process, epoch, cause: ExitCause::Unknown, output_tail: "".into() };
-    let history = WorkerHistory { placement_token, agent_epoch: Default::default() };
+    let history = ExitCredentials { placement_token, agent_epoch: Default::default() };
     (harness, standby, ControlRequest::ReportExit(report, history))
 }
 

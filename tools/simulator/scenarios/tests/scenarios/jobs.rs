@@ -6,8 +6,8 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse, JobChange};
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{
-    AgentDescriptor, Assignment, ExitCause, ExitReport, JobSpec, Launch, ProcessGroup,
-    WorkerHistory,
+    AgentDescriptor, Assignment, ExitCause, ExitCredentials, ExitReport, JobSpec, Launch,
+    ProcessGroup,
 };
 use tuplelog_scenarios::{Client, Cluster, SPACE_NAME};
 use tuplelog_session::Event;
@@ -113,7 +113,7 @@ pub fn report_kill(cluster: &mut Cluster, assignment: &Assignment) {
 
 fn report_exit_cause(cluster: &mut Cluster, assignment: &Assignment, cause: ExitCause) {
     let (process, epoch, output_tail) = (assignment.process, assignment.epoch, String::new());
-    let history = WorkerHistory {
+    let history = ExitCredentials {
         placement_token: assignment.placement_token,
         agent_epoch: Default::default(),
     };

@@ -7,7 +7,7 @@ use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{AgentId, Incarnation, LogIndex, ProcessId, ShardId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{Assignment, ExitCause, ExitReport, JobSpec, WorkerHistory};
+use tuplelog_protocol::job::{Assignment, ExitCause, ExitCredentials, ExitReport, JobSpec};
 use tuplelog_scenarios::{Client, Cluster, Message, SPACE_NAME};
 use tuplelog_session::{Call, CallOutput, Error, Event};
 
@@ -295,7 +295,7 @@ fn r24_exit_of_a_standby_changes_nothing() {
         let Assignment { process, epoch, placement_token, .. } =
             list_assignments(&mut cluster, STANDBY_AGENT)[0];
 
-        let history = WorkerHistory { placement_token, agent_epoch: Default::default() };
+        let history = ExitCredentials { placement_token, agent_epoch: Default::default() };
         let report = ExitReport { process, epoch, cause, output_tail: String::new() };
         cluster.send_control_request(ControlRequest::ReportExit(report, history));
         cluster.deliver_messages(&late_promotion);
