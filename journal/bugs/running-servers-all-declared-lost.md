@@ -16,7 +16,8 @@ running server that is lost (`replica_that_is_rebuilt_in_place_is_no_part_of_the
 
 **Cost.** A running server with the only replica of a shard can no longer be declared lost; `node drain` empties it.
 
-**What remains.** The command makes the check, and not the control shard. So two commands at the same instant can both pass. `node activate` undoes either.
+**Later.** The command made the check, so two commands at the same instant could both pass. The control leader makes it now, while no other change of
+the cluster is unapplied (`of_two_concurrent_declarations_that_would_end_a_majority_one_is_refused`).
 
 **Test.** `servers_that_are_declared_lost_while_they_run_are_no_part_of_a_majority`.
 

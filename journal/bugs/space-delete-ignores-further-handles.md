@@ -10,7 +10,8 @@
 **Fix.** Its guard also refuses a space with a handle that a worker of an unended job may open again, finished or not. With `--force`, it cancels the jobs of the
 space and revokes their handles first. Revoking afterwards cannot work, because the deletion removes the rows that name the owner.
 
-**Remaining limit.** The guard runs in the command, so a handle that is opened between the check and the deletion is deleted.
+**Later.** The guard ran in the command, so a handle that was opened between the check and the deletion was deleted. Workers now have no handles in
+other spaces, and the control shard checks the guard in the commit that deletes (`space_with_a_job_that_has_not_ended_is_not_idle`).
 
 **Cost.** A worker that deletes a scratch space needs `--force`, until a checkpoint has freed its finished handle there.
 

@@ -1,5 +1,6 @@
 //! Tests of the control state machine.
 
+mod arbitrary_commands;
 mod barriers;
 mod cluster;
 mod exits;
