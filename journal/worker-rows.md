@@ -42,3 +42,8 @@ epoch as ended instead of starting it. Syncing the record would have put a disk 
 `tests/model.rs` runs 300 random histories of 400 steps, with workers of 0, 1 and 3 streams, standbys, and replaced executions that
 keep sending. A model that knows only the responses checks each accepted effect and each finish, a replica applies the logged
 differences, and at the end the job must finish in a single slot.
+
+Of seven mutations of the policy, it caught six. The seventh made a resume await only stream 0, which changes nothing but `status`,
+because the open awaits all streams again. One that lent no slots at first failed only the check of coverage: the final program
+finished without a call, and so never waited. `tests/arbitrary_commands.rs` adds commands that no client would send; 10,000 of its
+histories kept the invariants.

@@ -1,4 +1,4 @@
-"""Programs that change while every worker is down, suspensions of idle workers, and replaced workers."""
+"""Programs that change in an outage, suspensions of idle workers, and replaced workers."""
 
 import contextlib
 import shutil

@@ -320,7 +320,8 @@ impl Model {
             {
                 self.verify_stream(id, index);
             }
-            if self.is_current(id) {
+            // The program makes a call before its `finish`, so a closed barrier blocks it.
+            if self.is_current(id) && (indexes.is_empty() || self.unverified.is_empty()) {
                 indexes.for_each(|index| self.finish_stream(id, index));
                 self.exit_worker(id, SUCCESS, FailureAction::Restart);
             }
