@@ -10,7 +10,7 @@ use crate::environment::Environment;
 use crate::{Violation, ensure};
 
 /// The probability of an edit before the start of a stream.
-const EDIT_PROBABILITY: f64 = 0.04;
+const EDIT_PROBABILITY: f64 = 0.1;
 
 #[derive(Default)]
 pub(crate) struct ProgramFiles {

@@ -456,7 +456,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // Only the executable of a program is pinned.
     PlantedBug {
         name: "ignore-changed-library",
-        class: Features,
+        class: Streams,
         substitutions: &[Substitution {
             path: "crates/tuplelog-state/src/control/programs.rs",
             original: "pinned_digest.is_some_and(",
