@@ -7,10 +7,9 @@ use std::time::Instant;
 
 use tuplelog_datagram::{ClientOutput, ClientPath};
 use tuplelog_protocol::codec;
-use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::datagram::PathId;
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_protocol::message::{Channel, ClientMessage, ClientMessageBody, Request};
+use tuplelog_protocol::message::{Channel, ClientMessageBody, Request};
 use tuplelog_router::{Endpoint, Transmit};
 
 use crate::environment::{Address, EndpointEvent, Environment, Event, Node, ServerEvent};
@@ -52,17 +51,19 @@ impl ClientPaths {
         }
     }
 
-    /// Like [`Environment::flush_endpoint`], through the paths. Returns whether it sent a write.
+    /// Like [`Environment::flush_endpoint`], through the paths. It shows each request to `inspect_request`.
     pub fn flush_endpoint(
         &mut self,
         environment: &mut Environment,
         from: Address,
         endpoint: &mut impl Endpoint,
-    ) -> bool {
-        let mut has_written = false;
+        mut inspect_request: impl FnMut(&Request),
+    ) {
         let (now, config) = (environment.now, environment.scenario.path);
         while let Some(transmit) = endpoint.poll_transmit() {
-            has_written |= is_write(&transmit.message);
+            if let ClientMessageBody::Shard(_, request) = &transmit.message.body {
+                inspect_request(request);
+            }
             match transmit.channel {
                 Channel::Interactive => (self.0.entry(transmit.store))
                     .or_insert_with(|| ClientPath::new(now, PathId(0), config))
@@ -80,25 +81,6 @@ impl ClientPaths {
         if let Some(timeout) = timeouts.chain(endpoint.poll_timeout()).min() {
             environment.set_timer(from.node, timeout);
         }
-        has_written
-    }
-}
-
-/// Returns whether `message` is a part of a call or of a checkpoint that changes a shard.
-fn is_write(message: &ClientMessage) -> bool {
-    let ClientMessageBody::Shard(_, request) = &message.body else { return false };
-    match request {
-        Request::Control(request) => matches!(
-            **request,
-            ControlRequest::Spawn { .. } | ControlRequest::CommitCheckpoint { .. }
-        ),
-        request => matches!(
-            request,
-            Request::Call(_)
-                | Request::ClaimedPut(..)
-                | Request::StoreChunk(_)
-                | Request::FlushChunk(..)
-        ),
     }
 }
 

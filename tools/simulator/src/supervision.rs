@@ -84,7 +84,8 @@ struct ExitCredentials {
     executions: Range<usize>,
     /// The streams that renew the lease: those that have opened, and not ended.
     open_executions: BTreeSet<usize>,
-    opened_stream_count: usize,
+    /// Whether a stream has not found its part of a checkpoint, so that the worker must restart (R34).
+    lacks_part: bool,
     silence: Silence,
     /// Its start, or the end of the last new call of any of its streams.
     progressed_at: Instant,
@@ -160,7 +161,7 @@ impl SupervisionHistory {
             phase,
             executions: executions.clone(),
             open_executions: BTreeSet::new(),
-            opened_stream_count: 0,
+            lacks_part: false,
             silence: self.machines[machine_index].agent_silence,
             progressed_at: self.sampled_at,
             has_waited_at_barrier: false,
@@ -211,8 +212,11 @@ impl SupervisionHistory {
         if let Some(worker) = self.workers.get_mut(&worker_id) {
             worker.phase = WorkerPhase::Open;
             worker.open_executions.insert(index);
-            worker.opened_stream_count += 1;
         }
+    }
+
+    pub fn record_unavailable_part(&mut self, worker_id: usize) {
+        self.workers.entry(worker_id).and_modify(|worker| worker.lacks_part = true);
     }
 
     pub fn record_close(&mut self, index: usize) {
@@ -352,9 +356,7 @@ impl SupervisionHistory {
         if self.is_job_stopping
             || self.failing_processes.contains(&assignment.process)
             || is_recent(self.job_stopping_at.max(worker.stoppable_at))
-            // A stream may lack its part of the peer checkpoint, and then the worker restarts.
-            || worker.executions.len() > 1 && worker.opened_stream_count < worker.executions.len()
-                && environment.scenario.peer_checkpoint_period.is_some()
+            || worker.lacks_part
             // The exit of an earlier worker has finished the process.
             || phase == WorkerPhase::Opening && self.finishing_processes.contains(&assignment.process)
         {
@@ -445,7 +447,7 @@ mod tests {
                 phase: WorkerPhase::Open,
                 executions: 0..1,
                 open_executions: BTreeSet::from([0]),
-                opened_stream_count: 1,
+                lacks_part: false,
                 silence: history.machines[0].agent_silence,
                 progressed_at: environment.now,
                 has_waited_at_barrier: false,

@@ -7,8 +7,10 @@ mod session_events;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::job::Assignment;
+use tuplelog_protocol::message::Request;
 use tuplelog_session::{PeerCheckpointConfig, Session, SessionOptions};
 use tuplelog_transport::BufferPool;
 
@@ -194,8 +196,13 @@ impl Job {
         let Some(execution) = self.executions.get_mut(&index) else { return Ok(()) };
         let node = Node::Worker(index);
         let address = Address { node, boot_count: 0 };
-        let has_written =
-            execution.paths.flush_endpoint(environment, address, &mut execution.session);
+        let mut has_written = false;
+        execution.paths.flush_endpoint(environment, address, &mut execution.session, |request| {
+            has_written |= is_write(request);
+            if matches!(request, Request::Control(own) if matches!(**own, ControlRequest::DiscardCheckpoint { .. })) {
+                self.supervision.record_unavailable_part(execution.worker_id);
+            }
+        });
         let worker = &self.workers[&execution.worker_id];
         ensure!(
             !has_written || worker.executions.len() == 1 || worker.unverified_executions.is_empty(),
@@ -226,5 +233,22 @@ impl Job {
         let wake_time = execution.wait_at.or(execution.next_call_at);
         environment.set_timer(node, wake_time.unwrap_or(idle_time));
         Ok(())
+    }
+}
+
+/// Returns whether `request` is a part of a call or of a checkpoint that changes a shard.
+fn is_write(request: &Request) -> bool {
+    match request {
+        Request::Control(request) => matches!(
+            **request,
+            ControlRequest::Spawn { .. } | ControlRequest::CommitCheckpoint { .. }
+        ),
+        request => matches!(
+            request,
+            Request::Call(_)
+                | Request::ClaimedPut(..)
+                | Request::StoreChunk(_)
+                | Request::FlushChunk(..)
+        ),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, JobChange};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, JobChange, SuspensionRequester};
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{
@@ -75,16 +75,14 @@ pub fn change_job(cluster: &mut Cluster, change: JobChange) {
     cluster.send_control_request(ControlRequest::ChangeJob { job, revision, change });
 }
 
+pub fn suspend_job(cluster: &mut Cluster, timeout: Duration) {
+    change_job(cluster, JobChange::Suspend { timeout, requester: SuspensionRequester::Operator });
+}
+
 /// Suspends the job without waiting for checkpoints, and kills `workers`.
 pub fn stop_job(cluster: &mut Cluster, workers: &[Client]) {
     workers.iter().for_each(|&worker| cluster.crash_client(worker));
-    change_job(
-        cluster,
-        JobChange::Suspend {
-            timeout: Duration::ZERO,
-            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
-        },
-    );
+    suspend_job(cluster, Duration::ZERO);
     cluster.advance_time(Duration::from_millis(200));
 }
 

@@ -119,13 +119,7 @@ fn r26_last_worker_of_a_cooperative_stop_does_not_wait_for_those_that_have_stopp
     for is_exit_late in [false, true] {
         let (mut cluster, [first, second]) = start_job();
         let assignments = poll_agent(&mut cluster, AGENT, 2);
-        change_job(
-            &mut cluster,
-            JobChange::Suspend {
-                timeout: Duration::from_secs(60),
-                requester: tuplelog_protocol::control::SuspensionRequester::Operator,
-            },
-        );
+        suspend_job(&mut cluster, Duration::from_secs(60));
         suspend_worker(&mut cluster, first, "final");
         cluster.crash_client(second);
         if !is_exit_late {
@@ -213,13 +207,7 @@ fn suspension_waits_for_suspend_and_the_exit_of_a_cooperative_worker() {
     submit_job(&mut cluster, build_job_spec(2));
     let workers = start_workers::<2>(&mut cluster);
     let assignments = poll_agent(&mut cluster, AGENT, 2);
-    change_job(
-        &mut cluster,
-        JobChange::Suspend {
-            timeout: Duration::from_secs(60),
-            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
-        },
-    );
+    suspend_job(&mut cluster, Duration::from_secs(60));
     for worker in workers {
         cluster.run_call(worker, Call::IsSuspendRequested).unwrap();
         cluster.commit_checkpoint(worker, "periodic");
@@ -251,13 +239,7 @@ fn suspend_blocked_job(first_calls: &[Call], second_calls: &[Call]) -> Cluster {
         calls.iter().for_each(|call| _ = cluster.run_call(worker, call.clone()).unwrap());
     }
     cluster.start_call(workers[1], make_take(item_template()));
-    change_job(
-        &mut cluster,
-        JobChange::Suspend {
-            timeout: Duration::from_secs(60),
-            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
-        },
-    );
+    suspend_job(&mut cluster, Duration::from_secs(60));
     cluster
 }
 
@@ -288,13 +270,7 @@ fn worker_that_suspends_is_started_again_if_its_job_runs_or_is_resumed_in_time()
         let [first, _] = start_workers(&mut cluster);
         let assignment = poll_agent(&mut cluster, AGENT, 2).remove(0);
         if is_suspending {
-            change_job(
-                &mut cluster,
-                JobChange::Suspend {
-                    timeout: Duration::from_secs(60),
-                    requester: tuplelog_protocol::control::SuspensionRequester::Operator,
-                },
-            );
+            suspend_job(&mut cluster, Duration::from_secs(60));
         }
         suspend_worker(&mut cluster, first, "final");
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tuplelog_protocol::control::{AgentChange, ControlRequest, JobChange};
+use tuplelog_protocol::control::{AgentChange, ControlRequest, JobChange, SuspensionRequester};
 use tuplelog_protocol::ids::{AgentId, ShardId};
 use tuplelog_protocol::job::{Assignment, JobSpec, JobState};
 use tuplelog_scenarios::{Client, Cluster};
@@ -13,7 +13,7 @@ use crate::support::*;
 
 const SUSPEND: JobChange = JobChange::Suspend {
     timeout: Duration::from_secs(600),
-    requester: tuplelog_protocol::control::SuspensionRequester::Operator,
+    requester: SuspensionRequester::Operator,
 };
 
 fn start_job<const N: usize>() -> (Cluster, [Client; N], Vec<Assignment>) {
@@ -110,13 +110,7 @@ fn second_suspension_lowers_the_timeout_of_the_first() {
     change_job(&mut cluster, SUSPEND);
     wait_for_seconds(&mut cluster, 30, 1);
 
-    change_job(
-        &mut cluster,
-        JobChange::Suspend {
-            timeout: Duration::from_secs(20),
-            requester: tuplelog_protocol::control::SuspensionRequester::Operator,
-        },
-    );
+    suspend_job(&mut cluster, Duration::from_secs(20));
 
     wait_for_seconds(&mut cluster, 19, 1);
     assert_eq!(get_job(&mut cluster).state, JobState::Suspending);
