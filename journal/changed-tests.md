@@ -195,3 +195,39 @@ A model read each change that another had made to an existing test.
 | `failed_start_keeps_the_previous_server_arguments`, `shard_moves_off_a_full_server…`, `depleted_server_is_drained…` | Stricter. |
 | The scripts `slow_copy_repeats_data` and `step_exceeds_free_space` | They now show what remains of their bugs: at 15 instead of 40 Mbit/s, and with two processes instead of one. |
 | `shard_that_has_filled_the_memory_of_its_members_is_repaired` | Looser, because the test was wrong. It required copies of small shards to servers at 91% of their memory, which it modelled as `normal`; real ones are full and get none. The large shard must still be repaired at once, and the others after the backlog has fallen to 78%. |
+
+# Tests that changed after 5985f2cd
+
+A model read the old and the new version of these tests, which others had changed when streams replaced further handles. It did not read
+the tests that were deleted with further handles, child jobs and the hold after a crash, whose behaviour no longer exists.
+
+| Test | Verdict |
+|---|---|
+| The scenarios `r22_promotion_is_refused…`, `r23_fence_keeps…`, `r24_waiting…`, `r24_finish_promotes_first…` | As strict. They reopen under the assignment, and expect a mark instead of a finish. |
+| `r26_process_without_a_slot_borrows…`, `slots_are_lent_as_soon_as…` | As strict. The loan has no timer now; the put of the lender must still have no effect. |
+| `r26_restart_of_the_cluster_at_the_barrier_voids…`, the audit's `probe_pin_*` | Narrower by design. The pinned program replaces the hold after a crash, so the probes declare their version file. A file outside the pin that changes in an outage is now an assumption. |
+| `any_other_exit_restarts_the_worker`, `worker_that_is_stopped_after_its_finish…` | Reversed with the behaviour, and stricter: the work after `finish` must be repeated, and not only reported as failed. |
+| `streams_resume_from_holders_after…` | Stricter than `second_process_of_a_worker_resumes…`. It has a kill and a rack loss. |
+| `test_wait_for_a_predecessor_outlasts…` | As strict. It lacks `--max-failures 1`, but asserts the incarnation. |
+| `no_server_or_client_of_the_original_reaches…`, `suspended_job_resumes_from_a_backup…`, `shards_whose_majority_was_overwritten…`, `server_whose_markers_are_overwritten…`, `reinstalled_servers_with_the_files_of_init…`, `divergence_is_not_accepted_across…` | Each runs real servers, and requires the right result or the refusal. Most replace a test that was expected to fail. |
+| `sole_replicas_from_copies_of_different_ages_are_refused` | Narrower than its script, which copied running servers. That is [outside the model](outside-the-model.md). |
+| `any_history_ends_replicated…`, `repair_lost_rack`, the operator of the simulator | Looser by design: a lost rack is repaired into the others only after an operator has given it up. The final assertions are unchanged. |
+| `joint_change_needs_a_majority_of_each_voter_set` | Narrower. The script that it replaces ran real servers. |
+| `status_names_what_keeps_a_worker…` | Narrower, because a container that hides the agent's directory can no longer open. Another test requires that refusal. |
+| `marked_worker_leaves_an_agent…` | **Narrower.** It dropped the unfinished worker that must stay, and the lower bound on the time. |
+| `export_and_branch_do_not_wait…` | **Weaker.** It accepts either outcome of the export. |
+| `crash_or_kill_after_finish_restarts…` | **Narrower.** It dropped the case of SIGTERM. |
+| `missing_mount_during_suspension…` | **Deleted,** although the script still uses that directory during a suspension. |
+| `checkpoint_of_an_asynchronous_replay…` | **Narrower.** Its worker turns the output sync off, so the default options are no longer shown to save that checkpoint. |
+
+The five in bold were reported to their authors.
+
+That model changed these itself, so they have had no second reader:
+
+| Change in the simulator or the harness | Effect |
+|---|---|
+| The worker of an agent finishes by its exit. The exemption for cut-off workers without peer checkpoints is gone. | Stricter. |
+| A worker at the replay barrier may lend its slot at once, instead of after 27 s. | It follows the product. |
+| A restart needs no cause once a stream has discarded its checkpoint, or the program has been edited. | New excuses, for new behaviour. |
+| A scenario without agents spawns nothing, since only an agent may open a spawned worker. | Narrower. The scenario `r15_spawn_advances_the_frontier` still has an external parent. |
+| The checker excuses the restart of an incarnation of which a stream never opened. | It cannot see a discarded checkpoint. The simulator can. |

@@ -30,7 +30,7 @@ const SESSION: &str = "crates/tuplelog-state/src/session.rs";
 const DETERMINANTS: &str = "crates/tuplelog-state/src/tuple/determinants.rs";
 const PROCESS: &str = "crates/tuplelog-session/src/process.rs";
 const COMMITS: &str = "crates/tuplelog-state/src/control/checkpoints.rs";
-const CHECKPOINT: &str = "crates/tuplelog-session/src/checkpoint/mod.rs";
+const FLUSH_POLICY: &str = "crates/tuplelog-session/src/checkpoint/flush_policy.rs";
 
 pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A replica counts its entries, and sends its acknowledgements, once it has queued the write.
@@ -310,13 +310,13 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         class: Features,
         substitutions: &[
             Substitution {
-                path: CHECKPOINT,
+                path: FLUSH_POLICY,
                 original: "if self.replayed.is_none() {",
                 replacement: "if true {",
             },
             // The second defense against a wrong `RetentionLimit` would hide a bug in the first.
             Substitution {
-                path: CHECKPOINT,
+                path: FLUSH_POLICY,
                 original: "if self.schedule.measure_bytes_since_declined() <= limit_bytes {",
                 replacement: "if false {",
             },
@@ -438,7 +438,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "checkpoint-before-output-sync",
         class: Protocol,
         substitutions: &[Substitution {
-            path: CHECKPOINT,
+            path: "crates/tuplelog-session/src/checkpoint/mod.rs",
             original: "context.is_output_synced(*sync))",
             replacement: "true || context.is_output_synced(*sync))",
         }],
@@ -489,9 +489,9 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "forget-proposed-changes",
         class: Protocol,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-service/src/control/proposals.rs",
-            original: "if proposals.outputs.is_empty() {",
-            replacement: "if true || proposals.outputs.is_empty() {",
+            path: "crates/tuplelog-service/src/control/decisions.rs",
+            original: "if self.outputs.is_empty() {",
+            replacement: "if true || self.outputs.is_empty() {",
         }],
     },
 ];
