@@ -403,15 +403,27 @@ fn process_leaves_a_blamed_agent_even_for_one_on_which_it_has_failed() {
 }
 
 #[test]
-fn marked_worker_leaves_an_agent_that_cannot_report_its_exit() {
-    let mut harness = Harness::start_with_network(3, 2, 1);
-    let (agent, _) = harness.list_workers()[0];
-    let Assignment { process, incarnation, .. } = harness.recover_worker(None);
+fn agent_that_cannot_reach_the_leader_loses_only_the_worker_whose_exit_it_cannot_report() {
+    let mut harness = Harness::start_with_network(3, 1, 2);
+    let Assignment { process, epoch, incarnation, .. } = harness.recover_worker(None);
     harness.call(ControlRequest::Finish { process, incarnation: incarnation.next() }).unwrap();
-    harness.break_links(agent, 0..2);
-    harness.run_for_seconds(26.0);
-    assert_ne!(harness.list_workers()[0].0, agent);
+    let survivor = harness.list_assignments(0).remove(1);
+    let opened = harness.open_process(&survivor.name, Some(survivor.epoch));
+    let shim = LeaseHolder::Shim(process, epoch);
+    harness.live_holders.extend([shim, LeaseHolder::Process(opened.process, opened.incarnation)]);
+    harness.start_agent(1);
+    let workers = harness.list_assignments(0);
+    harness.break_links(0, 0..2);
+    harness.run_for_seconds(24.0);
+    assert_eq!(harness.list_assignments(0), workers);
+
+    harness.live_holders.remove(&shim);
+    harness.run_for_seconds(14.0);
+
+    assert_eq!(harness.list_assignments(0), workers[1..]);
+    assert_eq!(harness.list_assignments(1)[0].process, process);
     assert_eq!(harness.get_job().finished_count, 0);
+    assert!(harness.get_status().agents[0].is_up);
 }
 
 #[test]

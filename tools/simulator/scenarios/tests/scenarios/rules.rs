@@ -237,23 +237,35 @@ fn r10_replaced_worker_cannot_finish_before_its_successor_opens() {
 
 #[test]
 fn r10_worker_that_outlives_the_finish_of_its_successor_does_not_fail_the_job() {
-    let mut cluster = Cluster::default();
-    submit_job(&mut cluster, build_job_spec(1));
-    let [replaced] = start_workers(&mut cluster);
-    let stale = list_assignments(&mut cluster, AGENT).remove(0);
-    let restart = ControlRequest::RestartProcess { process: stale.process, epoch: stale.epoch };
-    cluster.send_request(ShardId::CONTROL, restart.into()).unwrap();
-    let [successor] = start_workers(&mut cluster);
-    let current = list_assignments(&mut cluster, AGENT).remove(0);
-    cluster.run_call(successor, Call::Finish).unwrap();
-    cluster.deliver_feed();
+    for has_exited in [false, true] {
+        let mut cluster = Cluster::default();
+        submit_job(&mut cluster, build_job_spec(1));
+        let [replaced] = start_workers(&mut cluster);
+        let stale = list_assignments(&mut cluster, AGENT).remove(0);
+        let restart = ControlRequest::RestartProcess { process: stale.process, epoch: stale.epoch };
+        cluster.send_request(ShardId::CONTROL, restart.into()).unwrap();
+        let [successor] = start_workers(&mut cluster);
+        let current = list_assignments(&mut cluster, AGENT).remove(0);
+        cluster.run_call(successor, Call::Finish).unwrap();
+        if has_exited {
+            report_exit(&mut cluster, &current, 0);
+        }
+        cluster.deliver_feed();
 
-    let result = cluster.run_call(replaced, make_put(make_item(1)));
-    report_exit(&mut cluster, &stale, 1);
-    report_exit(&mut cluster, &current, 0);
+        let result = cluster.run_call(replaced, make_put(make_item(1)));
+        report_exit(&mut cluster, &stale, 1);
+        report_exit(&mut cluster, &current, 0);
 
-    assert!(matches!(result, Err(Error::AlreadyFinished { .. })), "{result:?}");
-    assert_eq!((get_job(&mut cluster).state, count_tuples(&mut cluster)), (JobState::Finished, 0));
+        match result {
+            Err(Error::AlreadyFinished { .. }) => assert!(has_exited),
+            Err(Error::Fenced { .. }) => assert!(!has_exited),
+            result => panic!("expected a refusal, got {result:?}"),
+        }
+        assert_eq!(
+            (get_job(&mut cluster).state, count_tuples(&mut cluster)),
+            (JobState::Finished, 0)
+        );
+    }
 }
 
 #[test]
