@@ -18,3 +18,5 @@ The same command carries how long each agent in those events had been silent, so
 not from the expiry of its lease. A new leader knows that silence only from its election on, and so reports less.
 
 Only the recovery of an interrupted process is an event. Otherwise each resume would add 6,400, and push out the failures.
+
+Since [the log holds row changes](control-row-changes.md), an event gets its time in its own commit.

@@ -6,6 +6,6 @@ A known issue of 0.3.0, recorded by a model.
 
 **Cause.** Commands carry no time. The leader proposes `SetEventTimes` at its next tick, and a new leader stamps the events that are left.
 
-**Open.** No fix was tried, and `job_event_keeps_its_time_across_an_outage_of_all_servers` is expected to fail.
-Proposing the time earlier only narrows the window. To close it, every control command that can cause
-an event would have to carry the time.
+**Fix.** The leader now runs each command with its own time, and logs the changed rows, so an event and its time are one
+commit. `event_has_the_time_of_its_command_on_every_replica` checks that. Proposing the time earlier would only have narrowed
+the window.

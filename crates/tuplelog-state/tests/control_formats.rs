@@ -198,3 +198,21 @@ fn replicas_agree_before_and_after_the_first_new_entry_whichever_snapshot_they_r
         assert_eq!(states.collect::<BTreeSet<_>>().len(), 1);
     }
 }
+
+#[test]
+fn logs_of_row_changes_apply_as_released() {
+    for (log_index, segments) in read_logs(8).into_iter().enumerate() {
+        let mut machine = ControlMachine::default();
+        for (index, (Payload(entry), Payload(snapshot))) in segments.into_iter().enumerate() {
+            let position = format!("log {log_index}, segment {index}");
+            let entries = decode_entry(&entry);
+            assert!(codec::encode(&entries) == entry, "{position}: an entry has a new encoding");
+            entries.into_iter().for_each(|entry| _ = machine.apply(entry, &mut Vec::new()));
+            machine.assert_invariants();
+            let restored =
+                encode_snapshot(&ControlMachine::restore_snapshot(&snapshot).expect(&position));
+            assert!(restored == snapshot || restored[0] > snapshot[0], "{position}: new encoding");
+            assert!(encode_snapshot(&machine) == restored, "{position}: an entry has a new effect");
+        }
+    }
+}

@@ -5,6 +5,9 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::{Digest, ShardKind, StoreId};
+use tuplelog_protocol::version::{
+    CHUNK_FORMAT_VERSION, CONTROL_FORMAT_VERSION, TUPLE_FORMAT_VERSION,
+};
 use tuplelog_storage::fs::FenceDirectory;
 
 use super::bootstrap::CLAIM_FILE_NAME;
@@ -13,8 +16,13 @@ use crate::engine::EngineLayout;
 
 /// Version 2 has epochs in the names of log files, which a reader of version 1 would overlook.
 /// Version 3 has increments of snapshots, which a reader of version 2 would take for damage.
-/// Versions 5 to 7 have commands that a reader of the version before cannot decode.
-pub(super) const FORMAT_VERSION: u32 = 7;
+/// Versions 5 to 8 have commands that a reader of the version before cannot decode.
+pub(super) const FORMAT_VERSION: u32 = 8;
+// An earlier release must refuse the directory before it meets an entry that it cannot decode.
+const _: () = assert!(matches!(
+    (FORMAT_VERSION, CONTROL_FORMAT_VERSION, TUPLE_FORMAT_VERSION, CHUNK_FORMAT_VERSION),
+    (8, 8, 5, 2)
+));
 const FIRST_VERSION_WITH_CHECKSUM: u32 = 4;
 pub(super) const IDENTITY_FILE_NAME: &str = "store.json";
 pub(super) const CLUSTER_ID_FILE_NAME: &str = "cluster-id";

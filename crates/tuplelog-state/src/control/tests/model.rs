@@ -22,6 +22,8 @@ struct Model {
     state: ControlState,
     /// It applies only the logged row changes.
     replica: ControlMachine,
+    /// The entries that `replica` has applied.
+    log: Vec<ControlEntry>,
     random: fastrand::Rng,
     step: u64,
     executions: BTreeMap<AssignmentId, Execution>,
@@ -38,6 +40,7 @@ impl Model {
         let mut model = Self {
             state: ControlMachine::default().get_state().clone(),
             replica: ControlMachine::default(),
+            log: Vec::new(),
             random: fastrand::Rng::with_seed(seed),
             step: 0,
             executions: BTreeMap::new(),
@@ -66,6 +69,7 @@ impl Model {
         self.step += 1;
         let (mut copy, version) = (self.replica.create_working_copy(), StateVersion(self.step));
         let (entries, output) = copy.execute(command.clone(), Duration::ZERO, version);
+        self.log.extend(entries.iter().cloned());
         entries.into_iter().for_each(|entry| _ = self.replica.apply(entry, &mut Vec::new()));
         assert_eq!(self.state.execute(command, Duration::ZERO), output);
         self.state.assert_invariants();
@@ -346,3 +350,6 @@ fn random_executions_keep_the_promises_and_can_always_finish() {
         assert!(coverage.contains(expected), "{expected} is missing in {coverage:?}");
     }
 }
+
+#[path = "../../../testdata/format-8/generate.rs"]
+mod fixture;
