@@ -98,7 +98,7 @@ impl<K: Ord, V> PersistentMap<K, V> {
                     *nodes = nodes.iter().flat_map(|node| node.iterate_children()).collect();
                 }
             }
-            (old_nodes, new_nodes) = remove_shared_nodes(&old_nodes, &new_nodes);
+            [old_nodes, new_nodes] = remove_shared_nodes(&old_nodes, &new_nodes);
         }
         let mut old_entries = old_nodes.into_iter().flat_map(Node::get_entries).peekable();
         for (key, value) in new_nodes.into_iter().flat_map(Node::get_entries) {
@@ -291,7 +291,7 @@ fn split_if_full<T>(items: &mut Vec<T>) -> Option<Vec<T>> {
 fn remove_shared_nodes<'a, K: Ord, V>(
     mut old: &[&'a Node<K, V>],
     mut new: &[&'a Node<K, V>],
-) -> (Vec<&'a Node<K, V>>, Vec<&'a Node<K, V>>) {
+) -> [Vec<&'a Node<K, V>>; 2] {
     let (mut old_only, mut new_only) = (Vec::new(), Vec::new());
     while let ([old_node, old_rest @ ..], [new_node, new_rest @ ..]) = (old, new) {
         if std::ptr::eq(*old_node, *new_node) {
@@ -310,7 +310,7 @@ fn remove_shared_nodes<'a, K: Ord, V>(
     }
     old_only.extend(old);
     new_only.extend(new);
-    (old_only, new_only)
+    [old_only, new_only]
 }
 
 /// The iterator of [`PersistentMap::range`].

@@ -63,7 +63,7 @@ impl ControlState {
             None if id <= self.tables.last_process => return Err(Refusal),
             _ => return Err(Refusal),
         };
-        let memberships = process.groups.memberships.as_ref().ok_or_else(|| Refusal)?;
+        let memberships = process.groups.memberships.as_ref().ok_or(Refusal)?;
         let job = process.groups.job.filter(|_| !name.starts_with(SPACE_PREFIX));
         Ok(match memberships.get(name) {
             Some(&membership) => GroupLookup::Member(membership),

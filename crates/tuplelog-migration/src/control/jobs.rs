@@ -165,7 +165,7 @@ impl Job {
 
 impl Jobs {
     pub(crate) fn get(&self, job: JobId) -> Result<&Job, Refusal> {
-        self.records.get(&job).ok_or_else(|| Refusal)
+        self.records.get(&job).ok_or(Refusal)
     }
 
     pub(crate) fn get_mut(&mut self, job: JobId) -> Option<&mut Job> {

@@ -5,7 +5,7 @@
 //! which also fills fields that their format lacks. Those fields are reset before the first command
 //! of a newer format, and in every snapshot until then. So apply code needs no format check, provided
 //! that an old command has its released effect on the fields that its format has. A command whose
-//! effect on those has changed compares `ControlState::format`. `tests/formats.rs` verifies that.
+//! effect on those has changed compares `ControlState::format`. `tuplelog-state` tests that.
 
 mod format1;
 mod format3;

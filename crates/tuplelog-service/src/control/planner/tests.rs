@@ -485,7 +485,7 @@ fn returning_or_reactivated_server_cancels_its_unfinished_replacements() {
         model.servers[7].health = Health::Up;
         model.run_until_stable();
         for (shard, old) in &old_placements {
-            assert_eq!(model.cluster.placements()[&shard].placement.members, old.placement.members);
+            assert_eq!(model.cluster.placements()[shard].placement.members, old.placement.members);
         }
     }
 }
