@@ -1,5 +1,7 @@
 """`create_staging_path` and `publish`."""
 
+# mypy: allow-untyped-defs, allow-untyped-calls
+
 import os
 import sys
 
