@@ -17,6 +17,9 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [A deadline that was ignored](deadline.md)
 - [What a replay must keep](replay-and-retention.md)
 - [Resuming with another program](rescue.md)
+- [The pinned program](pinned-program.md)
+- [The replay barrier replaces the hold](replay-barrier.md)
+- [The worker as the only unit on the control shard](worker-rows.md)
 
 ## Checkpoints and recovery
 
@@ -30,6 +33,10 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Restart files beside other incarnations](restart-files.md)
 - [Standbys](standbys.md)
 - [What outlives a restore of the servers](restored-backups.md)
+- [Checkpoints in parts](checkpoint-parts.md)
+- [Output files that outlast a power loss](durable-output.md)
+- [What a checkpoint and a finish wait for](last-checkpoint.md)
+- [Keeping the last checkpoint of a finished worker](retained-checkpoints.md)
 
 ## Clients and porting
 
@@ -42,6 +49,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Hiding the commit of an exchange](overlapped-exchange.md)
 - [Inputs that were accepted and misread](misread-inputs.md)
 - [Porting a real model, and getting its results out](porting-a-model.md)
+- [Streams in the client](client-streams.md)
 
 ## Supervision and self-healing
 
@@ -55,6 +63,9 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Data movement that ends](data-movement.md)
 - [Leaders by load](leaders-by-load.md)
 - [The history of a job](job-events.md)
+- [A control log of row changes](control-row-changes.md)
+- [No rack has the majority of a shard](rack-majority.md)
+- [A connection from each stream to its shim](shim-connection.md)
 
 ## Replication
 
@@ -62,6 +73,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Detecting an old disk](old-disks.md)
 - [Rollback markers in memory](rollback-markers.md)
 - [Retiring, reopening and replacing single replicas](failed-replicas.md)
+- [Rollback markers in shared memory segments](marker-segments.md)
 
 ## Storage
 
@@ -101,6 +113,8 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [One `sbatch` for a whole job](slurm.md)
 - [Metrics](metrics.md)
 - [Renewing credentials, and agents as listeners](credential-renewal.md)
+- [A restore is a new cluster](backup-and-restore.md)
+- [The context of the submitter](submitter-context.md)
 
 ## Testing
 
@@ -116,6 +130,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Recovery faults in the fault harness](recovery-faults.md)
 - [An independent audit](audit.md)
 - [Review of the tests that changed after 0.1.0](changed-tests.md)
+- [CI in concurrent stages](concurrent-ci.md)
 
 ## Reviews
 
@@ -124,6 +139,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Review of the server crates](review-server.md)
 - [Security review of datagrams, agents and rollback markers](review-security.md)
 - [Review of the changes after 9409699](review-changes.md)
+- [Faults that are outside the model](outside-the-model.md)
 
 ## Measurements
 

@@ -71,7 +71,7 @@ class KnownBugError(Exception):
 
 
 KNOWN_BUG_MARK = pytest.mark.xfail(
-    raises=KnownBugError, strict=True, reason="see Known issues in README.md"
+    raises=KnownBugError, strict=True, reason="see docs/known-issues.md"
 )
 
 

@@ -25,4 +25,4 @@ only in the boot, so every reboot would leave a lost agent in the cluster, and d
 name are not recognized.
 
 **Test.** `copy_for_another_name_gets_a_new_id_and_no_records`, in `tuplelog-agent`.
-[`copied_agents_share_id.py`](../../tools/known_issues/copied_agents_share_id.py) shows the case of one name, and is expected to fail.
+`copied_agents_share_id.py` shows the case of one name, and is expected to fail.

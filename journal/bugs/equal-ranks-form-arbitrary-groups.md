@@ -24,5 +24,5 @@ process 4 deadlocks the first program, and one that does not wait returns result
 only move the boundary; it was not built.
 
 **Test.** `formations::processes_with_the_ranks_of_a_formed_group_get_a_conflict` in the control service.
-[`equal_ranks_form_arbitrary_groups.py`](../../tools/known_issues/equal_ranks_form_arbitrary_groups.py) shows what remains, and is expected to
+`equal_ranks_form_arbitrary_groups.py` shows what remains, and is expected to
 fail.

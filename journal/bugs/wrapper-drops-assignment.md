@@ -23,4 +23,4 @@ Nor was a mark in one of the five values, such as `/./` in the path of the clust
 worker starts under another name inherits it.
 The manual now says that a wrapper must pass on every `TUPLELOG_*` variable.
 
-**Tests.** `test_worker_without_its_assignment_is_refused_before_the_open`, `run_names_a_process_that_was_opened_without_its_assignment`. The PID namespace is in [clean_environment_wrapper_hangs_job](../../tools/known_issues/clean_environment_wrapper_hangs_job.py), expected to fail.
+**Tests.** `test_worker_without_its_assignment_is_refused_before_the_open`, `run_names_a_process_that_was_opened_without_its_assignment`. The PID namespace is in clean_environment_wrapper_hangs_job, expected to fail.

@@ -134,7 +134,7 @@ mod tests {
         }
     }
 
-    /// It is expected to fail; see the known issues in README.md.
+    /// It is expected to fail; see docs/known-issues.md.
     #[test]
     #[should_panic(expected = "the group can replace its files")]
     fn directory_that_a_group_can_write_is_refused() {
