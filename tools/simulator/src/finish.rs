@@ -23,6 +23,11 @@ impl FinishHistory {
         self.is_finished
     }
 
+    /// Returns the incarnation that has finished the process.
+    pub fn get_last_incarnation(&self) -> Incarnation {
+        self.newest_requester
+    }
+
     pub fn is_requested(&self) -> bool {
         self.newest_requester > Incarnation(0)
     }

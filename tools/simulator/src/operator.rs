@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, ServerChange};
-use tuplelog_protocol::ids::{ShardId, StoreId};
+use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, StoreId};
 use tuplelog_protocol::inspect::{
     ClusterStatus, Inspection, Report, ServerState, ServerSummary, ShardStatistics,
 };
@@ -69,6 +69,12 @@ impl Operator {
                             .all(|member| is_intact(shard.placement.shard, *member))
                 })
         })
+    }
+
+    /// Frees the last checkpoint of a finished external process, as `process finish` does.
+    pub fn free_checkpoint(&mut self, now: Instant, process: ProcessId, incarnation: Incarnation) {
+        let request = ControlRequest::ForceFinish { process, incarnation };
+        self.router.send(now, ShardId::CONTROL, request.into());
     }
 
     /// Drains each of `destroyed_stores` in whose rack a shard awaits a server, as `status` advises.

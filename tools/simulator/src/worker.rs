@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use tuplelog_protocol::ids::Incarnation;
+use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_protocol::job::{Assignment, ExitCause};
 
 use crate::environment::{Address, Environment, Event, Node};
@@ -33,6 +33,8 @@ const EPILOGUE_FAILURE_PROBABILITY: f64 = 0.3;
 #[derive(Default)]
 pub(crate) struct LogicalProcess {
     pub script: Script,
+    /// Known after its first open.
+    pub id: ProcessId,
     /// The state of the program after each number of completed calls, from 0.
     pub states: Vec<Program>,
     pub finish: FinishHistory,

@@ -61,6 +61,14 @@ impl World {
         self.job.history.check_promises(result.is_ok() && !self.job.is_aborted).and(result)?;
         self.operator.statistics = Some(Default::default());
         let finished_at = self.environment.now;
+        // The submitter has freed those of its job by deleting that.
+        for process in self.job.processes.iter().filter(|_| self.submitter.is_none()) {
+            self.operator.free_checkpoint(
+                finished_at,
+                process.id,
+                process.finish.get_last_incarnation(),
+            );
+        }
         self.run_until_clear(|world| world.find_remainder(finished_at))?;
         Ok(Summary {
             duration: self.environment.now - self.started_at,

@@ -79,6 +79,7 @@ impl Job {
         let Execution { worker_id, process_index, .. } = *execution;
         let process = &mut self.processes[process_index];
         let incarnation = execution.session.incarnation();
+        process.id = execution.session.process_id();
         if execution.session.is_standby() {
             environment.increment_count("standby opened");
             self.history.record_event(environment.now, index, HistoryEvent::Standby);
