@@ -397,20 +397,9 @@ fn wait_for_file(name: &str) {
 }
 
 #[test]
-fn worker_that_is_cut_off_finishes_through_its_agent_and_writes_its_result() {
-    finish_cut_off_worker(&[]);
-}
-
-#[test]
-fn worker_that_is_cut_off_finishes_through_an_agent_without_peer_checkpoints() {
-    finish_cut_off_worker(&["--checkpoint-memory", "0"]);
-}
-
-fn finish_cut_off_worker(agent_arguments: &[&str]) {
+fn worker_that_is_cut_off_during_its_finish_moves_and_writes_its_result() {
     run_in_private_network(|network| {
-        let mut cluster = TestCluster::start(1);
-        cluster.0.kill_node("agent-0").unwrap();
-        cluster.0.spawn_node_with_arguments("agent-0", agent_arguments).unwrap();
+        let cluster = TestCluster::start(2);
         let mut command = cluster.build_command("run --space test -n 1 --");
         command.arg(std::env::current_exe().unwrap());
         let run = Background::spawn(command.args([
@@ -419,7 +408,8 @@ fn finish_cut_off_worker(agent_arguments: &[&str]) {
             "--ignored",
         ]));
         wait_for_file("opened");
-        let worker_ip = get_worker_ip(cluster.0.get_node("agent-0").unwrap().ip);
+        let agent = &cluster.get_json("process inspect worker-0")["agent"];
+        let worker_ip = get_worker_ip(cluster.0.get_node(agent.as_str().unwrap()).unwrap().ip);
         // The request can commit, and its reply is lost.
         network.drop_packets(&format!("ip daddr {worker_ip}"));
         std::fs::write(std::env::temp_dir().join("disconnected"), "").unwrap();
