@@ -63,7 +63,10 @@ processes the working copy moves to a thread, which its constant-time copy makes
 ## Earlier formats
 
 The old state machine is frozen in `tuplelog-migration`. Replies and queries were removed by making them private and
-deleting what the compiler then called dead. All recorded logs still give their recorded snapshots.
+deleting what the compiler then called dead. All recorded logs still give their recorded snapshots. So did 1,490 further
+random logs of 500 commands from the code of 0.6.0, and the state after each of those commands converted to consistent tables.
+One more batch of 10 logs is missing, because 0.6.0 itself panicked in it, at a checkpoint of a process whose finish it had
+published. The cause was not traced; the conversion therefore takes "finished" from the feed, and not from the row.
 
 The first plan converted the state in apply, at the first new entry. The conversion would then have been a stored effect,
 frozen for ever with the rows that it produces. Instead the first entry holds the whole converted state, so the conversion

@@ -33,7 +33,7 @@ impl ControlState {
             })
             .collect();
         for (&id, row) in &tables.processes {
-            if row.state == OldState::Finished {
+            if tables.feed.finished.contains(&id.0) {
                 // Its log is freed, so its worker cannot be started again.
                 self.add_finished_process(id, row.space, &row.name, row.incarnation, row.job);
                 self.record_late_failure(row.job, &row.name, &OldExitCause::Unknown);
