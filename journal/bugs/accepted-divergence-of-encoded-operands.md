@@ -11,3 +11,5 @@
 **What remains.** Processes that an earlier release created keep the messages of their logs, and so lack this check.
 
 **Test.** `test_accepted_divergence_covers_no_other_int_or_shape_of_an_operand`.
+
+**Closed** for those processes by [a refusal](../old-spaces.md).

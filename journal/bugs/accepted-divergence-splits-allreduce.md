@@ -20,3 +20,5 @@ tuple, so it is logged or not, and all that the leader sends later follows from 
 
 **Tests.** `members_agree_when_only_one_shard_has_the_messages_of_an_earlier_execution` and `version_3_keeps_its_calls`, in `collectives::tests`.
 `members_of_version_3_agree_when_only_one_shard_has_earlier_messages` is expected to fail.
+
+**Closed** for version 3 by [a refusal](../old-spaces.md). Its test is now `divergence_is_not_accepted_across_a_collective_of_version_3`.

@@ -26,3 +26,5 @@ only move the boundary; it was not built.
 **Test.** `formations::processes_with_the_ranks_of_a_formed_group_get_a_conflict` in the control service.
 `equal_ranks_form_arbitrary_groups.py` shows what remains, and is expected to
 fail.
+
+**Closed** by [member lists](../member-lists.md). The test is `test_groups_with_one_name_have_only_their_listed_members`.

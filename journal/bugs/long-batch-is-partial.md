@@ -53,3 +53,5 @@ Hence the limit.
 
 **Tests.** `long_batch_for_one_shard_is_atomic_and_is_replayed` and `batch_that_cannot_be_atomic_is_refused_before_any_effect` on real servers, and
 `long_batch_for_one_shard_is_split_only_in_an_earlier_space_or_a_collective`.
+
+**Closed** for earlier spaces [too](../old-spaces.md).

@@ -8,8 +8,8 @@ collectives can be aborted.
 
 **Cause.** Match keys and the calls of a collective are hashed into the logs, and the keys choose the shards of stored tuples.
 
-**Open.** No fix was built. A refusal would leave the calls of a replay alone only if it applied to live calls, and there it would stop correct jobs: two
+**No fix was built then.** A refusal would leave the calls of a replay alone only if it applied to live calls, and there it would stop correct jobs: two
 Fortran programs match each other's vectors, and the template does not show who put the tuple. Members of a group replay to different points, so they
 share no call at which all could change their version. A new space, such as that of `job branch`, has the current matching.
 
-**Test.** `vector_matches_in_either_order_in_a_space_of_format_3` in `crates/tuplelog-cli/tests/commands/upgrade.rs` is expected to fail.
+**Closed** later by [refusals and a copy](../old-spaces.md).
