@@ -156,9 +156,7 @@ def test_launch_without_a_job_gets_no_message_of_a_killed_launch(
     assert outputs == [["4", "8", "12"]] * 4
 
 
-def test_group_includes_processes_outside_the_job(
-    job_cluster: Path, space: str
-) -> None:
+def test_group_includes_processes_outside_the_job(job_cluster: Path, space: str) -> None:
     program = """if True:
         import tuplelog
         with tuplelog.open() as process:
@@ -299,7 +297,9 @@ def test_correction_may_move_or_remove_an_aborted_collective(open_process: Opene
         if process.get_group_rank(group) == 1:
             process.put(("term", 1))
         with pytest.raises(tuplelog.CollectiveError, match="aborted"):
-            process.allreduce(1, "sum", group) if process.get_group_rank(group) == 1 else process.barrier(group)
+            process.allreduce(1, "sum", group) if process.get_group_rank(
+                group
+            ) == 1 else process.barrier(group)
 
     def call_different_roots(process: Process, group: Group) -> None:
         process.put(("term", process.get_group_rank(group)))

@@ -12,7 +12,7 @@ from audit.cluster import kill_processes, pause_processes
 from audit.probes.space import SERVER_OPTIONS, Space, create_command, fork_client
 
 #: Makes the collectives of `plan[rank]`. Each is a call, a root or operation, the name and the
-#: job ranks of a group, and a delay. The value of a member is `base` + 10 * step + its rank in the group.
+#: job ranks of a group, and a delay. A member has the value `base` + 10 * step + its group rank.
 PROGRAM = """
 import json, pathlib, sys, time, tuplelog
 plan, base = json.loads(pathlib.Path(sys.argv[1]).read_text()), int(sys.argv[2])

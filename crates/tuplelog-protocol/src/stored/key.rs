@@ -279,6 +279,7 @@ fn append_value(key: &mut KeyBytes, value: &Value, version: SpaceVersion) {
     }
 }
 
+/// Returns whether the row-major and the column-major order of `shape` are the same bytes.
 pub fn has_both_orders(shape: &[u64]) -> bool {
     shape.contains(&0) || shape.iter().filter(|&&extent| extent > 1).count() <= 1
 }
