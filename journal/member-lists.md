@@ -26,6 +26,10 @@ that has crashed a moment later.
 The digest includes the stream index, so the streams of each index form their own group, and the leader has no rule for streams. Job ranks become names
 before hashing, so members may spell one list differently. A process hashes a list once.
 
+**Measured.** 6,400 members form in one round of requests of under 50 bytes and one commit, where a formation took two rounds
+(`large_group_forms_in_one_round_of_short_requests`). The first barrier of 16 Python threads took 15 to 34 ms, and 19 to 31 ms with 0.6.0. Runs with 2,000
+threads on four busy cores varied from 2 to 13 s for every barrier, and show nothing.
+
 ## Stored groups
 
 - A group that formed without a list keeps its rank and size, and replays without the control shard. Its first new collective has the leader check

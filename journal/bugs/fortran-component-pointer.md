@@ -65,7 +65,7 @@ With gfortran, the sources of the module need Fortran 2018. A program that uses 
 **Tests.** In `bindings/c/tests/installed/fortran_arguments.rs`: `pointer_to_a_component_has_its_own_elements`,
 `pointer_with_an_undefined_span_has_its_own_elements`, `put_of_a_pointer_with_an_undefined_span_has_its_own_elements`,
 `pointer_with_an_ambiguous_span_is_refused` and `collective_does_not_copy_an_assumed_shape_array_to_the_stack`. The first also passed once with
-gfortran 16.2. `put_of_a_section_of_a_pointer_with_an_undefined_span_has_its_own_elements` is expected to fail.
+gfortran 16.2.
 
 **A regression that stays.** A model that tested this fix, and did not write it, found valid pointers that 0.3.0 accepted and that are now refused: those to a
 component of an allocatable that is polymorphic, or that arrives through a dummy argument. Their descriptors equal one with an undefined `span`. A refusal was judged

@@ -18,7 +18,7 @@ It passes an `associate` name unpacked, so the library cannot tell which it has.
 argument. It refuses a section of a pointer to a component, as a collective does, and has a procedure of its own for allocatables,
 whose `span` may be undefined.
 
-**Not solved.** With gfortran 9.5, `fortran_array_keeps_its_elements_and_bounds_or_is_refused` crashes in `tuplelog_fields`. The other
-23 Fortran tests pass there.
+**gfortran 9.5** crashes when a function result is passed as an optional `class(*)` argument, as in `tuplelog_fields("a", tuplelog_rank(process))`. A program without
+tuplelog does too, and not with 8.5, 10.4 or 11.4. The other 23 Fortran tests pass there.
 
-**Test.** `bindings/fortran/tests/gfortran-8.sh` runs 23 tests with 8.5 from conda-forge, in 32 s on four cores.
+**Test.** `bindings/fortran/tests/gfortran-8.sh` runs the Fortran tests with 8.5 from conda-forge, in under a minute on four cores.

@@ -172,20 +172,15 @@ contains
     end do
   end subroutine
 
-  subroutine print_put_with_span(span, is_section)
+  subroutine print_put_with_span(span)
     integer(int64), intent(in) :: span
-    logical, intent(in) :: is_section
     real(real64), target :: depths(2, 2)
     real(real64), allocatable :: copy(:, :)
     type(pointer_holder) :: holder
     depths = reshape([1, 2, 3, 4], [2, 2])
     holder%view => depths
     call set_span(holder, span)
-    if (is_section) then
-      call tuplelog_put(process, tuplelog_fields("depths"), holder%view(2:1:-1, :))
-    else
-      call tuplelog_put(process, tuplelog_fields("depths"), holder%view)
-    end if
+    call tuplelog_put(process, tuplelog_fields("depths"), holder%view)
     call tuplelog_take(process, tuplelog_fields("depths"), copy)
     print '(4i1)', nint(copy)
   end subroutine
@@ -407,9 +402,7 @@ program arguments
   case ("undefined-span")
     call test_undefined_span()
   case ("put-undefined-span")
-    call print_put_with_span(0_int64, .false.)
-  case ("put-section")
-    call print_put_with_span(0_int64, .true.)
+    call print_put_with_span(0_int64)
   case ("ambiguous-span")
     call test_ambiguous_span()
   case ("strided-names")

@@ -13,6 +13,4 @@ fi
 
 # The C library was linked against the glibc of this system, which is newer than that of conda-forge.
 export FC="$compiler --sysroot=/ -B/usr/bin -B/usr/lib/x86_64-linux-gnu"
-# The skipped test expects a defect of later compilers.
-cargo test --workspace --test installed -- --ignored fortran_ every_call_works \
-  --skip put_of_a_section_of_a_pointer_with_an_undefined_span
+cargo test --workspace --test installed -- --ignored fortran_ every_

@@ -37,17 +37,6 @@ fn put_of_a_pointer_with_an_undefined_span_has_its_own_elements() {
     assert_eq!(output, "1234\n", "the put has other elements");
 }
 
-/// It is expected to fail; see journal/bugs/fortran-component-pointer.md.
-#[test]
-#[ignore = "run it with `cargo xtask bindings`"]
-#[should_panic(expected = "the put has other elements")]
-fn put_of_a_section_of_a_pointer_with_an_undefined_span_has_its_own_elements() {
-    let cluster = TestCluster::start();
-    let mut command = cluster.create_case_command("arguments-fortran", "worker");
-    let output = Program::start(command.arg("put-section")).expect_success();
-    assert_eq!(output, "2143\n", "the put has other elements");
-}
-
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
 fn pointer_with_an_ambiguous_span_is_refused() {

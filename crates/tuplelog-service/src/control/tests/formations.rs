@@ -108,3 +108,19 @@ fn absent_ranks_are_reported_to_one_process() {
     let results = harness.run_joins(&joins.each_ref(), 11.0);
     assert_eq!(results, [Some(JoinResult::Retry { absence }), RETRY]);
 }
+
+#[test]
+fn large_group_forms_in_one_round_of_short_requests() {
+    let mut harness = Harness::start(3);
+    let names = Vec::from_iter((0..6400).map(|rank| format!("worker-{rank}")));
+    let digest = MemberList::new(&names, 0, 0).digest;
+    let joins = Vec::from_iter((0..6400).map(|rank| {
+        let Opened { process, incarnation, .. } = harness.open_process(&names[rank], None);
+        let group = GroupSpec { name: "ocean".into(), rank: rank as u32, size: 6400 };
+        let members = MemberList { digest, next_member: names[(rank + 1) % 6400].clone() };
+        Join { process, incarnation, group, members }
+    }));
+    assert!(tuplelog_protocol::codec::measure_encoded_length(&joins[6000]) < 50);
+    let results = harness.run_joins(&Vec::from_iter(&joins), 0.0);
+    assert!(list_positions(results).into_iter().eq((0..6400).map(|rank| (1, rank))));
+}
