@@ -66,6 +66,8 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [A control log of row changes](control-row-changes.md)
 - [No rack has the majority of a shard](rack-majority.md)
 - [A connection from each stream to its shim](shim-connection.md)
+- [A group is a list of its members](member-lists.md)
+- [Spaces of earlier releases](old-spaces.md)
 
 ## Replication
 

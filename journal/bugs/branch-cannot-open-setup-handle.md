@@ -1,5 +1,7 @@
 # A branch fails if its program finishes a handle at each start
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Open.** Reproduced from a lead, by the model that fixed the shared children of branches.
 
 **How it shows.** A worker opens and finishes the handle `setup` at each start. `job branch` exits with 0, and the original can be resumed, but the resumed branch

@@ -1,5 +1,7 @@
 # The next job replayed a further handle of a cancelled one
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested the operator's tools, and did not write them.
 
 **How it showed.** Two jobs in sequence took tasks from a shared space through the handle `consumer`. The first was cancelled. The second replayed its log, so both had a result for one task.

@@ -1,5 +1,7 @@
 # Two agents with copies of one directory ran each process twice
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested the guards, and did not write them.
 
 **How it showed.** Two agents started from one machine image registered under one id. Both started each process, and

@@ -1,5 +1,7 @@
 # The crash of the own handle counted only while its pid existed
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested [the shared crash records](crashed-handle-in-child-process.md), and did not write them.
 
 **How it showed.** The program in `model | tee log` raised while its child process waited on a further handle. The child kept the pipe open, and the job hung in 6 of 8 runs, as

@@ -1,5 +1,7 @@
 # The crash of a handle was unknown to the other OS processes of its worker
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested the Python client, and did not write it.
 
 **How it showed.** An exception closed a further handle in a `multiprocessing` child after its take. The parent finished, so the job

@@ -1,5 +1,7 @@
 # A job whose wrapper detached its program succeeded without any work
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested the operator's tools, as a lead. Another reproduced it on a local cluster.
 
 **How it showed.** `tuplelog run -- setsid python model.py` exited with 0 at once. The program was killed before it opened its process.

@@ -1,5 +1,7 @@
 # A diverged replay changes the space through a new handle name
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Open.** Found by a model that followed up a lead, and reproduced it on a local cluster.
 
 **How it shows.** A worker takes each task through a further handle with a random name, and is killed once. Each successor opens a new name, takes another task, and only then

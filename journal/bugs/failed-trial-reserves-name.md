@@ -1,5 +1,7 @@
 # A changed program that failed in a hold used up a name
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested the operator's tools, and did not write them.
 
 **How it showed.** A changed program opened the further handle `writer`, and diverged. The old program later spawned a process of that name, which was refused, so the job failed for good.

@@ -1,5 +1,7 @@
 # A successor could not open a further handle that its predecessor had finished
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** two models, independently, that tested plain use and did not write the code.
 
 **How it showed.** A worker opened a second process, took a tuple with it, finished it, and crashed or was suspended. Each

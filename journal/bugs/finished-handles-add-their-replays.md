@@ -1,5 +1,7 @@
 # The replays of finished handles add up
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested recovery and further handles, and did not write them.
 
 **How it shows.** A worker runs five phases of 17 s, each on a further handle that saves every due checkpoint and one at its end. It has not opened

@@ -1,5 +1,7 @@
 # The hold awaits a handle that an enclosing handle has checkpointed past
 
+Ended in 0.7.0: see [The replay barrier replaces the hold](../replay-barrier.md). The rest describes the releases before that.
+
 **Open.** Found by a model that tested recovery and further handles, and did not write them.
 
 **How it shows.** A further handle runs a task on another handle, saves a durable checkpoint after it, and finishes. The job is suspended and resumed.

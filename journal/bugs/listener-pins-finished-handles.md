@@ -1,5 +1,7 @@
 # A blocked handle keeps the logs of all later handles
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Open.** Found by a model that tested the Python client, and did not write it.
 
 **How it shows.** A worker opens a further handle for each task of 1 MB, and saves every due checkpoint. One of its threads waits in `take` on an

@@ -1,5 +1,7 @@
 # `run` waits for ever for the parent of a cancelled child job (open)
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model, as a lead on [deleted child jobs](deleted-child-job-counts-as-success.md).
 
 **How it shows.** A job waits for a tuple of a child job that is cancelled, or that fails after its `finish`. `run` does not exit.

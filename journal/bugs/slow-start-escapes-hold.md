@@ -1,5 +1,7 @@
 # A changed program with a slow start escaped the hold
 
+Ended in 0.7.0: see [The replay barrier replaces the hold](../replay-barrier.md). The rest describes the releases before that.
+
 **Found by** a model that tested the native clients, and did not write them.
 
 **How it showed.** Two Fortran processes stopped cooperatively, and were resumed with another command. Rank 1 read its grid for 35 s, and then failed to read its restart file.

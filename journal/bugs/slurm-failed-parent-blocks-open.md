@@ -1,5 +1,7 @@
 # The allocation of a failed job idles while a child waits in `open` (open)
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested the Slurm script, and did not write it.
 
 **How it showed.** The parent failed, and the script suspended its child job. A worker of the child had called `finish`, and then

@@ -1,5 +1,7 @@
 # A job script ran its next stage after a cooperative stop
 
+Ended in 0.7.0: see [A connection from each stream to its shim](../shim-connection.md). The rest describes the releases before that.
+
 **Found by** a model that tested the native clients, and did not write them.
 
 **How it showed.** A worker was `set -e; ./model; tuplelog tuple put result $(cat output)`. After one suspension and resume, the space had two results. The

@@ -1,5 +1,7 @@
 # A worker waited for ever for a tuple of its own crashed thread
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested the Python client, and did not write it.
 
 **How it showed.** A pause of the server gave a further handle a fatal error. The main thread waited in `take` for its result, and the

@@ -1,5 +1,7 @@
 # A wrapper that drops `TUPLELOG_ASSIGNMENT` hangs its job
 
+Ended in 0.7.0: see [The worker as the only unit on the control shard](../worker-rows.md). The rest describes the releases before that.
+
 **Found by** a model that tested the operator's tools, and did not write them.
 
 **How it shows.** A wrapper such as `docker run -e` passes on only the five variables that the manual named. The agent kills the worker at its `open`,
