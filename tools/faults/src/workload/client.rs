@@ -116,7 +116,7 @@ impl<'a> Client<'a> {
         let path = directory.join(name);
         self.state.last_publication.map_or(Ok(()), |last| check_publication(&path, last))?;
         let publication =
-            Publication { round: self.state.round, state_hash: self.state.random_seed };
+            Publication { call_count: self.state.call_count, state_hash: self.state.random_seed };
         self.state.last_publication = Some(publication);
         publish_file(&mut self.process, &path, publication)
     }

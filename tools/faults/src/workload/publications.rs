@@ -10,7 +10,7 @@ use tuplelog::Process;
 /// The contents of an output file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Publication {
-    pub round: u64,
+    pub call_count: u64,
     pub state_hash: u64,
 }
 
@@ -36,7 +36,7 @@ pub fn check_publication(path: &Path, expected: Publication) -> Result<()> {
     let contents = fs::read(path).with_context(|| format!("{path:?} was published"))?;
     let found: Publication = serde_json::from_slice(&contents)?;
     ensure!(
-        found == expected || found.round > expected.round,
+        found == expected || found.call_count > expected.call_count,
         "{path:?} has {found:?}, after {expected:?} was published"
     );
     Ok(())
