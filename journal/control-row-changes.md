@@ -74,7 +74,12 @@ is living code and can call the policy.
 
 Old groups never declared whether they open. `stream_count = 0` for every group without an open would refuse the open of a
 job that was suspended before it started, or that had failed on an import. So 0 needs evidence: a process that succeeded,
-or one that was started while none failed. Both wrong guesses fail the job before any call, and `job update` corrects them.
+or one that was started while none failed. Both wrong guesses fail the job before any call, and `job update` corrects them. A trial by
+another model showed that a wrong 0 is safe only if a refused open fails its worker, since `model | tee` hides the exit code.
+
+The same trial found two more faults. A worker that was killed between `finish` and its exit became only an event, so its job
+exited with 0 where 0.6.0 had given 1; the job now remembers it. And adding `stream_count=0` to a `spawn`, the upgrade step for
+plain commands, changed the hash of the logged call; only counts above 1 are hashed now.
 
 Every running job gets a closed replay barrier, not only a held one. The upgrade restarts all workers, and its steps edit
 their programs, which no stored fingerprint could notice.

@@ -207,6 +207,13 @@ impl JobMonitor {
             self.filter_write_error(global.print_record(&JobRow::from(job)))?;
         }
         Ok(match job.state {
+            JobState::Finished if let Some(name) = &job.unconfirmed_worker => {
+                print_notice!(
+                    "tuplelog: {name:?} had called `finish` before an upgrade, and had not exited with \
+                     0, so its output may be missing"
+                );
+                ExitCode::FAILURE
+            }
             JobState::Finished => ExitCode::SUCCESS,
             JobState::Failed | JobState::Cancelled => ExitCode::FAILURE,
             JobState::Running | JobState::Suspending | JobState::Suspended => {

@@ -141,6 +141,10 @@ fn assert_jobs_are_kept(tables: &old::Tables, state: &ControlState) {
             job.groups.iter().map(|group| (&group.name, group.count, &group.launch.command));
         assert!(groups.eq(old_groups));
         assert!(state.list_job_events(id, 0).unwrap().len() >= job.events.events.len());
+        let has_late_failure = job.remaining.iter().any(|id| tables.feed.finished.contains(&id.0))
+            || tables.finished.iter().any(|row| row.job == Some(id) && row.late_failure.is_some());
+        let summary = state.list_jobs().into_iter().find(|summary| summary.id == id).unwrap();
+        assert_eq!(summary.unconfirmed_worker.is_some(), has_late_failure, "job {id}");
         let has_work =
             job.remaining.iter().any(|id| tables.processes[id].state != OldProcessState::Finished);
         let expected: &[JobState] = match job.state {

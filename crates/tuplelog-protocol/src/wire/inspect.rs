@@ -129,6 +129,9 @@ pub struct JobSummary {
     pub state: JobState,
     /// Who has asked for its suspension, if it is suspending or suspended on request.
     pub suspension_requester: Option<SuspensionRequester>,
+    /// A worker that had called `finish` before control format 8, and had not exited with 0. That had freed
+    /// its log, so it cannot run again, and the job can never succeed.
+    pub unconfirmed_worker: Option<String>,
     /// Where agents write the output of its workers.
     pub output_directory: Option<String>,
     /// The number of its processes.

@@ -169,7 +169,8 @@ impl Step {
             }
             Self::Record(_) => buffer.push(b'v'),
             Self::Spawn { name, command, stream_count } => {
-                if *stream_count != 1 {
+                // Logs from before format 8 have no count, and replay with either of the counts 0 and 1.
+                if *stream_count > 1 {
                     buffer.push(b'n');
                     buffer.extend(stream_count.to_le_bytes());
                 }

@@ -142,7 +142,7 @@ fn only_stream_0_asks_for_checkpoints_and_suspensions() {
 }
 
 #[test]
-fn stream_count_of_a_spawn_is_part_of_its_hash() {
+fn stream_count_of_a_spawn_is_part_of_its_hash_only_above_1() {
     let hashes = [0, 1, 2].map(|stream_count| {
         let mut script = Script::open();
         script.start_call(Call::Spawn {
@@ -156,7 +156,7 @@ fn stream_count_of_a_spawn_is_part_of_its_hash() {
         };
         header.call_hash
     });
-    assert!(hashes[0] != hashes[1] && hashes[1] != hashes[2] && hashes[0] != hashes[2]);
+    assert!(hashes[0] == hashes[1] && hashes[1] != hashes[2]);
 }
 
 #[test]

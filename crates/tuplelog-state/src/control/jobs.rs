@@ -67,6 +67,8 @@ pub(super) struct Job {
     pub opened_groups: BTreeSet<usize>,
     /// Empty while the job is stopped, so a resume pins the program anew.
     pub programs: Programs,
+    /// See `JobSummary::unconfirmed_worker`.
+    pub unconfirmed_worker: Option<Arc<str>>,
 }
 
 impl Job {
@@ -94,6 +96,7 @@ impl Job {
             started_groups: BTreeSet::new(),
             opened_groups: BTreeSet::new(),
             programs: Programs::default(),
+            unconfirmed_worker: None,
         }
     }
 

@@ -179,6 +179,7 @@ impl ControlState {
             space: self.tables.spaces.get(job.space)?.space.name.clone(),
             state: job.state,
             suspension_requester: job.suspension_requester,
+            unconfirmed_worker: job.unconfirmed_worker.as_deref().map(String::from),
             output_directory: job.output_directory.clone(),
             process_count: job.process_count,
             finished_count: job.process_count - job.remaining.len() as u64,

@@ -84,9 +84,10 @@ impl ControlState {
         }
     }
 
-    /// Keeps in the history of `job` that a worker has not exited with 0 after its `finish`.
+    /// Records in `job` that a worker has not exited with 0 after its `finish`.
     fn record_late_failure(&mut self, job: Option<JobId>, name: &str, cause: &OldExitCause) {
         let Some(job) = job else { return };
+        self.get_job_mut(job).unconfirmed_worker.get_or_insert_with(|| name.into());
         let worker = WorkerSite { process: name.into(), agent: AgentId(0), host: "unknown".into() };
         let cause = InterruptionCause::Exit(convert_exit_cause(cause));
         self.record_event(
