@@ -300,6 +300,9 @@ impl ControlState {
         // The new revision refuses the resume of an allocation that has read the old requester. Workers
         // would take one during the suspension for another suspension.
         let needs_revision = replaces_requester && record.state == JobState::Suspended;
+        if needs_revision {
+            record.programs.clear();
+        }
         self.lower_suspension_timeout(job, timeout);
         needs_revision
     }
@@ -361,6 +364,7 @@ impl ControlState {
         job.uses_standbys = spec.uses_standbys;
         job.context = spec.context.into();
         job.started_groups.clear();
+        job.programs.clear();
         job.revision += 1;
         self.record_event(id, JobEventKind::Updated);
         Ok(())
@@ -369,11 +373,13 @@ impl ControlState {
     pub(super) fn set_job_state(&mut self, job: JobId, state: JobState) {
         let record = self.get_job_mut(job);
         record.state = state;
-        if !record.is_active() {
-            record.programs.clear();
-        }
         if !matches!(state, JobState::Suspending | JobState::Suspended) {
             record.suspension_requester = None;
+        }
+        // The next allocation resumes the job by itself, so no operator would accept a change (R37).
+        let is_requeued = record.suspension_requester == Some(SuspensionRequester::Allocation);
+        if !record.is_active() && !is_requeued {
+            record.programs.clear();
         }
         self.record_event(job, JobEventKind::StateChanged(state));
         if self.tables.jobs.suspensions.remove(&job).is_some() {

@@ -252,3 +252,33 @@ fn suspension_by_an_operator_replaces_that_of_an_allocation_and_refuses_its_resu
     assert_eq!(job.state, JobState::Suspended);
     assert_eq!(job.suspension_requester, Some(SuspensionRequester::Operator));
 }
+
+#[test]
+fn suspension_for_a_requeue_keeps_the_pinned_program_until_an_operator_acts() {
+    use tuplelog_protocol::ids::Digest;
+    use tuplelog_protocol::program::{Program, ProgramCheck, ProgramFile, ProgramVerdict};
+
+    let check_version = |state: &mut ControlState, version: &str| {
+        let main =
+            ProgramFile { name: "model".into(), digest: Digest::compute(version.as_bytes()) };
+        let assignment = state.list_assignments(1)[0].get_id();
+        let check = Program { main, files: Vec::new() }.build_check(assignment, 0);
+        state.check_program(ProgramCheck { files: Some(Vec::new()), ..check }).unwrap()
+    };
+    for has_operator_acted in [false, true] {
+        let (mut state, _) = start_job(1);
+        assert_eq!(check_version(&mut state, "old"), ProgramVerdict::Pinned);
+        let requester = SuspensionRequester::Allocation;
+        state.change_first_job(JobChange::Suspend { timeout: Duration::ZERO, requester }).unwrap();
+        let revision = state.get_job().revision;
+        state.run_command(ControlCommand::EndSuspension { job: JOB, revision }).unwrap();
+        if has_operator_acted {
+            state.change_first_job(SUSPEND).unwrap();
+        }
+        state.change_first_job(JobChange::Resume).unwrap();
+
+        let verdict = check_version(&mut state, "new");
+
+        assert_eq!(verdict == ProgramVerdict::Pinned, has_operator_acted, "{verdict:?}");
+    }
+}
