@@ -8,7 +8,7 @@ use tuplelog_protocol::cluster::{LeaseHolder, WorkerActivity};
 use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, ProcessId};
 use tuplelog_protocol::inspect::{ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
-use tuplelog_state::control::ControlState;
+use tuplelog_state::control::{ControlState, Process};
 
 use super::clock::Uptime;
 use super::health::HealthTable;
@@ -46,13 +46,6 @@ fn list_unmarked_streams(state: &ControlState, id: ProcessId) -> Vec<ProcessId> 
     let mut streams = state.list_streams(id);
     streams.retain(|&stream| state.get_process(stream).is_some_and(|stream| !stream.is_marked()));
     streams
-}
-
-/// Lists the streams of the worker `id` whose calls are its progress. One that waits at the barrier for the
-/// others is in a call, but must not keep them from timing out.
-fn list_progressing_streams(state: &ControlState, id: ProcessId) -> Vec<ProcessId> {
-    let unverified = state.list_unverified_streams(id);
-    if unverified.is_empty() { list_unmarked_streams(state, id) } else { unverified }
 }
 
 impl ProgressMonitor {
@@ -172,17 +165,32 @@ impl ProgressMonitor {
             let stall = health.evidence.get_call_stall(AssignmentId { process, epoch: worker.0 });
             let is_machine_silent = health.evidence.agents.measure_silence(agent, now) >= lease / 2
                 && !health.evidence.processes.is_heard_within(process, lease / 2, now);
-            let idle_times = list_progressing_streams(state, process).into_iter().map(|stream| {
+            let unverified = state.list_unverified_streams(process);
+            let idle_times = state.list_streams(process).into_iter().map(|stream| {
                 let unobserved = Observation { worker, time: now, activity: None };
                 let observation = self.observations.entry(stream).or_insert(unobserved);
-                if is_machine_silent || !stall.is_zero() {
+                // The `finish` of a stream is its last call, and no renewal reports that.
+                let has_just_finished = state.get_process(stream).is_some_and(Process::is_marked)
+                    && observation.activity.take().is_some();
+                if is_machine_silent || !stall.is_zero() || has_just_finished {
                     observation.time = now;
                 }
-                let activity = observation.activity.as_ref();
-                let reported = activity.map_or(Duration::ZERO, |activity| activity.time_since_call);
+                // A wait at the barrier must not keep the awaited streams from timing out.
+                let is_at_barrier =
+                    !unverified.is_empty() && unverified.binary_search(&stream).is_err();
+                let reported = match &observation.activity {
+                    Some(activity) if is_at_barrier => {
+                        activity.time_since_call.max(activity.time_in_call)
+                    }
+                    Some(activity) => activity.time_since_call,
+                    None => Duration::ZERO,
+                };
                 measure_idle_time(reported, observation.time)
             });
-            if idle_times.min() >= Some(timeout) {
+            // A worker that has marked every stream may be writing its results.
+            if idle_times.min() >= Some(timeout)
+                && !list_unmarked_streams(state, process).is_empty()
+            {
                 let cause = ExitCause::ProgressTimeout(timeout);
                 tracing::warn!(%process, %cause, "replacing a hung worker");
                 reports.push(ExitReport {

@@ -43,7 +43,7 @@ impl ControlState {
         Some(&self.tables.assignments.get(&worker)?.barrier)
     }
 
-    /// Lists the streams of `worker` for which its other streams wait.
+    /// Lists the streams of `worker` for which its other streams wait, in the order of their ids.
     pub fn list_unverified_streams(&self, worker: ProcessId) -> Vec<ProcessId> {
         let barrier = self.get_worker_barrier(worker).into_iter();
         barrier.flat_map(|barrier| barrier.awaited_streams.iter()).copied().collect()

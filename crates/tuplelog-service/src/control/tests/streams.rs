@@ -34,18 +34,19 @@ impl Harness {
         self.send(ControlRequest::AwaitReplayBarrier(opened.process, opened.incarnation))
     }
 
-    /// Runs for `seconds`, in which each stream of `calling` is in a call and those of `computing` are not.
+    /// Runs for `seconds`, in which each stream of `calling` is in one call and those of `computing` are not.
     fn run_streams(&mut self, calling: &[&Opened], computing: &[&Opened], seconds: u64) {
         for second in 0..seconds {
-            let calling = calling.iter().map(|opened| (opened, 0));
-            for (opened, idle_seconds) in
-                calling.chain(computing.iter().map(|opened| (opened, second)))
-            {
-                let holder = LeaseHolder::Process(opened.process, opened.incarnation);
-                report_activity(self, holder, build_activity(idle_seconds));
-            }
+            let time_in_call = Duration::from_secs(second);
+            let in_call = WorkerActivity { time_in_call, ..build_activity(0) };
+            calling.iter().for_each(|opened| self.report_stream(opened, in_call.clone()));
+            computing.iter().for_each(|opened| self.report_stream(opened, build_activity(second)));
             self.run_for_seconds(1.0);
         }
+    }
+
+    fn report_stream(&mut self, opened: &Opened, activity: WorkerActivity) {
+        report_activity(self, LeaseHolder::Process(opened.process, opened.incarnation), activity);
     }
 
     fn get_last_cause(&self) -> Option<ExitCause> {
@@ -111,6 +112,35 @@ fn call_of_any_stream_is_progress_of_its_worker() {
 
     harness.run_streams(&[], &[&streams[0], &streams[1]], 35);
     assert!(matches!(harness.get_last_cause(), Some(ExitCause::ProgressTimeout(_))));
+}
+
+/// Stream 1 calls more rarely than the timeout, which the calls of stream 0 make up for.
+#[test]
+fn verification_or_finish_of_the_busy_stream_restarts_the_progress_timeout() {
+    for is_finish in [false, true] {
+        let (mut harness, workers) = start_job(1, 2);
+        let [busy, idle] = [0, 1].map(|index| harness.open_stream(&workers[0], index));
+        if is_finish {
+            [&busy, &idle].into_iter().for_each(|opened| harness.verify_stream(opened));
+        }
+        harness.run_streams(&[&busy], &[&idle], 60);
+
+        if is_finish {
+            let Opened { process, incarnation, .. } = busy;
+            harness.call(ControlRequest::Finish { process, incarnation }).unwrap();
+        } else {
+            harness.verify_stream(&busy);
+        }
+
+        for second in 0..35 {
+            assert!(second > 28 || harness.get_last_cause().is_none(), "{is_finish} {second}");
+            let time_in_call = Duration::from_secs(second);
+            harness.report_stream(&busy, WorkerActivity { time_in_call, ..build_activity(0) });
+            harness.report_stream(&idle, build_activity(60 + second));
+            harness.run_for_seconds(1.0);
+        }
+        assert!(matches!(harness.get_last_cause(), Some(ExitCause::ProgressTimeout(_))));
+    }
 }
 
 #[test]
