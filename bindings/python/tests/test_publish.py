@@ -89,6 +89,18 @@ def test_successor_deletes_only_its_own_abandoned_files(open_process, tmp_path):
     assert read_directory(tmp_path) == {"result": "complete", "other": "other"}
 
 
+@pytest.mark.parametrize("method", ["checkpoint", "suspend"])
+def test_checkpoint_within_a_staged_file_is_refused(open_process, tmp_path, method):
+    """A successor would get an empty staging directory, and publish only the later lines."""
+    process, path = open_process("worker"), tmp_path / "month"
+    staging_path = process.create_staging_path(path)
+    process.checkpoint(b"before the file", wait=True)
+    staging_path.write_text("day 1\n")
+    with pytest.raises(tuplelog.Error, match="month.*before the checkpoint"):
+        getattr(process, method)(b"day 1")
+    assert open_process("worker").restored_checkpoint == b"before the file"
+
+
 def test_close_deletes_unpublished_files(process, tmp_path):
     process.create_staging_path(tmp_path / "result").write_text("incomplete")
     process.close()

@@ -349,6 +349,7 @@ impl AsyncProcess {
         durability: Durability,
     ) -> Result<()> {
         self.check_no_exchange()?;
+        self.check_no_staged_file()?;
         if durability == Durability::Final {
             self.skip_aborted_attempts().await?;
         }

@@ -179,7 +179,7 @@ impl AsyncProcess {
         let is_read_only = files.is_read_only;
         let staging_directory = files.staging_directories.remove(&destination.get_path());
         let (destination, mut staging_directory) = run_blocking(move || {
-            let message = "it is not staged; write it to the result of `staging_path` first";
+            let message = "it is not staged; write it to the result of `create_staging_path` first";
             let staging_directory = staging_directory.ok_or_else(|| io::Error::other(message))?;
             if !is_read_only {
                 destination.sync_staged_file(staging_directory.path())?;
@@ -218,6 +218,21 @@ impl AsyncProcess {
         })
         .await
         .map_err(|cause| self.fail_publication(path, &cause))
+    }
+
+    /// Refuses a checkpoint within the writing of a staged file. A successor that restored it would start
+    /// with an empty staging directory, and publish only the rest of the file.
+    pub(crate) fn check_no_staged_file(&mut self) -> Result<()> {
+        let mut directories = self.staged_files.get_mut()?.staging_directories.iter();
+        let is_written = |(path, directory): &(&PathBuf, &TempDir)| {
+            path.file_name().is_some_and(|name| directory.path().join(name).exists())
+        };
+        let Some(path) = directories.find(is_written).map(|(path, _)| path.clone()) else {
+            return Ok(());
+        };
+        let message =
+            "no recovery restores a staged file; publish or delete it before the checkpoint";
+        Err(self.fail_publication(&path, &io::Error::other(message)))
     }
 
     /// The error is fatal, because a replay need not repeat it (I1).
