@@ -132,7 +132,7 @@ class FaultInjector:
                 time.sleep(self._random.uniform(0, delay_limit_seconds))
 
     def interrupt_resumes(self) -> None:
-        """Suspends without checkpoints, and kills workers and a server during the hold."""
+        """Suspends without checkpoints, and kills workers and a server at the barrier."""
         for _ in range(2):
             with self._replace_all_workers():
                 self._cluster.run_checked("job", "suspend", SPACE, "--timeout", "0s")

@@ -32,9 +32,7 @@ def run_scenario(binary: str, is_control: bool) -> tuple[bool, str]:
         step_count = len(cluster.read_lines("steps"))
         cluster.run_command("job", "resume", "job")
         wait_until(lambda: len(cluster.read_lines("stops-1")) == 2, "the replay of rank 1")
-        wait_until(
-            lambda: not cluster.query_json("status")["replay_barriers"], "the end of the hold"
-        )
+        wait_until(lambda: not cluster.query_json("status")["replay_barriers"], "an open barrier")
         if is_control:
             (cluster.root / "saved").touch()
             wait_until(lambda: len(cluster.read_lines("steps")) > step_count, "a new step")

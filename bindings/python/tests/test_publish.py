@@ -96,7 +96,7 @@ def test_checkpoint_within_a_staged_file_is_refused(open_process, tmp_path, meth
     staging_path = process.create_staging_path(path)
     process.checkpoint(b"before the file", wait=True)
     staging_path.write_text("day 1\n")
-    with pytest.raises(tuplelog.Error, match="month.*before the checkpoint"):
+    with pytest.raises(tuplelog.Error, match=r"month.*before the checkpoint"):
         getattr(process, method)(b"day 1")
     assert open_process("worker").restored_checkpoint == b"before the file"
 

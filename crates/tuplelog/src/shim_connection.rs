@@ -26,7 +26,7 @@ enum StreamState {
     Ended,
 }
 
-/// The hold of one stream. Dropping it before `finish` is a failure of the stream.
+/// The connection of one stream. Dropping it before `finish` is a failure of the stream.
 pub(crate) struct ShimConnection {
     socket: ShimSocket,
     state: StreamState,

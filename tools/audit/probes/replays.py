@@ -12,7 +12,7 @@ from audit.probes.space import SERVER_OPTIONS, Space, create_command
 
 #: Adds up `STEP_COUNT` terms. Only a replay saves checkpoints, and it is slow. `offset` changes
 #: the state in each step, but reaches a call only in every `put_interval`-th. Rank 1 only
-#: survives, so that the job is not held.
+#: survives.
 PROGRAM = """
 import json, os, pathlib, sys, time, tuplelog
 directory = pathlib.Path(sys.argv[1])

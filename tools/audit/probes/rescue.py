@@ -1,4 +1,4 @@
-"""Changed programs: the hold after `job resume`, `job update`, and accepted divergences."""
+"""Changed programs: the barrier after `job resume`, `job update`, and accepted divergences."""
 
 import json
 import time

@@ -82,7 +82,7 @@ impl StreamTable {
         holder.into_iter().for_each(|holder| holder.is_finished = true);
     }
 
-    /// Ends the hold of `connection`, if it has an unfinished stream.
+    /// Releases the stream of `connection`, if it has an unfinished one.
     pub fn fail_stream(&mut self, connection: ConnectionId, reason: String) {
         let is_held = |holder: &Holder| holder.connection == connection && !holder.is_finished;
         let Some((&stream_index, _)) = self.holders.iter().find(|(_, holder)| is_held(holder))

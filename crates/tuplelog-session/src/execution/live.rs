@@ -58,7 +58,7 @@ impl LiveStep {
         reached_shards: Option<Vec<ShardId>>,
     ) -> Self {
         assert!(!context.is_read_only(), "a standby or a read-only replay sends no call (R20)");
-        assert!(!context.is_barrier_closed, "a held process sends no call (R26)");
+        assert!(!context.is_barrier_closed, "no call passes a closed replay barrier (R26)");
         let header = context.create_header(call);
         let mut live = Self {
             header,
