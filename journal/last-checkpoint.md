@@ -13,7 +13,9 @@ that counts before the program's files are synced loses those files in a power l
 | At the first refusal of the admission | A new leader refuses everything until the servers have reported, and so does one whose room other flushes have reserved. |
 | The request says that it is optional, and the leader answers whether room can come (chosen) | No timer. It can come if the leader has no report yet, or if another flush is running and this one fits the room without that. |
 
-An external process does not flush, because its `finish` frees the checkpoint.
+An external process first did not flush, because its `finish` freed the checkpoint. But a script that opened one in a `with` block then destroyed the
+only checkpoint of a run. It now flushes and keeps it too. No new command frees it: `process finish` already means "free what this process holds", and on a
+finished process it did nothing. The cost is a wait for the last upload, and a leak check must free those checkpoints before it expects no chunks.
 
 ## The sync of the output
 

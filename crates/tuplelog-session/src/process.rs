@@ -237,10 +237,7 @@ impl Process {
             return Ok(());
         }
         assert!(!self.is_replaying(context), "a finish would drop logged calls (R9)");
-        // The `finish` of an external process frees its checkpoint.
-        if context.options.assignment.is_some() {
-            self.checkpointer.start_finish();
-        }
+        self.checkpointer.start_finish();
         self.stage = Stage::PreparingFinish(context.request_output_sync());
         Ok(())
     }

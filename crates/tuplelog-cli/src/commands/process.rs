@@ -37,7 +37,7 @@ pub enum Arguments {
         #[arg(long)]
         contents: bool,
     },
-    /// Write the durable checkpoint of a process to a file; a finished worker keeps its last one
+    /// Write the durable checkpoint of a process to a file; a finished process keeps its last one
     Export {
         #[command(flatten)]
         reference: StreamReference,
@@ -60,7 +60,8 @@ pub enum Arguments {
     /// Let the replay barrier open without the streams of this worker. If its program has changed, the job
     /// then mixes two versions
     SkipVerification(ProcessReference),
-    /// End an abandoned process permanently, which frees its log and its checkpoint
+    /// End an abandoned process permanently, which frees its log and its checkpoint, or free the last
+    /// checkpoint of a finished process that no job owns
     Finish {
         #[command(flatten)]
         reference: ProcessReference,
@@ -220,8 +221,12 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Finish { reference, force } => {
             global.check_unlogged_change("process finish")?;
-            let ProcessSummary { id, name, incarnation, agent, group_position, .. } =
+            let ProcessSummary { id, name, incarnation, agent, group_position, job, state, .. } =
                 reference.find_stream(&admin, 0).await?;
+            ensure!(
+                job.is_none() || state != ProcessState::Finished,
+                "{name:?} has already finished; `tuplelog job delete` frees its checkpoint"
+            );
             ensure!(agent.is_none(), "an agent is running {name:?}; use `tuplelog job cancel`");
             ensure!(incarnation.0 > 0, "{name:?} has not started yet; use `tuplelog job cancel`");
             ensure!(

@@ -1,7 +1,7 @@
-//! What a finished job keeps, and what deletes it.
+//! What a finished job or external process keeps, and what deletes it.
 
 use serde_json::Value;
-use tuplelog::OpenOptions;
+use tuplelog::{OpenOptions, tuple};
 
 use crate::support::{TestCluster, wait_until};
 
@@ -39,6 +39,7 @@ fn last_checkpoint_of_a_finished_worker_is_readable_until_its_job_is_deleted() {
     let options = options.name("worker-0").read_only(true);
     assert_eq!(options.open().unwrap().restored_checkpoint().unwrap(), (-5i64).to_le_bytes());
 
+    assert!(cluster.expect_exit("process finish worker-0 --force", 1).1.contains("job delete"));
     cluster.get_json("tuple put result");
     cluster.expect_exit("job delete test", 0);
 
@@ -46,6 +47,35 @@ fn last_checkpoint_of_a_finished_worker_is_readable_until_its_job_is_deleted() {
     assert!(options.open().is_err());
     assert_eq!(cluster.get_json("job list"), Value::Array(Vec::new()));
     assert_eq!(cluster.get_json("tuple list").as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn last_checkpoint_of_a_finished_external_process_is_readable_until_an_operator_frees_it() {
+    let mut cluster = TestCluster::start(1);
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
+    for name in ["first", "second"] {
+        let mut process = options.clone().name(name).open().unwrap();
+        process.put(tuple!["result"]).unwrap();
+        process.checkpoint(b"state".to_vec()).unwrap();
+        process.finish().unwrap();
+    }
+    wait_for_stored_bytes(&cluster, 10);
+    cluster.0.stop().unwrap();
+    cluster.0.start_stopped_nodes().unwrap();
+
+    let path = cluster.0.directory().join("checkpoint");
+    cluster.expect_exit(&format!("process export first {} --format raw", path.display()), 0);
+    assert_eq!(std::fs::read(&path).unwrap(), b"state");
+    let options = options.name("first").read_only(true);
+    assert_eq!(options.open().unwrap().restored_checkpoint().unwrap(), b"state");
+
+    for _ in 0..2 {
+        cluster.expect_exit("process finish first", 0);
+    }
+    wait_for_stored_bytes(&cluster, 5);
+    assert!(matches!(options.open(), Err(tuplelog::Error::AlreadyFinished { .. })));
+    cluster.expect_exit("space delete test", 0);
+    wait_for_stored_bytes(&cluster, 0);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::error::Error;
 const BLOCKED_CALL_DURATION: Duration = Duration::from_secs(20);
 
 impl Checkpointer {
-    /// Starts to flush the newest checkpoint, which the job keeps after the `finish` (R31).
+    /// Starts to flush the newest checkpoint, which the cluster keeps after the `finish` (R31).
     pub fn start_finish(&mut self) {
         self.is_finishing = true;
     }

@@ -44,7 +44,7 @@ fn answer_sync(script: &mut Script) {
 }
 
 #[test]
-fn worker_flushes_its_peer_checkpoint_before_its_finish_and_an_external_process_does_not() {
+fn worker_and_external_process_flush_their_peer_checkpoint_before_their_finish() {
     for is_worker in [true, false] {
         let mut options = create_worker_options(0);
         options.assignment.take_if(|_| !is_worker);
@@ -52,9 +52,7 @@ fn worker_flushes_its_peer_checkpoint_before_its_finish_and_an_external_process_
         save_checkpoint(&mut script, "state", Durability::Eventual);
         script.assert_no_request();
         script.start_call(Call::Finish);
-        if is_worker {
-            assert_eq!(commit_flush(&mut script), 5);
-        }
+        assert_eq!(commit_flush(&mut script), 5);
         assert_finishes(&mut script);
     }
 }

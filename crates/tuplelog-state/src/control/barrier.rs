@@ -162,7 +162,7 @@ impl ControlState {
         if record.is_active() && !record.barrier.is_closed() {
             self.return_lent_slots(job);
             for id in self.list_workers_in(job, &[WorkerState::Exited]) {
-                self.complete_worker(id);
+                self.complete_process(id);
             }
         }
     }

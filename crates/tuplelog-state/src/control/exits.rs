@@ -182,7 +182,7 @@ impl ControlState {
         if self.is_barrier_closed(id) {
             return self.unassign_worker(id, WorkerState::Exited);
         }
-        self.complete_worker(id);
+        self.complete_process(id);
     }
 
     fn record_failure(&mut self, id: ProcessId, cause: ExitCause, output_tail: String) {

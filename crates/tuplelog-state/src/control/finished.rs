@@ -21,7 +21,7 @@ pub(super) struct FinishedProcess {
     pub stream: Option<Box<StreamPosition>>,
     pub incarnation: Incarnation,
     pub job: Option<JobId>,
-    /// The last committed checkpoint of a stream whose worker has succeeded.
+    /// The last committed checkpoint of a stream whose worker has succeeded, or of an external process.
     pub checkpoint: Option<Box<CheckpointManifest>>,
 }
 
@@ -61,6 +61,16 @@ impl ControlState {
             checkpoint: checkpoint.map(Box::new),
         };
         self.tables.finished.insert(id, record);
+    }
+
+    /// Frees the retained checkpoint of `id`, unless a job owns that.
+    pub(super) fn free_external_checkpoint(&mut self, id: ProcessId) {
+        let record = &self.tables.finished[&id];
+        if record.job.is_none() && record.checkpoint.is_some() {
+            let record = FinishedProcess { checkpoint: None, ..record.clone() };
+            self.tables.finished.insert(id, record);
+            self.tables.feed.publish_finish(id);
+        }
     }
 
     /// Forgets a job that has ended, with the names and the retained checkpoints of its processes.

@@ -22,7 +22,7 @@ impl ControlState {
             return self.check_repeated_finish(id, incarnation);
         }
         let Some(worker) = self.check_opener(id, incarnation)?.worker else {
-            self.finish_process(id);
+            self.complete_process(id);
             return Ok(());
         };
         // A `finish` is not logged, so a logged call of another stream may depend on it. It therefore
@@ -40,14 +40,17 @@ impl ControlState {
         Ok(())
     }
 
-    /// Finishes an external process or a worker for an operator, unless an agent runs it.
+    /// Finishes an external process or a worker for an operator, unless an agent runs it. It frees the
+    /// checkpoint, also that of an external process that has already finished.
     pub(super) fn force_finish(
         &mut self,
         id: ProcessId,
         incarnation: Incarnation,
     ) -> Result<(), Refusal> {
         let Some(log) = self.tables.logs.get(&id) else {
-            return self.check_repeated_finish(id, incarnation);
+            self.check_repeated_finish(id, incarnation)?;
+            self.free_external_checkpoint(id);
+            return Ok(());
         };
         if log.incarnation != incarnation || incarnation == Incarnation(0) {
             return Err(log.build_fenced_refusal());
@@ -80,9 +83,9 @@ impl ControlState {
         self.retire_process(id, CheckpointDisposal::Free);
     }
 
-    /// Ends a worker that has succeeded. Its checkpoint stays until its job is deleted, because it may be
-    /// the only record of the run.
-    pub(super) fn complete_worker(&mut self, id: ProcessId) {
+    /// Ends a worker that has succeeded, or an external process that has called `finish`. Its checkpoint
+    /// stays until an operator frees it, because it may be the only record of the run.
+    pub(super) fn complete_process(&mut self, id: ProcessId) {
         self.retire_process(id, CheckpointDisposal::Retain);
     }
 

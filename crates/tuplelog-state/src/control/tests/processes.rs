@@ -133,6 +133,8 @@ fn finished_name_takes_few_bytes_in_snapshot_and_is_listed_in_pages() {
         let process = state.open_next(&format!("worker-{index}")).unwrap().process;
         state.commit_manifest(process, build_manifest(1, 1, 1)).unwrap();
         state.request_finish(process, 1).unwrap();
+        let incarnation = Incarnation(1);
+        state.run_command(ControlCommand::ForceFinish { process, incarnation }).unwrap();
     }
     assert!(state.encode_snapshot().len() < 32 * PROCESS_COUNT as usize);
 

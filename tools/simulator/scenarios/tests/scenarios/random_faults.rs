@@ -146,6 +146,7 @@ fn run_bag_of_tasks(mut cluster: Cluster, seed: u64) {
     }
     cluster.hold_messages(|_| false);
     cluster.deliver_messages(&delivered);
+    workers.iter().for_each(|worker| force_finish(&mut cluster, worker.client));
     verify_results(&mut cluster, seed);
 }
 

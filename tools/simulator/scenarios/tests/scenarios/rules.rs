@@ -373,7 +373,8 @@ fn r14_finished_process_is_refused_by_shards_with_and_without_a_row() {
     cluster.start_checkpoint(worker, "never stored");
     let mut late_requests = cluster.stop_holding();
     late_requests.extend(cluster.list_sent_requests(worker, is_put));
-    assert_eq!(cluster.run_call(worker, Call::Finish), Ok(CallOutput::Done));
+    // The `finish` of the program would wait for that checkpoint.
+    force_finish(&mut cluster, worker);
     cluster.deliver_feed();
     cluster.change_all_leaders();
 

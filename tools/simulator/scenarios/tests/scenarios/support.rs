@@ -133,3 +133,11 @@ pub fn is_recovery_report(message: &Message) -> bool {
 pub fn is_reply(message: &Message) -> bool {
     message.as_reply().is_some()
 }
+
+/// Does what `tuplelog process finish` does, which also frees the checkpoint of a finished external process.
+pub fn force_finish(cluster: &mut Cluster, client: Client) {
+    let session = cluster.get_session(client);
+    let (process, incarnation) = (session.process_id(), session.incarnation());
+    let request = ControlRequest::ForceFinish { process, incarnation }.into();
+    cluster.send_request(ShardId::CONTROL, request).unwrap();
+}
