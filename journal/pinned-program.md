@@ -29,6 +29,11 @@ the job clears that.
   the start of the OS process is refused, and the restart loads it again.
 - Linux does not record the time of an `exec`, only that of the `fork`. A wrapper that copies a script and then calls `exec` looks like an edit,
   and so does a library that generates a module. Files in a directory of `TMPDIR` that is newer than the process are therefore trusted.
+- That still refused unchanged programs for ever. `bash -c 'cp a.py b.py; python b.py'` calls `exec` by itself, and the change time of a file server or an
+  image can be in the future. (A future *modification* time never mattered.) Trusting every future time would also trust a real edit on a server that is
+  seconds ahead. Instead a refusal records the digests of all such files in the directory of the agent, and contents that were recorded before the start of a
+  process are accepted. That costs one failure for each version and machine. It misses an edit that is reverted to recorded contents between a load and the open.
+- Not detected: an edit just after the start, on a file server whose clock is behind.
 - Not detected: a directory or a symbolic link in the path of a module that is swapped between the import and the open, for a file that is older than the process.
 
 ## Cost

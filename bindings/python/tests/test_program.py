@@ -143,6 +143,33 @@ def test_file_that_changes_between_its_load_and_the_open_is_not_pinned(
     assert list_tuples(job_cluster, space, "gravity", float) == [("gravity", 1.0)]
 
 
+def test_files_that_are_written_at_each_start_are_accepted_from_the_second(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    program = f"""
+        import physics, tuplelog  # {space}
+        with tuplelog.open() as process:
+            process.put(("gravity", physics.GRAVITY))
+    """
+    write_program(tmp_path, program)
+    script = f"""sleep 0.1; d=$(mktemp -d -p .); cp model.py "$d"
+        echo 'GRAVITY = 1.0  # {space}' > "$d/physics.py"
+        TMPDIR=/missing exec "$0" "$d/model.py" """
+    command = ["sh", "-c", script, sys.executable]
+    result = run_program(job_cluster, space, "--max-failures=2", "--", *command)
+    assert result.returncode == 0, result.stderr
+    assert result.stdout.count("since this OS process started") == 1
+    assert list_tuples(job_cluster, space, "gravity", float) == [("gravity", 1.0)]
+
+
+def test_future_modification_time_is_accepted(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    path = write_program(tmp_path, "import tuplelog; tuplelog.open().finish()")
+    subprocess.run(["touch", "--date=next year", path], check=True)
+    run_job(job_cluster, space, "--max-failures=1", "--", sys.executable, path)
+
+
 def test_module_may_be_generated_in_a_new_temporary_directory(
     job_cluster: Path, space: str
 ) -> None:

@@ -51,27 +51,45 @@ pub fn get_start_time() -> io::Result<SystemTime> {
 pub(super) struct FileHasher<'a> {
     digests: MutexGuard<'static, BTreeMap<PathBuf, Digest>>,
     cache_directory: Option<&'a Path>,
+    /// The first file whose loaded version is unknown.
+    changed_path: Option<PathBuf>,
 }
 
 impl<'a> FileHasher<'a> {
     pub fn lock(cache_directory: Option<&'a Path>) -> Self {
-        Self { digests: DIGESTS.lock().unwrap_or_else(PoisonError::into_inner), cache_directory }
+        let digests = DIGESTS.lock().unwrap_or_else(PoisonError::into_inner);
+        Self { digests, cache_directory, changed_path: None }
     }
 
     /// Returns the digest of a file that the program has read at some time since its start.
     pub fn hash_file(&mut self, path: &Path) -> io::Result<Digest> {
-        self.hash_checked_file(path, |file| check_unchanged(path, &file.metadata()?))
+        let cache_directory = self.cache_directory;
+        self.hash_checked_file(path, |file, digest| {
+            is_loaded_version(path, &file.metadata()?, digest, cache_directory)
+        })
     }
 
     /// Returns the digest of a file that cannot have changed since the program loaded it.
     pub fn hash_immutable_file(&mut self, path: &Path) -> io::Result<Digest> {
-        self.hash_checked_file(path, |_| Ok(()))
+        self.hash_checked_file(path, |_, _| Ok(true))
+    }
+
+    /// Fails if a digest may not be that of the loaded version. It follows the last file, so that one
+    /// refused start records the versions of all.
+    pub fn check_versions(self) -> io::Result<()> {
+        let Some(path) = self.changed_path else { return Ok(()) };
+        Err(io::Error::other(format!(
+            "{path:?}: it has changed since this OS process started, so the version that was loaded \
+             is unknown; the next start on this machine is accepted if the file has the same \
+             contents, even if it is written again, provided that the directory of the agent is \
+             writable"
+        )))
     }
 
     fn hash_checked_file(
         &mut self,
         path: &Path,
-        check_file: impl FnOnce(&File) -> io::Result<()>,
+        check_file: impl FnOnce(&File, Digest) -> io::Result<bool>,
     ) -> io::Result<Digest> {
         if let Some(&digest) = self.digests.get(path) {
             return Ok(digest);
@@ -84,12 +102,16 @@ impl<'a> FileHasher<'a> {
                 None => hash_contents(&file, &metadata)?,
             };
             // It comes last, to cover a change during the read.
-            check_file(&file).map(|()| digest)
+            check_file(&file, digest).map(|is_loaded| (digest, is_loaded))
         };
         let describe =
             |cause: io::Error| io::Error::new(cause.kind(), format!("{path:?}: {cause}"));
-        let digest = compute_digest().map_err(describe)?;
-        self.digests.insert(path.to_owned(), digest);
+        let (digest, is_loaded) = compute_digest().map_err(describe)?;
+        if is_loaded {
+            self.digests.insert(path.to_owned(), digest);
+        } else {
+            self.changed_path.get_or_insert_with(|| path.to_owned());
+        }
         Ok(digest)
     }
 }
@@ -99,7 +121,13 @@ fn get_change_time(metadata: &Metadata) -> SystemTime {
     UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32)
 }
 
-fn check_unchanged(path: &Path, metadata: &Metadata) -> io::Result<()> {
+/// Returns whether the program has loaded the version of the file `path` that has `digest`.
+fn is_loaded_version(
+    path: &Path,
+    metadata: &Metadata,
+    digest: Digest,
+    cache_directory: Option<&Path>,
+) -> io::Result<bool> {
     let start_time = get_start_time()?;
     // Libraries generate modules there, and load them at once.
     let is_in_new_temporary_directory = || {
@@ -113,13 +141,21 @@ fn check_unchanged(path: &Path, metadata: &Metadata) -> io::Result<()> {
             .any(is_new)
     };
     if get_change_time(metadata) <= start_time || is_in_new_temporary_directory() {
-        return Ok(());
+        return Ok(true);
     }
-    Err(io::Error::other(
-        "it has changed since this OS process started, so the version that was loaded is unknown; \
-         a program or an `exec` wrapper that writes it at each start must use a new directory in \
-         TMPDIR, or load it after the open",
-    ))
+    // Its file system has a clock that is ahead, or it is written at each start, or it has been edited. Only an
+    // edit has contents that were unknown before the start.
+    Ok(cache_directory
+        .and_then(|directory| record_version(digest, directory))
+        .is_some_and(|time| time <= start_time))
+}
+
+/// Returns when a worker first saw a new file with `digest` on this machine.
+fn record_version(digest: Digest, directory: &Path) -> Option<SystemTime> {
+    let _ = fs::create_dir(directory);
+    let path = directory.join(format!("{:032x}.seen", u128::from_le_bytes(digest.0)));
+    let _ = File::create_new(&path);
+    path.metadata().ok().as_ref().map(get_change_time)
 }
 
 fn hash_contents(file: &File, metadata: &Metadata) -> io::Result<Digest> {

@@ -87,6 +87,7 @@ pub(crate) fn identify_program(
             add_loaded_file(format!("library {name}"), library.compute_digest(&mut hasher))?;
         }
     }
+    hasher.check_versions()?;
     let files = files.into_iter().map(|(name, digest)| ProgramFile { name, digest }).collect();
     Ok(Program { main, files })
 }
