@@ -17,15 +17,16 @@ use crate::report::format_table;
 pub enum Arguments {
     /// Create the cluster in DIR, or start its nodes that are not running
     Start(Box<StartArguments>),
-    /// Stop the nodes and workers of the cluster in DIR, and keep its data
+    /// Stop the nodes and workers of the cluster in DIR, and keep its data; the next start restarts
+    /// every worker that had not exited
     Stop {
         /// The directory of the cluster
         #[arg(long)]
         dir: PathBuf,
-        /// Has no effect
+        /// Ignored: the command waits for no worker
         #[arg(long, hide = true)]
         timeout: Option<String>,
-        /// Has no effect
+        /// Ignored, as --timeout is
         #[arg(long, hide = true)]
         force: bool,
     },
