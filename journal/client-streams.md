@@ -35,4 +35,4 @@ refuse a function that is also called normally. Reading the arguments of every f
 in Python 3.11.
 
 What remains cannot be told from success: a program that hides its failure, calls `finish` and exits with 0; and any `finish` of an
-external process, whose exit nothing observes.
+external process, whose exit nothing observes. [Signals and refused opens](stop-signals.md) were closed later.

@@ -8,6 +8,7 @@ design that detects or refuses the case, and with an execution that needs only c
 |---|---|
 | A checkpoint omits state, or has addresses | Holds. |
 | An exception of a Python signal handler tears the state | **Failed** for two forms that the client can see. Holds for a suppressed exception. |
+| A stop signal that no wrapper sees, or a hidden exit status before Linux 6.15 | Not yet attacked. |
 | gfortran's undefined `span` | Holds. |
 | A sole replica is restored from a live copy | Holds. |
 | A virtual machine is resumed from a snapshot | Holds for majority quorums, not for every protocol as was claimed. |
@@ -42,6 +43,25 @@ checkpoint; in the second, the handler is on the stack. So these two are bugs, a
 Once the exception is suppressed, the interpreter keeps no trace of it. `signal.set_wakeup_fd` would show the signal, but `asyncio` replaces that
 descriptor, and a signal whose handler only sets a flag looks the same. Such a program is not deterministic between its calls, since its state depends on the
 instant of the signal. The same is true of a C or Fortran handler that saves a checkpoint.
+
+## A stop signal that no wrapper sees
+
+*Argument.* The client [wraps](stop-signals.md) the handlers of a worker. That misses a signal that is handled before `open` or before the next scan for a new handler,
+and one that `sigwait` or `signalfd` consumes. Linux keeps no trace of a delivered signal, and tells only a tracer of it. So the program then makes the same system calls
+as one whose loop has ended by itself. It is also not deterministic, since its calls depend on a flag that it has not passed through `record`.
+
+| Design | Why not |
+|---|---|
+| The shim traces the worker. | `ptrace` allows one tracer, so debuggers and LeakSanitizer stop working, and containers may forbid it. A signal that `sigwait` takes causes no signal stop either. |
+| Poll a `signalfd` from a thread. | It is readable only while the signal is pending, so it races with the delivery. |
+| Start the worker with the signals blocked, and forward them. | Every script and child inherits the mask, and a program that has not opened ignores SIGTERM. |
+| Export `sigaction` and `sigwait` from the library. | That does not bind in Python, which loads the client late. `LD_PRELOAD` misses static programs and containers. |
+| Refuse `finish` if a handler is unwrapped or a signal is blocked. | Such a program could never finish, though it has had no signal. |
+| Confirm each `finish` by a replay. | Every worker would repeat its last interval, and Python always has a handler. |
+
+A wrapper that hides the status of a program after its `finish` is the same kind before Linux 6.15. Only the parent gets that status. `/proc` shows it only until the parent has
+reaped the child, and the process connector needs privileges on many of those kernels. An exit handler that tells the shim would take `_exit(0)`, with which every child of `multiprocessing`
+ends, for a kill.
 
 ## The `span` of a Fortran pointer
 

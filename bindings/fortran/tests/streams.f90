@@ -9,8 +9,13 @@ program streams
   call get_command_argument(0, words(1))
   call get_command_argument(1, words(2))
   if (words(2) == "parent") then
-    call tuplelog_open(processes(1), name="other", stat=stat)
-    if (stat /= tuplelog_status_configuration) error stop "another name is refused"
+    ! A refused open fails the start that makes it.
+    open (newunit=unit, file="refuse-once", status="old", iostat=stat)
+    if (stat == 0) then
+      close (unit, status="delete")
+      call tuplelog_open(processes(1), name="other", stat=stat)
+      if (stat /= tuplelog_status_configuration) error stop "another name is refused"
+    end if
     call tuplelog_open(processes(1), name="other", external=.true.)
     call tuplelog_add_variable(processes(1), "step", 1)
     call tuplelog_checkpoint_variables(processes(1), wait=.true.)

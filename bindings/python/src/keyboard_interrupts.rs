@@ -76,15 +76,18 @@ fn install_counter(py: Python<'_>) -> PyResult<()> {
         action.sa_sigaction = counter;
         // SAFETY: `action` is valid, and `count_signal` is async-signal-safe.
         unsafe { libc::sigaction(libc::SIGINT, &raw const action, ptr::null_mut()) };
+        tuplelog::wrap_signal_handlers();
     }
     Ok(())
 }
 
+/// Returns the action of SIGINT, without the wrapper that a worker has for its stop signals.
 fn get_signal_action() -> libc::sigaction {
     // SAFETY: zeros are a valid `sigaction`, and the call only writes to it.
     unsafe {
-        let mut action = std::mem::zeroed();
+        let mut action: libc::sigaction = std::mem::zeroed();
         libc::sigaction(libc::SIGINT, ptr::null(), &raw mut action);
+        action.sa_sigaction = tuplelog::unwrap_signal_handler(action.sa_sigaction);
         action
     }
 }

@@ -1,6 +1,7 @@
 """Workers with several streams, and the opens that must not disturb a worker."""
 
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -103,9 +104,6 @@ def test_call_may_follow_the_finish_of_another_stream(job_cluster: Path, space: 
 def test_misuse_of_streams_is_refused_without_an_effect(job_cluster: Path, space: str) -> None:
     program = """if True:
         import pytest, tuplelog
-        for stream in (None, 2):
-            with pytest.raises(tuplelog.ConfigurationError, match="stream_count is 2"):
-                tuplelog.open(stream=stream)
         with tuplelog.open(stream=0) as first, tuplelog.open(stream=1) as second:
             with pytest.raises(ValueError, match="complete_restore"):
                 first.put(("early",))
@@ -120,6 +118,34 @@ def test_misuse_of_streams_is_refused_without_an_effect(job_cluster: Path, space
     run_job(job_cluster, space, "--stream-count=2", "--", sys.executable, "-c", program)
     assert list_tuples(job_cluster, space, "incarnation", int) == [("incarnation", 1)]
     assert list_tuples(job_cluster, space, "early") == []
+
+
+OPEN_IN_THREAD = """import threading, tuplelog
+with tuplelog.open():
+    (thread := threading.Thread(target=lambda: tuplelog.open({}))).start()
+    thread.join()
+"""
+OPEN = "import tuplelog; tuplelog.open().finish()"
+
+
+@pytest.mark.parametrize(
+    ("stream_count", "script", "program", "cause"),
+    [
+        (1, '"$0" -c "$1"', OPEN_IN_THREAD.format("name='io'"), 'cannot open process "io"'),
+        (1, '"$0" -c "$1"', OPEN_IN_THREAD.format("stream=1"), "stream_count is 1"),
+        (1, '"$0" -c "$1"; "$0" -c "$1" | cat', OPEN, "finished"),
+        (0, '"$0" -c "$1" | cat', OPEN, "stream_count is 0"),
+        (2, '"$0" -c "$1" | cat', OPEN, "stream_count is 2"),
+    ],
+)
+def test_refused_open_fails_a_worker_that_exits_with_0(
+    job_cluster: Path, space: str, stream_count: int, script: str, program: str, cause: str
+) -> None:
+    options = ["--space", space, "--max-failures=1", f"--stream-count={stream_count}"]
+    command = ["sh", "-c", script, sys.executable, program]
+    result = run_tuplelog(job_cluster, "run", *options, "--", *command)
+    assert result.returncode == 1, result.stderr
+    assert re.search(f"an open was refused: .*{cause}", result.stderr), result.stderr
 
 
 def test_external_process_has_one_stream(cluster: Path, space: str) -> None:
@@ -193,7 +219,10 @@ def test_worker_opens_another_name_space_or_cluster_only_as_external(
                 assert (other.incarnation, other.rank) == (1, None)
                 other.put(("external",))
     """
-    run_job(job_cluster, space, "--max-failures=1", "--", sys.executable, "-c", program, cluster)
+    command = ["--max-failures=1", "--", sys.executable, "-c", program, str(cluster)]
+    result = run_tuplelog(job_cluster, "run", "--space", space, *command)
+    assert "an open was refused" in result.stderr
+    assert "Traceback" not in result.stdout
     for target in [(job_cluster, space), (job_cluster, f"{space}-b"), (cluster, space)]:
         assert list_tuples(*target, "external") == [("external",)]
 
@@ -226,7 +255,10 @@ def test_child_process_neither_fences_nor_finishes_its_worker(
                 process.put(("codes", process.incarnation, *run_children()))
             assert list(run_children()) == [7, 7, 7]
     """
-    run_job(job_cluster, space, "--", sys.executable, write_program(tmp_path, program))
+    command = ["--max-failures=1", "--", sys.executable, str(write_program(tmp_path, program))]
+    result = run_tuplelog(job_cluster, "run", "--space", space, *command)
+    assert "an open was refused" in result.stderr
+    assert "Traceback" not in result.stdout
     assert list_tuples(job_cluster, space, "codes", int, int, int, int) == [("codes", 1, 7, 7, 7)]
 
 

@@ -64,6 +64,6 @@ pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
 pub use publication::Publication;
 pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};
-pub use shim_socket::{ShimListener, ShimSocket};
+pub use shim_socket::{STOP_SIGNALS, ShimListener, ShimSocket};
 pub use short_record::{create_short_record, read_short_record};
 pub use trusted_directory::{create_trusted_directory, touch_file};

@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
 use bytes::Bytes;
+use nix::sys::signal::Signal;
 use nix::sys::socket::{UnixCredentials, getsockopt, sockopt::PeerCredentials};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendFlags};
@@ -15,6 +16,17 @@ use tuplelog_protocol::codec;
 
 use crate::fork::create_uninherited_socket;
 use crate::local_socket::{MAX_MESSAGE_BYTES, run_with_address};
+
+/// The signals with which a user, a batch system or a shutdown stops a worker, or warns it of a stop.
+pub const STOP_SIGNALS: [Signal; 7] = [
+    Signal::SIGHUP,
+    Signal::SIGINT,
+    Signal::SIGQUIT,
+    Signal::SIGTERM,
+    Signal::SIGUSR1,
+    Signal::SIGUSR2,
+    Signal::SIGXCPU,
+];
 
 /// The listening socket of a shim. It never blocks.
 #[derive(Debug)]

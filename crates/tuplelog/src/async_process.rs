@@ -24,6 +24,7 @@ use crate::restart_file::{
 };
 use crate::session_driver::{Progress, SessionDriver};
 use crate::shim_connection::ShimConnection;
+use crate::stop_signals::{find_stop_signal, wrap_signal_handlers};
 use crate::{ArgumentError, CheckpointBuffer, Error, Result};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
@@ -191,11 +192,29 @@ impl AsyncProcess {
         if std::thread::panicking() {
             return self.refuse_finish();
         }
+        self.check_not_stopped()?;
         if self.identity.stream_count > 1 && self.is_read_only {
             return self.finish_replayed_stream().await;
         }
         self.run_call(Call::Finish, crate::calls::expect_done).await?;
         self.confirm_restores()
+    }
+
+    /// A worker that has been asked to stop may have left its loop early.
+    fn check_not_stopped(&self) -> Result<()> {
+        let driver = self.driver.get()?;
+        if !driver.lock().has_shim() {
+            return Ok(());
+        }
+        // No scan follows, and a later signal may cut the output of the program short.
+        wrap_signal_handlers();
+        let Some(signal) = find_stop_signal() else { return Ok(()) };
+        driver.fail_session(Error::Configuration(format!(
+            "`finish` of process {:?} is refused, because this worker has received signal {signal} \
+             and its work may be incomplete; exit, and it is restarted from its checkpoint",
+            self.identity.name
+        )));
+        driver.lock().session().failure().cloned().map_or(Ok(()), Err)
     }
 
     /// The logged calls of the other streams may depend on what this one does after its `finish`.

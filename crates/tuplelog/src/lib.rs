@@ -55,6 +55,7 @@ mod replay_result;
 pub mod restart_file;
 mod session_driver;
 mod shim_connection;
+mod stop_signals;
 mod variables;
 
 #[doc(hidden)]
@@ -73,6 +74,8 @@ pub use options::OpenOptions;
 pub use process::Process;
 #[doc(hidden)]
 pub use program::{Script, get_start_time};
+#[doc(hidden)]
+pub use stop_signals::{unwrap_signal_handler, wrap_signal_handlers};
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 pub use tuplelog_protocol::space::{KeyDeclaration, SpaceLimits, SpaceSettings};
 pub use tuplelog_protocol::tuple::{ANY, ArgumentError, Pattern, Template, Tuple};

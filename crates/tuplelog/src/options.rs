@@ -22,7 +22,7 @@ use crate::agent_directory::{check_agent_directory, get_agent_directory, is_prom
 use crate::fork::ProcessLocal;
 use crate::program::{Script, identify_program};
 use crate::replay_result::ReplayReporter;
-use crate::shim_connection::end_standby;
+use crate::shim_connection::{end_standby, report_refused_open};
 use crate::{AsyncProcess, Error, Process, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -195,6 +195,10 @@ impl OpenOptions {
     ///
     /// If called from async code, which must use [`open_async`](Self::open_async).
     pub fn open(&self) -> Result<Process> {
+        self.open_blocking().inspect_err(|error| self.report_refusal(error))
+    }
+
+    fn open_blocking(&self) -> Result<Process> {
         let (options, worker) = self.resolve_session(&read_environment)?;
         // A blocking handle is idle at times, so it must not hold the lock of a shared dialer.
         let dialer = self.create_dialer(self.get_shared_dialer()?.cluster().clone())?;
@@ -206,8 +210,17 @@ impl OpenOptions {
 
     /// Opens the process on the current tokio runtime. This fences its earlier incarnations.
     pub async fn open_async(&self) -> Result<AsyncProcess> {
-        let (options, worker) = self.resolve_session(&read_environment)?;
-        AsyncProcess::open(self.get_shared_dialer()?, options, worker, true).await
+        let opening = async {
+            let (options, worker) = self.resolve_session(&read_environment)?;
+            AsyncProcess::open(self.get_shared_dialer()?, options, worker, true).await
+        };
+        opening.await.inspect_err(|error| self.report_refusal(error))
+    }
+
+    fn report_refusal(&self, error: &Error) {
+        if self.is_worker_stream() {
+            report_refused_open(self.stream_index.unwrap_or(0), error);
+        }
     }
 
     fn get_shared_dialer(&self) -> Result<Dialer> {

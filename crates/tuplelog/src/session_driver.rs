@@ -58,7 +58,12 @@ impl State {
         self.driver.endpoint_mut()
     }
 
+    pub fn has_shim(&self) -> bool {
+        self.shim.is_some()
+    }
+
     pub fn is_checkpoint_due(&mut self) -> Result<bool> {
+        self.scan_signal_handlers();
         let result = self.session_mut().is_checkpoint_due(Instant::now());
         // The call may have completed the restore, which the session then reports.
         if let Some(waker) =
@@ -121,6 +126,13 @@ impl State {
             reporter.report_progress(session);
         }
         self.report_end();
+        self.scan_signal_handlers();
+    }
+
+    fn scan_signal_handlers(&mut self) {
+        if let Some(shim) = &mut self.shim {
+            shim.signals.scan_handlers();
+        }
     }
 
     fn check_incarnation(&mut self) {

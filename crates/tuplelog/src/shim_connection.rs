@@ -15,6 +15,7 @@ use tuplelog_transport::ShimSocket;
 
 use crate::agent_directory::{BIND_ADVICE, is_trusted_user};
 use crate::session_driver::print_warning;
+use crate::stop_signals::SignalObserver;
 use crate::{Error, Result};
 
 /// What the shim has been told about the stream.
@@ -30,6 +31,7 @@ enum StreamState {
 pub(crate) struct ShimConnection {
     socket: ShimSocket,
     state: StreamState,
+    pub signals: SignalObserver,
 }
 
 impl ShimConnection {
@@ -42,13 +44,18 @@ impl ShimConnection {
         };
         let (name, stream_index) = (&options.name, options.stream_index);
         let request = ShimRequest::Open { assignment, stream_index };
-        let (socket, reply) = send_first_request(path.as_ref(), &request).map_err(|cause| {
+        let describe = |cause| {
             Error::Configuration(format!(
                 "cannot reach the shim of this worker at {path:?}: {cause}; {BIND_ADVICE}"
             ))
-        })?;
+        };
+        let (socket, reply) = send_first_request(path.as_ref(), &request).map_err(describe)?;
         match reply {
-            ShimReply::Done => Ok(Some(Self { socket, state: StreamState::Opening })),
+            ShimReply::Done => {
+                let connect = || ShimSocket::connect(path.as_ref());
+                let signals = SignalObserver::start(connect).map_err(describe)?;
+                Ok(Some(Self { socket, state: StreamState::Opening, signals }))
+            }
             ShimReply::AlreadyOpened { pid } => Err(Error::Configuration(format!(
                 "stream {stream_index} of process {name:?} has already been opened by OS process \
                  {pid}; a child that inherits the TUPLELOG_* variables must open a stream of its \
@@ -91,10 +98,7 @@ impl ShimConnection {
         let request = match session.failure() {
             _ if session.is_finished() => ShimRequest::Finish,
             Some(Error::Suspended { .. }) => ShimRequest::Suspend,
-            Some(error) => {
-                let reason = error.to_string();
-                ShimRequest::Fail(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into())
-            }
+            Some(error) => ShimRequest::Fail(format_reason(error)),
             None => return,
         };
         self.state = StreamState::Ended;
@@ -112,6 +116,23 @@ impl Drop for ShimConnection {
         if self.state != StreamState::Ended {
             self.send_request(&ShimRequest::Fail("it was closed before its `finish`".into()));
         }
+    }
+}
+
+fn format_reason(error: &Error) -> String {
+    let reason = error.to_string();
+    reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into()
+}
+
+/// Keeps exit code 0 from finishing the worker, if `error` is a refusal that no retry of the open overcomes.
+pub(crate) fn report_refused_open(stream_index: u32, error: &Error) {
+    if matches!(error, Error::Configuration(_) | Error::AlreadyFinished { .. })
+        && let Ok(Ok(assignment)) = env::var(environment::ASSIGNMENT).map(|text| text.parse())
+        && let Some(path) = env::var_os(environment::SHIM_SOCKET)
+    {
+        let reason = format_reason(error);
+        let request = ShimRequest::RefusedOpen { assignment, stream_index, reason };
+        let _ = send_first_request(path.as_ref(), &request);
     }
 }
 

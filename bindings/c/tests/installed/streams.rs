@@ -30,13 +30,17 @@ fn collect_results(cluster: &TestCluster, program: &str, argument: &str) -> Vec<
 fn spawned_worker_with_two_streams_recovers_from_a_failure() {
     for program in ["streams-cpp", "streams-fortran"] {
         let cluster = TestCluster::start();
-        let marker_path = cluster.0.directory().join("fail-once");
-        fs::write(&marker_path, "").unwrap();
+        let marker_paths =
+            ["fail-once", "refuse-once"].map(|name| cluster.0.directory().join(name));
+        marker_paths.iter().for_each(|path| fs::write(path, "").unwrap());
 
         let results = collect_results(&cluster, program, "parent");
 
         assert_eq!(results, [tuple!["result", 0], tuple!["result", 1]]);
-        assert!(!marker_path.exists());
+        assert!(!marker_paths.iter().any(|path| path.exists()));
+        let mut command = cluster.create_command("../prefix/bin/tuplelog", "run");
+        let events = command.args(["job", "events", "test"]).output().unwrap().stdout;
+        assert!(String::from_utf8(events).unwrap().contains("an open was refused"));
         let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
         assert!(options.name("other").open().unwrap().restored_checkpoint().is_some());
     }
@@ -45,7 +49,7 @@ fn spawned_worker_with_two_streams_recovers_from_a_failure() {
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
 fn finish_in_the_destructor_or_exit_handler_of_a_failing_worker_does_not_end_it() {
-    for failure in ["exception", "exit"] {
+    for failure in ["exception", "exit", "signal"] {
         let results = collect_results(&TestCluster::start(), "streams-cpp", failure);
         assert_eq!(results, [tuple!["result", 0]], "{failure}");
     }

@@ -1,6 +1,7 @@
 // Workers with streams and external processes, and workers that call `tuplelog_finish` while they fail.
 #include <tuplelog.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <string>
@@ -10,6 +11,7 @@
   ((condition) ? (void)0 : (std::fprintf(stderr, "%s: %s\n", #condition, tuplelog_last_error()), std::abort()))
 
 static tuplelog_process *process;
+static volatile std::sig_atomic_t is_stopping;
 
 static void put_result(tuplelog_process *stream) {
   tuplelog_field fields[] = {tuplelog_str("result"), tuplelog_int(tuplelog_stream_index(stream))};
@@ -29,7 +31,10 @@ static void run_stream(int index) {
 static void run_parent(const char *program) {
   tuplelog_options options = {nullptr, nullptr, "other", 0};
   tuplelog_process *other;
-  EXPECT(tuplelog_open(&options, &other) == TUPLELOG_STATUS_CONFIGURATION);
+  // A refused open fails the start that makes it.
+  if (!std::remove("refuse-once")) {
+    EXPECT(tuplelog_open(&options, &other) == TUPLELOG_STATUS_CONFIGURATION);
+  }
   EXPECT(!tuplelog_open_external(&options, &other) && !tuplelog_checkpoint(other, "x", 1, true));
   tuplelog_close(other);
   EXPECT(!tuplelog_open_read_only(&options, 0, true, &other));
@@ -51,7 +56,9 @@ static void run_failing_worker(const std::string &failure) {
   EXPECT(!tuplelog_open(nullptr, &process));
   Finisher finisher;
   if (tuplelog_restored_checkpoint(process, nullptr)) return put_result(process);
+  if (failure == "signal") std::signal(SIGTERM, [](int) { is_stopping = true; });
   EXPECT(!tuplelog_checkpoint(process, "x", 1, true));
+  if (failure == "signal") return EXPECT(!std::raise(SIGTERM) && is_stopping);
   if (failure == "exception") throw std::bad_alloc();
   std::atexit(finish_process);
   std::exit(1);

@@ -15,6 +15,7 @@ use tuplelog_protocol::shim::{ShimReply, ShimRequest};
 use tuplelog_transport::{ShimListener, ShimSocket};
 
 use super::descendants::{kill_all_at_once, kill_scripts};
+use super::programs::ProgramMonitor;
 use super::streams::{ConnectionId, IncarnationEnd, StreamTable};
 use crate::directory::WorkerMetadata;
 use crate::process::ProcessHandle;
@@ -34,6 +35,7 @@ pub(super) struct StreamServer {
     assignment: AssignmentId,
     standby_path: Option<PathBuf>,
     streams: StreamTable,
+    pub programs: ProgramMonitor,
     /// The first program that has suspended the worker, and now takes the role of its killed ancestors.
     pub suspended_program: Option<ProcessHandle>,
 }
@@ -54,6 +56,7 @@ impl StreamServer {
             assignment: metadata.get_assignment_id(),
             standby_path: metadata.standby_path.clone(),
             streams: StreamTable::new(metadata.stream_count),
+            programs: ProgramMonitor::new(metadata.stream_count),
             suspended_program: None,
         })
     }
@@ -125,7 +128,9 @@ impl StreamServer {
         request: ShimRequest,
     ) -> ShimReply {
         match request {
-            ShimRequest::Open { assignment, .. } if assignment != self.assignment => {
+            ShimRequest::Open { assignment, .. } | ShimRequest::RefusedOpen { assignment, .. }
+                if assignment != self.assignment =>
+            {
                 return ShimReply::Fenced;
             }
             ShimRequest::Open { stream_index, .. } => {
@@ -135,8 +140,18 @@ impl StreamServer {
                 }
                 return self.streams.open_stream(connection, pid, stream_index);
             }
+            ShimRequest::RefusedOpen { stream_index, reason, .. } => {
+                self.programs.record_refused_open(stream_index, &reason);
+            }
             ShimRequest::ConfirmOpen => HAS_OPENED_STREAM.store(true, Ordering::Relaxed),
-            ShimRequest::Finish => self.streams.finish_stream(connection),
+            ShimRequest::Finish => {
+                self.streams.finish_stream(connection);
+                self.programs.record_finish(pid);
+            }
+            ShimRequest::Signal(signal) => {
+                let has_open_stream = self.streams.iter_unfinished_pids().any(|other| other == pid);
+                self.programs.record_signal(pid, signal, has_open_stream);
+            }
             ShimRequest::Fail(reason) => self.streams.fail_stream(connection, reason),
             ShimRequest::Suspend if self.streams.get_end() == Some(&IncarnationEnd::Suspended) => {}
             ShimRequest::Suspend => {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{self, Pid, WaitOptions};
 use tuplelog_protocol::job::ExitCause;
+use tuplelog_transport::STOP_SIGNALS;
 
 use super::relay::{Relay, RelayEnd};
 use crate::core::StopSignal;
@@ -21,17 +22,6 @@ use crate::process::convert_wait_status;
 
 /// The delay after a thread could not be created. The output waits in its pipe meanwhile.
 const THREAD_RETRY_DELAY: Duration = Duration::from_millis(10);
-
-/// The signals with which a batch system or a shutdown stops, or warns, every process of a job.
-const STOP_SIGNALS: [Signal; 7] = [
-    Signal::SIGHUP,
-    Signal::SIGINT,
-    Signal::SIGQUIT,
-    Signal::SIGTERM,
-    Signal::SIGUSR1,
-    Signal::SIGUSR2,
-    Signal::SIGXCPU,
-];
 
 pub(super) enum Event {
     /// The descriptor of the stream server is readable.

@@ -17,6 +17,7 @@ mod connections;
 mod descendants;
 mod events;
 mod handle;
+mod programs;
 mod relay;
 mod renewals;
 mod spawn;
@@ -228,8 +229,12 @@ fn wait_for_worker(
         (Some(ExitCause::Code(_)), _) if is_stopped || events.take_stop_signal() => {
             ExitCause::Stopped
         }
+        (None | Some(ExitCause::Code(_)), _) if server.programs.is_stopped() => ExitCause::Stopped,
         // Any other status of the worker says more, as for a kill from outside.
         (None | Some(ExitCause::Code(0)), Some(IncarnationEnd::Failed(cause))) => cause.clone(),
+        (Some(ExitCause::Code(0)), _) => {
+            server.programs.find_failure().unwrap_or(ExitCause::Code(0))
+        }
         (cause, _) => cause.unwrap_or(ExitCause::Unknown),
     }
 }

@@ -41,13 +41,14 @@ pub(super) fn start_worker(
     let (output, mut events) = open_output().map_err(|error| {
         ExitCause::MachineFault(format!("cannot open the output file {path:?}: {error}"))
     })?;
-    let server = StreamServer::bind(metadata).map_err(|error| {
+    let mut server = StreamServer::bind(metadata).map_err(|error| {
         ExitCause::MachineFault(format!("cannot create the socket of the shim: {error}"))
     })?;
     let settings = ProcessSettings::new(&metadata.context, |line| events.append_output(line));
     let worker = spawn_worker(metadata, settings, record, &output)
         .map_err(|error| report_error(&metadata.launch, &error, &events))?;
     events.worker_pid = Some(worker.0.pid);
+    server.programs.worker_pid = worker.pid() as RawPid;
     Ok((worker, events, server))
 }
 

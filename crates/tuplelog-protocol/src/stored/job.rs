@@ -126,7 +126,8 @@ pub enum ExitCause {
     MachineFault(String),
     /// It made no call within this `progress_timeout`, so the control leader ended its assignment.
     ProgressTimeout(Duration),
-    /// One of its several streams closed, died, had a fatal error or was opened twice before its `finish`.
+    /// One of its several streams closed, died, had a fatal error or was opened twice before its `finish`. Or
+    /// it exited with 0 after a refused open.
     StreamFailed {
         /// The index of that stream.
         stream_index: u32,
@@ -175,7 +176,8 @@ impl fmt::Display for ExitCause {
             Self::ProgramChanged(cause) => write!(formatter, "ProgramChanged: {cause}"),
             Self::NeverOpened => formatter.write_str(
                 "exit code 0 without an open of its process; run the program in the foreground or, \
-                 if the command never opens, declare that with --stream-count 0",
+                 if the command never opens, declare that with --stream-count 0, or with a \
+                 `stream_count` of 0 in its `spawn`",
             ),
             Self::Unknown => formatter.write_str("its agent did not see the exit status"),
         }

@@ -30,6 +30,19 @@ pub enum ShimRequest {
     Promote,
     /// Kills the whole worker, unless it has been promoted.
     EndStandby,
+    /// The program has received this stop signal, so no exit finishes the worker. It is sent from a signal
+    /// handler, on a connection that holds no stream, and the reply is not read.
+    Signal(i32),
+    /// An open of a program was refused, so its work is missing and exit code 0 is a failure. The thread or
+    /// child that gets the error may end without changing the exit code.
+    RefusedOpen {
+        /// The assignment in the environment of the program.
+        assignment: AssignmentId,
+        /// The index that the program has passed, or 0.
+        stream_index: u32,
+        /// The error.
+        reason: String,
+    },
 }
 
 /// The answer of a shim. Only [`ShimRequest::Open`] can be refused.
