@@ -19,6 +19,10 @@ use crate::{Violation, ensure};
 
 /// The time that one of several streams takes to load its part of a checkpoint.
 const MEAN_LOAD_DURATION: Duration = Duration::from_millis(100);
+/// The probability that the `finish` of an external process is delayed, while a successor opens. Most
+/// jobs end after their other faults, so this one is not limited to those.
+const OVERTAKEN_FINISH_PROBABILITY: f64 = 0.2;
+const MEAN_OVERTAKEN_FINISH_DELAY: Duration = Duration::from_millis(200);
 
 impl Job {
     pub(super) fn handle_session_events(
@@ -60,7 +64,17 @@ impl Job {
                 SessionEvent::SyncOutput => {
                     let checkpoints = std::mem::take(&mut execution.unsynced_checkpoints);
                     let sync = OutputSync { checkpoints, call_count: execution.invoked_call_count };
-                    let time = environment.draw_completion_time(environment.scenario.disk_latency);
+                    let mut time =
+                        environment.draw_completion_time(environment.scenario.disk_latency);
+                    if environment.scenario.agent_count == 0
+                        && matches!(execution.program.get_step(&process.script), Step::Finish)
+                        && environment.random.f64() < OVERTAKEN_FINISH_PROBABILITY
+                    {
+                        environment
+                            .increment_count("fault: process opened again during its finish");
+                        time += environment.draw_duration(MEAN_OVERTAKEN_FINISH_DELAY);
+                        self.duplicate_execution(environment, index);
+                    }
                     environment.schedule(time, Node::Worker(index), Event::OutputSynced(sync));
                 }
                 SessionEvent::Failed(error) => self.handle_failure(environment, index, error)?,
