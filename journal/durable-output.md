@@ -42,8 +42,22 @@ The first interface was `publish(source, destination)`. It left the uniqueness o
 `create_staging_path` neither can go wrong. The staged file is in a hidden directory and not under a hidden name, because libraries choose
 formats by the file name, and `pathlib`'s `glob("*.nc")` matches hidden files.
 
-A replay could also supply every file that is missing. That recreates what an archiver has moved away, and with a reused path it would keep the oldest
-version. It does so only at the frontier call, where the file may really be unpublished, as on the local disk of a lost machine, and it uses `link`, which replaces nothing.
+### A missing file
+
+The first version supplied a missing file only at the frontier call, so as not to recreate what an archiver has moved away. That was a wrong guess. A program that empties its output directory when it has no
+checkpoint, which is idempotent with plain renames, lost every earlier file to one kill, and exited with 0. A recreated file is harmless, so every replayed call now supplies one.
+
+The difficulty is a path that is published repeatedly. The replay supplies its first version, and the later ones must replace that, but never a file of a live call. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| `link` or `RENAME_NOREPLACE` alone | It keeps the oldest version. |
+| Remember the supplied paths in memory | A second crash keeps an old version. |
+| Log a digest, and compare the destination | The copy of a replay may have other bytes, such as a time stamp. A pause between the comparison and the rename replaces a newer file. |
+| Keep the last copy of each path, and link it at the frontier | A checkpoint of the replay would cover files that were never supplied. |
+| A marker directory, named by the sequence number, through which each copy is renamed | Chosen. It outlasts a crash, and its own rename or removal fences a slower replay. A live call costs three more lookups. |
+
+The creation of a marker and the first link are two steps. An older version can therefore remain if the file is missing, its path is reused, and two incarnations publish it within those steps. No test shows that.
 
 ## Tests
 

@@ -37,13 +37,16 @@ Test: `verification_or_finish_of_the_busy_stream_restarts_the_progress_timeout`.
 | An old incarnation calls on a stream that has not been fenced yet | Its call depends only on calls that completed before their fences, which the successor has gathered. |
 | The return of a lent slot within `finish` leaves a missing assignment | It closes the streams, so none is marked, and the assignment is not read. |
 | The feed frees a retained checkpoint | One page has both the mark and the finish, and the complete set of a compacted feed omits retained processes. |
-| A standby or a fenced incarnation publishes out of order | Each renames only a logged file, which it consumes. A cleanup follows the whole replay. |
+| A standby or a fenced incarnation publishes out of order | Each renames a logged file, which it consumes, or passes through a marker. A cleanup follows the whole replay. |
 | A restore resets a replica that alone has a write | Without the option, the kept replicas are a quorum of each membership of the longest log. |
 | Overload evicts or repairs servers as hung | Any completed write resets the stall. A stall of 5 s hands over the data shards that the server leads, if another member has none, and pauses rebalancing. A repair needs one write to last the whole repair delay, on at most half of the servers. |
 
+## Missed
+
+A trial as a user found two losses that this reading had seen and accepted: a replay did not recreate [a missing file](durable-output.md#a-missing-file), and `finish` deleted a staged file that was never
+published. Both are fixed.
+
 ## Left as it is
 
-- A replay that ends at a `publish` recreates the file if a consumer has moved it. So does a standby whose log ends there. [Durable output](durable-output.md) has the reason.
-- `finish` deletes a staged file that was never published, without an error. The first trial shows that.
 - A command that panics on the leader ends each leadership for as long as its client repeats it. No such command is known.
 - The conversion was read, but no stored state besides the fixtures was converted.

@@ -538,7 +538,7 @@ tuplelog_status tuplelog_create_staging_path(tuplelog_process *process,
                                              const char *path,
                                              const char **staging_path);
 
-// Renames the closed file at the staging path of `path` to `path`, durably and exactly once.
+// Renames the closed file at the staging path of `path` to `path`, durably and in order.
 tuplelog_status tuplelog_publish(tuplelog_process *process, const char *path);
 
 // Returns the message of the last error on this thread, or "". It is valid until the next error.

@@ -28,7 +28,7 @@ pub unsafe extern "C" fn tuplelog_create_staging_path(
     })
 }
 
-/// Renames the closed file at the staging path of `path` to `path`, durably and exactly once.
+/// Renames the closed file at the staging path of `path` to `path`, durably and in order.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tuplelog_publish(
     process: Option<&mut Handle>,

@@ -25,7 +25,7 @@ contains
     call copy_c_string(address, staging_path)
   end subroutine
 
-  !> Renames the closed file at the staging path of `path` to `path`, durably and exactly once.
+  !> Renames the closed file at the staging path of `path` to `path`, durably and in order.
   subroutine tuplelog_publish(process, path, stat)
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: path

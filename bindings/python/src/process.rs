@@ -631,7 +631,7 @@ impl Process {
         self.run_call(py, |process| process.create_staging_path(path))
     }
 
-    /// Rename the closed file at the staging path of `path` to `path`, durably and exactly once.
+    /// Rename the closed file at the staging path of `path` to `path`, durably and in order.
     fn publish(
         &self,
         py: Python<'_>,

@@ -43,17 +43,50 @@ def test_file_appears_only_when_it_is_published(process, tmp_path):
     assert read_directory(tmp_path) == {"day 1.nc": "second"}
 
 
-def test_replay_neither_replaces_a_newer_file_nor_recreates_a_consumed_one(open_process, tmp_path):
+def test_replay_replaces_no_published_file(open_process, tmp_path):
     original = open_process("worker")
-    for name, text in [("latest", "1"), ("consumed", "1"), ("latest", "2")]:
-        publish_text(original, tmp_path / name, text)
-    (tmp_path / "consumed").unlink()
+    for text in "12":
+        publish_text(original, tmp_path / "latest", text)
     successor = open_process("worker")
-    for name in ["latest", "consumed", "latest"]:
-        publish_text(successor, tmp_path / name, "replayed")
+    for _ in range(2):
+        publish_text(successor, tmp_path / "latest", "replayed")
         assert read_directory(tmp_path) == {"latest": "2"}
     publish_text(successor, tmp_path / "latest", "3")
     assert read_directory(tmp_path) == {"latest": "3"}
+
+
+@pytest.mark.parametrize("interrupted_count", range(5))
+def test_replay_recreates_the_last_version_of_each_missing_file(
+    open_process, tmp_path, interrupted_count
+):
+    def publish_files(count):
+        process = open_process("worker")
+        for name, text in [("latest", "1"), ("day", "1"), ("latest", "2"), ("latest", "3")][:count]:
+            publish_text(process, tmp_path / name, text)
+        return process
+
+    publish_files(4)
+    for path in tmp_path.iterdir():
+        path.unlink()
+    publish_files(interrupted_count)
+    publish_files(4).finish()
+    assert read_directory(tmp_path) == {"latest": "3", "day": "1"}
+
+
+@pytest.mark.parametrize("last_text", ["3", "new"])
+def test_fenced_replay_replaces_no_later_version(open_process, tmp_path, last_text):
+    original, path = open_process("worker"), tmp_path / "latest"
+    for text in "123":
+        publish_text(original, path, text)
+    path.unlink()
+    fenced = open_process("worker")
+    publish_text(fenced, path, "1")
+    successor = open_process("worker")
+    for text in dict.fromkeys([*"123", last_text]):
+        publish_text(successor, path, text)
+    for text in "23":
+        publish_text(fenced, path, text)
+        assert path.read_text() == last_text
 
 
 def test_successor_completes_a_logged_publication(open_process, tmp_path):
@@ -66,7 +99,8 @@ def test_successor_completes_a_logged_publication(open_process, tmp_path):
 
 def test_successor_supplies_a_logged_file_that_it_cannot_see(open_process, tmp_path):
     undo_rename(open_process("worker"), tmp_path / "result", "logged").unlink()
-    publish_text(open_process("worker"), tmp_path / "result", "replayed")
+    with open_process("worker") as successor:
+        publish_text(successor, tmp_path / "result", "replayed")
     assert read_directory(tmp_path) == {"result": "replayed"}
 
 
@@ -99,6 +133,14 @@ def test_checkpoint_within_a_staged_file_is_refused(open_process, tmp_path, meth
     with pytest.raises(tuplelog.Error, match=r"month.*before the checkpoint"):
         getattr(process, method)(b"day 1")
     assert open_process("worker").restored_checkpoint == b"before the file"
+
+
+def test_finish_with_an_unpublished_file_is_refused(open_process, tmp_path):
+    process = open_process("worker")
+    process.create_staging_path(tmp_path / "result").write_text("complete")
+    with pytest.raises(tuplelog.Error, match=r"result.*before the `finish`"):
+        process.finish()
+    assert open_process("worker").incarnation == 2
 
 
 def test_close_deletes_unpublished_files(process, tmp_path):

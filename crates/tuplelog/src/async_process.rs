@@ -196,7 +196,9 @@ impl AsyncProcess {
         if self.identity.stream_count > 1 && self.is_read_only {
             return self.finish_replayed_stream().await;
         }
+        self.check_no_staged_file("`finish`")?;
         self.run_call(Call::Finish, crate::calls::expect_done).await?;
+        self.delete_recreation_markers()?;
         self.confirm_restores()
     }
 
@@ -368,7 +370,7 @@ impl AsyncProcess {
         durability: Durability,
     ) -> Result<()> {
         self.check_no_exchange()?;
-        self.check_no_staged_file()?;
+        self.check_no_staged_file("checkpoint")?;
         if durability == Durability::Final {
             self.skip_aborted_attempts().await?;
         }

@@ -187,8 +187,8 @@ define_calls! {
     }
 
     /// Renames the closed file at the [staging path](Self::create_staging_path) of `path` to `path`, and
-    /// returns once that is durable. The call is logged: a replay deletes its own file instead, and a
-    /// fenced incarnation replaces nothing.
+    /// returns once that is durable. The call is logged: a replay only recreates a missing file, and a
+    /// fenced incarnation replaces no newer one.
     fn publish(path: impl AsRef<Path>) -> () {
         process.publish_staged_file(path.as_ref())
     }

@@ -3,7 +3,9 @@
 //! The program writes each file in a *staging directory* with a unique name, beside its destination.
 //! `publish` syncs the file, logs that name, and only then renames the file. Any incarnation may do the
 //! rename, but it succeeds once, because it consumes its source. So a fenced incarnation cannot replace a
-//! newer file, and a replay repeats no publication.
+//! newer file, and a replay only [recreates](recreation) a file that is missing.
+
+mod recreation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
@@ -13,9 +15,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
-use tuplelog_protocol::ids::{Incarnation, ProcessId};
+use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 use tuplelog_session::DivergenceCause;
 
+use self::recreation::RecreationMarker;
 use crate::restart_file::sync_closed_file;
 use crate::{AsyncProcess, Bytes, Error, Result, Value};
 
@@ -33,6 +36,8 @@ pub(crate) struct StagedFiles {
     staging_directories: BTreeMap<PathBuf, TempDir>,
     /// The directories from which the staging directories of earlier incarnations have been deleted.
     cleaned_directories: BTreeSet<PathBuf>,
+    /// Where a replay may have left markers, which the `finish` deletes.
+    marker_roots: BTreeSet<PathBuf>,
 }
 
 impl StagedFiles {
@@ -49,6 +54,7 @@ impl StagedFiles {
             is_read_only,
             staging_directories: BTreeMap::new(),
             cleaned_directories: BTreeSet::new(),
+            marker_roots: BTreeSet::new(),
         }
     }
 
@@ -113,26 +119,23 @@ impl Destination {
         is_match.then(|| self.directory.join(OsStr::from_bytes(name)))
     }
 
-    /// Renames the file in `logged_directory`, unless an incarnation has done so.
-    ///
-    /// If both that file and the destination are missing, `replacement_directory` supplies the file. A link
-    /// replaces nothing, so even a fenced incarnation may create it.
+    /// Renames the file in `logged_directory`, unless an incarnation has done so. Otherwise a replay offers
+    /// `copy`: its own staging directory, with the sequence number of the call.
     fn complete_publication(
         &self,
         logged_directory: &Path,
-        replacement_directory: Option<&Path>,
+        marker: &RecreationMarker,
+        copy: Option<(&Path, Sequence)>,
     ) -> io::Result<()> {
-        let path = self.get_path();
-        match fs::rename(logged_directory.join(&self.file_name), &path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                if let Some(directory) = replacement_directory.filter(|_| !path.exists()) {
-                    match fs::hard_link(directory.join(&self.file_name), &path) {
-                        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-                        result => result?,
-                    }
-                }
-            }
-            result => result?,
+        let (path, logged_path) = (self.get_path(), logged_directory.join(&self.file_name));
+        if logged_path.try_exists()? {
+            marker.remove_marker()?;
+            ignore_not_found(fs::rename(logged_path, path))?;
+            // A replay may have found the destination missing until the rename.
+            marker.remove_marker()?;
+        } else if let Some((directory, sequence)) = copy {
+            let copy_path = directory.join(&self.file_name);
+            ignore_not_found(marker.recreate_file(&path, &copy_path, sequence))?;
         }
         sync_directory(&self.directory)?;
         // The file is published even if its staging directory remains.
@@ -153,6 +156,11 @@ impl Destination {
             }
         }
     }
+}
+
+/// For a step that another incarnation may have made first, or made obsolete.
+fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 fn sync_directory(path: &Path) -> io::Result<()> {
@@ -201,16 +209,17 @@ impl AsyncProcess {
         }
         let is_live_call = logged_directory == staging_directory.path();
         staging_directory.disable_cleanup(is_live_call);
-        // If a later call is logged, this publication has completed, and a consumer may have moved the file.
-        let is_frontier_call = !is_live_call && !self.is_replaying();
+        let sequence = self.sequence();
         let files = self.staged_files.get_mut()?;
+        let marker = RecreationMarker::new(&destination, &files.process_prefix);
+        files.marker_roots.extend((!is_live_call).then(|| marker.root.clone()));
         let must_clean = is_live_call
             && files.incarnation > Incarnation(1)
             && files.cleaned_directories.insert(destination.directory.clone());
         let (process_prefix, incarnation) = (files.process_prefix.clone(), files.incarnation);
         run_blocking(move || {
-            let replacement_directory = is_frontier_call.then(|| staging_directory.path());
-            destination.complete_publication(&logged_directory, replacement_directory)?;
+            let copy = (!is_live_call).then(|| (staging_directory.path(), sequence));
+            destination.complete_publication(&logged_directory, &marker, copy)?;
             if must_clean {
                 destination.delete_abandoned_files(&process_prefix, incarnation);
             }
@@ -220,9 +229,9 @@ impl AsyncProcess {
         .map_err(|cause| self.fail_publication(path, &cause))
     }
 
-    /// Refuses a checkpoint within the writing of a staged file. A successor that restored it would start
-    /// with an empty staging directory, and publish only the rest of the file.
-    pub(crate) fn check_no_staged_file(&mut self) -> Result<()> {
+    /// Refuses `operation`, a checkpoint or the `finish`, while a staged file exists. A successor that
+    /// restored the checkpoint would publish only the rest of the file, and the `finish` would delete it.
+    pub(crate) fn check_no_staged_file(&mut self, operation: &str) -> Result<()> {
         let mut directories = self.staged_files.get_mut()?.staging_directories.iter();
         let is_written = |(path, directory): &(&PathBuf, &TempDir)| {
             path.file_name().is_some_and(|name| directory.path().join(name).exists())
@@ -231,8 +240,17 @@ impl AsyncProcess {
             return Ok(());
         };
         let message =
-            "no recovery restores a staged file; publish or delete it before the checkpoint";
+            format!("its staged file would be lost; publish or delete that before the {operation}");
         Err(self.fail_publication(&path, &io::Error::other(message)))
+    }
+
+    /// Must follow a `finish`, before which every recreated file has got its last version.
+    pub(crate) fn delete_recreation_markers(&mut self) -> Result<()> {
+        for root in std::mem::take(&mut self.staged_files.get_mut()?.marker_roots) {
+            // The files are complete even if their markers remain.
+            let _ = fs::remove_dir_all(root);
+        }
+        Ok(())
     }
 
     /// The error is fatal, because a replay need not repeat it (I1).
