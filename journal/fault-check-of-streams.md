@@ -72,3 +72,7 @@ To save builds, the bugs were compiled into one simulator of the development pro
 | forget-proposed-changes | 21 of 40 |
 | trim-before-commit | 14 of 16 |
 | no-barrier-after-resume | 1 of 16 |
+| expire-without-slot | 1 of 320 |
+| finish-by-old-incarnation | 0 of 1,200, since a stale mark of a worker is harmless; 11 of 80 once external processes are opened again during their `finish` |
+
+The 22 other bugs of the catalog still apply to the source, and were not searched for again.

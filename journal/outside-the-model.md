@@ -8,7 +8,7 @@ design that detects or refuses the case, and with an execution that needs only c
 |---|---|
 | A checkpoint omits state, or has addresses | Holds. |
 | An exception of a Python signal handler tears the state | **Failed** for two forms that the client can see. Holds for a suppressed exception. |
-| A stop signal that no wrapper sees, or a hidden exit status before Linux 6.15 | Not yet attacked. |
+| A stop signal that no wrapper sees, or a hidden exit status before Linux 6.15 | The signal holds. The exit status holds only as a choice. |
 | gfortran's undefined `span` | Holds. |
 | A sole replica is restored from a live copy | Holds. |
 | A virtual machine is resumed from a snapshot | Holds for majority quorums, not for every protocol as was claimed. |
@@ -62,6 +62,15 @@ as one whose loop has ended by itself. It is also not deterministic, since its c
 A wrapper that hides the status of a program after its `finish` is the same kind before Linux 6.15. Only the parent gets that status. `/proc` shows it only until the parent has
 reaped the child, and the process connector needs privileges on many of those kernels. An exit handler that tells the shim would take `_exit(0)`, with which every child of `multiprocessing`
 ends, for a kill.
+
+A second reader attacked both.
+
+| Attack | Result |
+|---|---|
+| A stop that tuplelog, a shutdown or Slurm causes | It also signals the shim, so the exit finishes nothing, whatever the program handles. What remains needs a signal to the program alone, which is no crash, pause or partition. |
+| SIGKILL of `model` in `model \| tee`, after its `finish` | **This is a plain crash,** and before Linux 6.15 it finishes the worker without the rest of its output. So this half is within the fault model, and rests on the wrapper alone. |
+| The rejected exit handler, with a finalizer of `multiprocessing` for its children | By reasoning, it would see that kill on any kernel. It would restart a program that ends with `_exit(0)` in any other way, until its job fails. So the argument is a choice between two breaks, and no proof. It was not built. |
+| A signal that the program sends to itself | The opposite error. A Python worker that raised SIGUSR1 for a progress report in each run had its `finish` refused, and was still being restarted after 40 s. The manual says so, but 0.6.0 allowed it. |
 
 ## The `span` of a Fortran pointer
 

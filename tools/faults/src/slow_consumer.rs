@@ -24,7 +24,10 @@ pub fn run_slow_consumer(operator: &Operator, end: Instant) -> Result<()> {
         let producer = scope.spawn(|| run_producer(&name_process("producer"), end));
         let result = run_consumer(&name_process("consumer"), end);
         producer.join().expect("the producer does not panic").and(result)
-    })
+    })?;
+    // A finished process keeps its last checkpoint.
+    let consumer = format!("consumer-{suffix:x}");
+    operator.run_command(&["process", "finish", &consumer, "--space", SPACE]).map(drop)
 }
 
 fn run_producer(options: &OpenOptions, end: Instant) -> Result<()> {
