@@ -33,6 +33,9 @@ the job clears that.
   image can be in the future. (A future *modification* time never mattered.) Trusting every future time would also trust a real edit on a server that is
   seconds ahead. Instead a refusal records the digests of all such files in the directory of the agent, and contents that were recorded before the start of a
   process are accepted. That costs one failure for each version and machine. It misses an edit that is reverted to recorded contents between a load and the open.
+- A tester ran `python -m mpi4py model.py` and `python -m cProfile model.py`, and mixed two versions. The first has a relative `__file__`, which was dropped, and the second
+  is in no module. Relative paths are now resolved, and the files on the stacks of all threads are added. A library that is compiled into a new temporary directory has that
+  directory in its build id, so every restart was a `ProgramChanged`. It is no longer pinned; its generator is.
 - Not detected: an edit just after the start, on a file server whose clock is behind.
 - Not detected: a directory or a symbolic link in the path of a module that is swapped between the import and the open, for a file that is older than the process.
 

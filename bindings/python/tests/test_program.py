@@ -62,6 +62,44 @@ def test_changed_file_fails_the_job_before_any_effect_until_it_is_resumed(
     assert list_tuples(job_cluster, space, "incarnation", int) == [("incarnation", 2)]
 
 
+@pytest.mark.parametrize(
+    ("launcher", "name"),
+    [
+        ("import runpy; runpy.run_path('model.py', run_name='__main__')", "model.py"),
+        ("exec(compile(open('model.py').read(), 'model.py', 'exec'))", "model.py"),
+        (
+            "import importlib.machinery as machinery\n"
+            "machinery.SourceFileLoader('physics', 'physics.py').load_module()\n"
+            "import model",
+            "physics.py",
+        ),
+    ],
+)
+def test_file_with_a_relative_path_or_without_a_module_is_pinned(
+    job_cluster: Path, space: str, tmp_path: Path, launcher: str, name: str
+) -> None:
+    write_program(tmp_path, EDITING_WORKER)
+    result = run_program(job_cluster, space, "--", sys.executable, "-c", launcher, f"echo >>{name}")
+    assert result.returncode == 1, result.stderr
+    assert "ProgramChanged" in result.stderr
+    assert name.removesuffix(".py") in result.stderr
+
+
+def test_library_that_is_compiled_in_a_new_temporary_directory_may_differ_at_each_start(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import ctypes, os, subprocess, sys, tempfile, tuplelog
+        with tempfile.TemporaryDirectory() as directory:
+            command = sys.argv[1].format(os.getpid(), "sha1", "libkernel.so")
+            subprocess.run(command, shell=True, check=True, cwd=directory)
+            ctypes.CDLL(directory + "/libkernel.so")
+            with tuplelog.open() as process:
+                assert process.incarnation == 2
+    """
+    run_job(job_cluster, space, "--", sys.executable, "-c", program, COMPILE)
+
+
 def test_program_may_move_and_load_other_modules(
     job_cluster: Path, space: str, tmp_path: Path
 ) -> None:

@@ -117,6 +117,19 @@ def test_pipeline_does_not_hide_a_failure_after_finish(
     assert Path("result").exists()
 
 
+def test_program_that_outlives_its_command_is_restarted(job_cluster: Path, space: str) -> None:
+    program = """
+tuplelog.open().finish()
+if is_first_start:
+    open("finished", "w").close()
+    time.sleep(600)
+open("result", "w").close()
+"""
+    script = '"$0" -c "$1" & until rm finished || ! kill -0 $!; do sleep 0.05; done 2>/dev/null'
+    run_job(job_cluster, space, "--", "sh", "-c", script, sys.executable, PROLOGUE + program)
+    assert Path("result").exists()
+
+
 @pytest.mark.parametrize("handler", ["signal.SIG_DFL", "lambda *_: os._exit(0)"])
 def test_pool_may_terminate_the_children_whose_streams_have_finished(
     job_cluster: Path, space: str, handler: str

@@ -1,9 +1,34 @@
 """Lists the files that the interpreter has loaded, which a job pins at its first open."""
 
+import contextlib
 import os
 import sys
+import traceback
 import types
 import zipimport
+
+
+def _list_directories() -> list[str]:
+    """Return the directories to which a loaded path may be relative, the oldest first."""
+    directories = [os.environ.get("PWD", "")]
+    with contextlib.suppress(OSError):
+        directories.append(os.getcwd())
+    return list(filter(os.path.isabs, directories))
+
+
+# A program may change its directory before it opens.
+_IMPORT_DIRECTORIES = _list_directories()
+
+
+def _resolve_path(path: object) -> str | None:
+    """Return None for a name that is no file, such as `<stdin>`."""
+    if not isinstance(path, str) or path.startswith("<"):
+        return None
+    if os.path.isabs(path):
+        return path
+    directories = _IMPORT_DIRECTORIES + _list_directories()
+    candidates = (os.path.join(directory, path) for directory in directories)
+    return next(filter(os.path.isfile, candidates), None)
 
 
 def find_module_file(module: object) -> str | None:
@@ -14,7 +39,18 @@ def find_module_file(module: object) -> str | None:
     attributes = types.ModuleType.__getattribute__(module, "__dict__")
     loader = attributes.get("__loader__")
     path = loader.archive if type(loader) is zipimport.zipimporter else attributes.get("__file__")
-    return path if isinstance(path, str) and os.path.isabs(path) else None
+    return _resolve_path(path)
+
+
+def _list_running_files() -> dict[str, str]:
+    """Name each file on a stack, because `runpy` or a loader runs one outside `sys.modules`."""
+    stacks = map(traceback.walk_stack, sys._current_frames().values())
+    return {
+        path: f"{frame.f_globals.get('__name__')} ({os.path.basename(path)})"
+        for stack in stacks
+        for frame, _ in stack
+        if (path := _resolve_path(frame.f_code.co_filename)) and os.path.isfile(path)
+    }
 
 
 def list_loaded_files() -> tuple[str | None, list[tuple[str, str]]]:
@@ -24,4 +60,7 @@ def list_loaded_files() -> tuple[str | None, list[tuple[str, str]]]:
     paths = {
         name: find_module_file(module) for name, module in modules.items() if module is not main
     }
-    return find_module_file(main), [(str(name), path) for name, path in paths.items() if path]
+    main_path = find_module_file(main)
+    known_paths = {main_path, *paths.values()}
+    paths |= {name: path for path, name in _list_running_files().items() if path not in known_paths}
+    return main_path, [(str(name), path) for name, path in paths.items() if path]

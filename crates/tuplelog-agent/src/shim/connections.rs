@@ -145,8 +145,9 @@ impl StreamServer {
             }
             ShimRequest::ConfirmOpen => HAS_OPENED_STREAM.store(true, Ordering::Relaxed),
             ShimRequest::Finish => {
-                self.streams.finish_stream(connection);
-                self.programs.record_finish(pid);
+                if let Some(stream_index) = self.streams.finish_stream(connection) {
+                    self.programs.record_finish(pid, stream_index);
+                }
             }
             ShimRequest::Signal(signal) => {
                 let has_open_stream = self.streams.iter_unfinished_pids().any(|other| other == pid);

@@ -2,19 +2,22 @@
 //! none was refused, signalled or killed, because a thread, a handler or a pipeline hides that.
 
 use std::collections::BTreeMap;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
+use std::time::Duration;
 
 use rustix::process::{Pid, PidfdFlags, RawPid, pidfd_open};
 use tuplelog_protocol::job::ExitCause;
+
+use super::events::wait_until_readable;
 
 pub(super) struct ProgramMonitor {
     stream_count: u32,
     /// The process that the shim has started.
     pub worker_pid: RawPid,
-    /// A pidfd of each program that has finished a stream.
-    finished_programs: BTreeMap<RawPid, OwnedFd>,
+    /// A pidfd of each program that has finished a stream, and the index of that stream.
+    finished_programs: BTreeMap<RawPid, (OwnedFd, u32)>,
     is_stopped: bool,
     first_refusal: Option<ExitCause>,
 }
@@ -31,9 +34,9 @@ impl ProgramMonitor {
     }
 
     /// The program `pid` must be waiting for its reply, so that its id is not reused.
-    pub fn record_finish(&mut self, pid: RawPid) {
+    pub fn record_finish(&mut self, pid: RawPid, stream_index: u32) {
         let pidfd = Pid::from_raw(pid).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
-        self.finished_programs.extend(pidfd.map(|pidfd| (pid, pidfd)));
+        self.finished_programs.extend(pidfd.map(|pidfd| (pid, (pidfd, stream_index))));
     }
 
     /// Records that a handler of the program `pid` has received `signal`.
@@ -51,13 +54,19 @@ impl ProgramMonitor {
         self.is_stopped
     }
 
-    /// Returns the failure of a program that was refused an open, or has failed after its `finish`.
+    /// Returns the failure of a program that was refused an open, or has not exited with 0 after its `finish`.
     pub fn find_failure(&self) -> Option<ExitCause> {
         self.first_refusal.clone().or_else(|| self.find_failed_exit())
     }
 
     fn find_failed_exit(&self) -> Option<ExitCause> {
-        self.finished_programs.iter().find_map(|(&pid, pidfd)| {
+        self.finished_programs.iter().find_map(|(&pid, &(ref pidfd, stream_index))| {
+            if wait_until_readable([pidfd.as_fd()], Duration::ZERO) == [false] {
+                let reason = format!(
+                    "its OS process {pid} was still running when the command exited; wait for it"
+                );
+                return Some(ExitCause::StreamFailed { stream_index, reason });
+            }
             let status = read_exit_status(pidfd).filter(|status| !status.success())?;
             match status.signal() {
                 Some(signal) if self.may_be_end_of_pool(pid, signal) => None,

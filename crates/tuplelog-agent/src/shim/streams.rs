@@ -77,9 +77,12 @@ impl StreamTable {
         }
     }
 
-    pub fn finish_stream(&mut self, connection: ConnectionId) {
-        let holder = self.holders.values_mut().find(|holder| holder.connection == connection);
-        holder.into_iter().for_each(|holder| holder.is_finished = true);
+    /// Returns the index of the stream of `connection`, if it has one.
+    pub fn finish_stream(&mut self, connection: ConnectionId) -> Option<u32> {
+        let (&stream_index, holder) =
+            self.holders.iter_mut().find(|(_, holder)| holder.connection == connection)?;
+        holder.is_finished = true;
+        Some(stream_index)
     }
 
     /// Releases the stream of `connection`, if it has an unfinished one.

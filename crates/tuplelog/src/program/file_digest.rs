@@ -121,6 +121,19 @@ fn get_change_time(metadata: &Metadata) -> SystemTime {
     UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32)
 }
 
+/// Returns whether `path` is in a directory of `TMPDIR` that is newer than this OS process. Libraries
+/// generate modules there, and load them at once.
+pub(super) fn is_in_new_temporary_directory(path: &Path) -> bool {
+    let temporary_directory = env::temp_dir();
+    let is_new = |directory: &Path| {
+        let birth_time = directory.metadata()?.created()?;
+        io::Result::Ok(birth_time + START_TIME_TOLERANCE > get_start_time()?)
+    };
+    (path.ancestors().skip(1))
+        .filter(|directory| directory.starts_with(&temporary_directory))
+        .any(|directory| is_new(directory).unwrap_or(false))
+}
+
 /// Returns whether the program has loaded the version of the file `path` that has `digest`.
 fn is_loaded_version(
     path: &Path,
@@ -129,18 +142,7 @@ fn is_loaded_version(
     cache_directory: Option<&Path>,
 ) -> io::Result<bool> {
     let start_time = get_start_time()?;
-    // Libraries generate modules there, and load them at once.
-    let is_in_new_temporary_directory = || {
-        let temporary_directory = env::temp_dir();
-        let is_new = |directory: &Path| {
-            let birth_time = directory.metadata().and_then(|metadata| metadata.created());
-            birth_time.is_ok_and(|time| time + START_TIME_TOLERANCE > start_time)
-        };
-        (path.ancestors().skip(1))
-            .filter(|directory| directory.starts_with(&temporary_directory))
-            .any(is_new)
-    };
-    if get_change_time(metadata) <= start_time || is_in_new_temporary_directory() {
+    if get_change_time(metadata) <= start_time || is_in_new_temporary_directory(path) {
         return Ok(true);
     }
     // Its file system has a clock that is ahead, or it is written at each start, or it has been edited. Only an
@@ -154,8 +156,9 @@ fn is_loaded_version(
 fn record_version(digest: Digest, directory: &Path) -> Option<SystemTime> {
     let _ = fs::create_dir(directory);
     let path = directory.join(format!("{:032x}.seen", u128::from_le_bytes(digest.0)));
-    let _ = File::create_new(&path);
-    path.metadata().ok().as_ref().map(get_change_time)
+    // `directory` may be on the file server whose clock is ahead.
+    let _ = File::create_new(&path).and_then(|file| file.set_modified(SystemTime::now()));
+    path.metadata().and_then(|metadata| metadata.modified()).ok()
 }
 
 fn hash_contents(file: &File, metadata: &Metadata) -> io::Result<Digest> {

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use tuplelog_protocol::ids::Digest;
 use tuplelog_protocol::program::{Program, ProgramFile};
 
-use self::file_digest::FileHasher;
 pub use self::file_digest::get_start_time;
+use self::file_digest::{FileHasher, is_in_new_temporary_directory};
 use self::libraries::{Library, list_libraries};
 
 /// The package manager updates the files in these directories, on each machine at its own time.
@@ -35,6 +35,11 @@ pub struct Script {
 fn is_system_file(path: &Path) -> bool {
     SYSTEM_DIRECTORIES.iter().any(|directory| path.starts_with(directory))
         && !path.starts_with(LOCAL_DIRECTORY)
+}
+
+/// A library that is compiled at each start contains the random name of its directory, so it never repeats.
+fn is_generated(library: &Library) -> bool {
+    is_in_new_temporary_directory(&library.path)
 }
 
 /// Identifies the executable or `script`, what it has loaded, and `declared_paths`. The processes of a
@@ -74,13 +79,14 @@ pub(crate) fn identify_program(
         let extension = take_extension_module(&mut libraries, path);
         if !is_system_file(path) && name.split('.').next() != Some(CLIENT_PACKAGE) {
             let digest = match extension {
+                Some(library) if is_generated(&library) => continue,
                 Some(library) => library.compute_digest(&mut hasher),
                 None => hasher.hash_file(path),
             };
             add_loaded_file(format!("module {name}"), digest)?;
         }
     }
-    libraries.retain(|library| !is_system_file(&library.path));
+    libraries.retain(|library| !is_system_file(&library.path) && !is_generated(library));
     for library in &libraries {
         let name = name_library(library, &libraries);
         if !name.starts_with(CLIENT_LIBRARY_PREFIX) {
