@@ -220,7 +220,7 @@ the tests that were deleted with further handles, child jobs and the hold after 
 | `missing_mount_during_suspension…` | **Deleted,** although the script still uses that directory during a suspension. |
 | `checkpoint_of_an_asynchronous_replay…` | **Narrower.** Its worker turns the output sync off, so the default options are no longer shown to save that checkpoint. |
 
-The five in bold were reported to their authors. The first has both checks again.
+The five in bold were reported to their authors. The first has both checks again, the third has its SIGTERM, and the export must exit with 0 or 1. The last two are unchanged.
 
 `r14_finished_process_is_refused…` and the scenario `random_faults` now end with `ForceFinish`, because a `finish` flushes and keeps its checkpoint. Their assertions are unchanged, so they
 are as strict about late writes and leaks, but the first no longer covers a late chunk after a program's own `finish`.

@@ -82,7 +82,7 @@ fn worker_that_has_finished_its_process_may_leave_a_daemon() {
 
 #[test]
 fn crash_or_kill_after_finish_restarts_the_worker_from_its_checkpoint() {
-    for end in ["kill -ABRT $$", "kill -KILL $$", "exit 7"] {
+    for end in ["kill -ABRT $$", "kill -KILL $$", "kill -TERM $$", "exit 7"] {
         let cluster = TestCluster::start(1);
         let script = format!(r#"ulimit -c 0; "$@"; test -e second || {{ touch second; {end}; }}"#);
         let job = spawn_script(&cluster, "--space test", &script);

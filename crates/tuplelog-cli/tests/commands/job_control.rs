@@ -43,7 +43,11 @@ fn export_and_branch_do_not_wait_for_a_shard_that_is_down() {
     let export = cluster.build_command("process export model --format raw").arg(&path).output();
 
     // An export needs only the chunk shard of the checkpoint, which may be on either server.
-    let expected = export.unwrap().status.success().then(|| b"state".to_vec());
+    let expected = match export.unwrap().status.code() {
+        Some(0) => Some(b"state".to_vec()),
+        Some(1) => None,
+        code => panic!("the export ended with the code {code:?}"),
+    };
     assert_eq!(std::fs::read(path).ok(), expected);
     branch.expect_exit(1);
 }
