@@ -272,7 +272,9 @@ fn agent_whose_directory_is_copied_kills_its_workers_and_exits() {
     let second_pid = read_pid(&mut job);
     let restarted = start_agent("original");
     wait_until("both agents are listed", || {
-        (cluster.expect_exit("node list", 0).0.matches("node ").count() == 2).then_some(())
+        let nodes = cluster.get_json("node list");
+        let agents = nodes.as_array()?.iter().filter(|node| node["role"] == "agent");
+        (agents.count() == 2).then_some(())
     });
     assert!(is_running(second_pid));
     for agent in [copy, restarted] {
