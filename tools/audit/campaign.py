@@ -96,6 +96,8 @@ def run_campaign(
         inject_faults(cluster, get_schedule(injector), waiter_counts)
     with collect_failure(failures):
         job_exit = finish_job(cluster)
+        # A finished job keeps the last checkpoint of each worker until then.
+        cluster.run_checked("job", "delete", SPACE)
     with collect_failure(failures), open_process(cluster, "end") as process:
         remaining = process.read_all(create_template(None, None))
     # Every remaining payload is far from the chunk threshold, and fits in one chunk.

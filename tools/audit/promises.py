@@ -32,7 +32,7 @@ PROMISES = [Promise(*row) for row in (
     ("P6", "No survivor restarts, even if its agent dies", checks.check_survivors),
     ("P6", "A crashed process resumes within 60 s", checks.check_recovery_times),
     ("P7", "A checkpoint trims the log; a shard has one row per process", "probe_trimming"),
-    ("P7", "Finished processes leave no log, row or checkpoint", checks.check_trimming),
+    ("P7", "A deleted job leaves no log, row or checkpoint", checks.check_trimming),
     ("P7", "Simultaneous checkpoints do not stall traffic", "probe_checkpoint_storm"),
     ("P7", "The retention limit stops a process and loses nothing", "probe_retention_limit"),
     ("P7", "On full disks puts wait; takes and checkpoints continue", "probe_full_disks"),
