@@ -68,6 +68,8 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [A connection from each stream to its shim](shim-connection.md)
 - [A group is a list of its members](member-lists.md)
 - [Spaces of earlier releases](old-spaces.md)
+- [The independent check of streams](fault-check-of-streams.md)
+- [Review of streams, the control log, durable output and backups](review-streams.md)
 
 ## Replication
 
