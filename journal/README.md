@@ -20,6 +20,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [The pinned program](pinned-program.md)
 - [The replay barrier replaces the hold](replay-barrier.md)
 - [The worker as the only unit on the control shard](worker-rows.md)
+- [Spaces of earlier releases](old-spaces.md)
 
 ## Checkpoints and recovery
 
@@ -50,6 +51,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Inputs that were accepted and misread](misread-inputs.md)
 - [Porting a real model, and getting its results out](porting-a-model.md)
 - [Streams in the client](client-streams.md)
+- [A group is a list of its members](member-lists.md)
 
 ## Supervision and self-healing
 
@@ -66,10 +68,6 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [A control log of row changes](control-row-changes.md)
 - [No rack has the majority of a shard](rack-majority.md)
 - [A connection from each stream to its shim](shim-connection.md)
-- [A group is a list of its members](member-lists.md)
-- [Spaces of earlier releases](old-spaces.md)
-- [The independent check of streams](fault-check-of-streams.md)
-- [Review of streams, the control log, durable output and backups](review-streams.md)
 
 ## Replication
 
@@ -135,6 +133,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [An independent audit](audit.md)
 - [Review of the tests that changed after 0.1.0](changed-tests.md)
 - [CI in concurrent stages](concurrent-ci.md)
+- [The independent check of streams](fault-check-of-streams.md)
 
 ## Reviews
 
@@ -144,6 +143,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Security review of datagrams, agents and rollback markers](review-security.md)
 - [Review of the changes after 9409699](review-changes.md)
 - [Faults that are outside the model](outside-the-model.md)
+- [Review of streams, the control log, durable output and backups](review-streams.md)
 
 ## Measurements
 
