@@ -93,6 +93,19 @@ impl Operator {
         let servers = Vec::from_iter(
             status.servers.iter().filter(is_awaited).map(|server| server.descriptor.store),
         );
+        // A drain is refused unless `replica_count` servers stay active, so the other drains end first.
+        let list_survivors = |state| {
+            let survivors = status.servers.iter().filter(move |server| server.state == state);
+            let stores = survivors.map(|server| server.descriptor.store);
+            Vec::from_iter(stores.filter(|store| !destroyed_stores.contains(store)))
+        };
+        let lacks_servers =
+            list_survivors(ServerState::Active).len() < status.settings.replica_count as usize;
+        if !servers.is_empty() && lacks_servers {
+            for store in list_survivors(ServerState::Draining) {
+                self.change_server(now, store, ServerChange::Activate);
+            }
+        }
         servers.into_iter().for_each(|store| self.change_server(now, store, ServerChange::Drain));
     }
 

@@ -67,9 +67,13 @@ impl Plan<'_> {
     pub(super) fn list_awaited_racks(&self, shard: &ShardPlan) -> BTreeSet<String> {
         let staying = self.list_members(shard, Health::Silent);
         let has_room = |&server: &ServerIndex| self.has_rack_room(shard, &staying, server);
+        // A missing copy may also go to a draining server.
+        let mut targets = (0..self.servers.len()).filter(|&server| {
+            matches!(self.get_health(server), Health::Up | Health::Draining)
+                && shard.can_add_member(server)
+        });
         if self.count_missing_members(shard, &staying) == 0
-            || staying.len() < shard.target_count
-                && self.list_candidates(shard).all(|server| has_room(&server))
+            || staying.len() < shard.target_count && targets.all(|server| has_room(&server))
         {
             return BTreeSet::new();
         }
