@@ -128,6 +128,7 @@ impl PendingRequest {
                         ControlRequest::AdmitFlush(_)
                             | ControlRequest::AwaitReplayBarrier(..)
                             | ControlRequest::JoinGroup(_)
+                            | ControlRequest::OfferHandover(_)
                             | ControlRequest::PollAssignments { .. }
                             | ControlRequest::PollDirective(_)
                             | ControlRequest::PollReports(_)

@@ -44,6 +44,8 @@ pub(crate) enum Purpose {
     CheckpointCompletion,
     /// Reports that the part to restore is unavailable.
     CheckpointDiscard,
+    /// Waits for the next step of a handover (R38).
+    Handover,
     Finish,
     Lease,
     /// Waits until the replay barrier opens (R26).
@@ -220,6 +222,7 @@ impl Context {
                     | Purpose::ReplayBarrier
                     | Purpose::Join
                     | Purpose::PartsPoll
+                    | Purpose::Handover
                     | Purpose::Checkpoint(CheckpointRequest::Admission)
             ),
         };

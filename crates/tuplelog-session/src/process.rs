@@ -445,7 +445,7 @@ impl Process {
                 self.supervision.handle_unforwarded_renewal(context.now);
             }
             Purpose::Lease => {
-                let Response::LeaseRenewed { suspension_revision } = response else {
+                let Response::LeaseRenewed { suspension_revision, handover_step } = response else {
                     return Ok(());
                 };
                 self.is_suspend_requested = suspension_revision >= Some(self.job_revision);
@@ -454,6 +454,15 @@ impl Process {
                 {
                     self.checkpointer.handle_suspension(revision);
                 }
+                if context.options.stream_index == 0 {
+                    self.checkpointer.handle_handover_notice(context, handover_step);
+                }
+            }
+            Purpose::Handover => {
+                let ControlResponse::Handover(step) = expect_control(response)? else {
+                    return Err(reject_response(shard, "the next step of a handover"));
+                };
+                self.checkpointer.set_handover_step(context, step);
             }
             Purpose::ReplayBarrier => {
                 expect_done(shard, &response)?;
@@ -510,6 +519,7 @@ impl Process {
         self.poll_promotion(context)?;
         let event = match self.stage {
             Stage::Restoring => self.poll_restore(context)?,
+            Stage::Calling if self.checkpointer.is_paused(context.now) => None,
             Stage::Calling => {
                 if self.deferred_output.is_none() {
                     self.deferred_output =

@@ -196,6 +196,7 @@ fn list_awaited_requests(
             | Purpose::QuotaCheck
             | Purpose::Lease
             | Purpose::PartsPoll
+            | Purpose::Handover
             | Purpose::CheckpointCompletion
             | Purpose::ReportStrings
             | Purpose::RenewFlush

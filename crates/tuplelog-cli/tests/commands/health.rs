@@ -40,6 +40,9 @@ fn run_ring_worker() {
     let counter = std::fs::File::options().create(true).append(true).open(path).unwrap();
     let mut call_times =
         std::fs::File::create(get_call_times_path(rank, process.incarnation().0)).unwrap();
+    if process.is_replaying() {
+        std::fs::File::create(get_replay_marker_path(rank, process.incarnation().0)).unwrap();
+    }
     let mut record_call = || {
         let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         std::io::Write::write_all(&mut call_times, &time.to_le_bytes()).unwrap();
@@ -64,6 +67,15 @@ fn run_ring_worker() {
 
 fn get_call_times_path(rank: i64, incarnation: u64) -> std::path::PathBuf {
     std::env::temp_dir().join(format!("call-times-{rank}-{incarnation}"))
+}
+
+fn get_replay_marker_path(rank: i64, incarnation: u64) -> std::path::PathBuf {
+    std::env::temp_dir().join(format!("replay-{rank}-{incarnation}"))
+}
+
+/// Returns whether the log of one incarnation of `rank` had a call after its checkpoint.
+pub fn has_replayed(rank: i64, incarnation: u64) -> bool {
+    get_replay_marker_path(rank, incarnation).exists()
 }
 
 /// Returns the Unix times at which the open and each call of one incarnation of `rank` have completed.

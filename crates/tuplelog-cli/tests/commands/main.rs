@@ -19,6 +19,7 @@ mod exits;
 mod fencing;
 mod finished_jobs;
 mod flushes;
+mod handovers;
 mod health;
 mod hung_disk;
 mod hung_workers;

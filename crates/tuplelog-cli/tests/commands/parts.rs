@@ -55,6 +55,7 @@ fn run_worker() {
             .name(format!("observer-{index}-{}", process.incarnation()))
             .open()?;
         observer.put(tuple!["restored", index as i64, step])?;
+        observer.put(tuple!["replays", i64::from(process.is_replaying())])?;
         observer.finish()?;
         process.complete_restore()?;
         loop {
@@ -234,5 +235,26 @@ fn streams_resume_from_their_suspension_and_after_the_loss_of_every_holder() {
 
     assert_eq!(fixture.wait_for_restored_step(), step);
     assert!(fixture.0.get_json("job events test").to_string().contains("no agent had a part"));
+    fixture.finish_job();
+}
+
+#[test]
+fn drain_moves_all_streams_without_a_replay() {
+    let fixture = Fixture::start();
+    let cluster = &fixture.0;
+    fixture.wait_for_restored_step();
+    fixture.wait_for_complete_checkpoint();
+    let worker = cluster.get_json("process inspect worker-0");
+
+    cluster.expect_exit(&format!("node drain {} --wait", worker["agent"].as_str().unwrap()), 0);
+
+    assert!(fixture.wait_for_restored_step() > 0);
+    let mut process = cluster.open_process("observer");
+    for _ in 0..2 * STREAM_COUNT {
+        assert_eq!(
+            process.take(&template!["replays", FieldType::Int]).unwrap(),
+            tuple!["replays", 0]
+        );
+    }
     fixture.finish_job();
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::handover::HandoverSteps;
 use crate::health::{EvictionCause, HealthReport};
 use crate::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, LogIndex, MapVersion, PlacementVersion,
@@ -279,6 +280,8 @@ pub struct HeartbeatReply {
     pub routes: Vec<ShardRoute>,
     /// The stores whose heartbeats have stopped.
     pub silent_stores: Vec<StoreId>,
+    /// The workers that are about to be moved.
+    pub handover_steps: HandoverSteps,
     /// The silent agents and their silent processes, each with the part of its lease that has passed.
     pub lease_usage: Vec<(LeaseHolder, Duration)>,
 }

@@ -10,6 +10,7 @@ use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
 use crate::event::JobEvent;
 use crate::flush::FlushRequest;
 use crate::group::Memberships;
+use crate::handover::{HandoverOffer, HandoverStep};
 use crate::ids::{
     AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, Sequence,
     ShardId, SpaceId, StoreId,
@@ -67,6 +68,9 @@ pub enum ControlRequest {
     PollDirective(DirectivePoll),
     /// The response is `PartReports`. It is not logged.
     PollReports(ReportPoll),
+    /// Waits for the next step of a handover (R38). The response is `Handover`, and none follows a move. It
+    /// is not logged.
+    OfferHandover(HandoverOffer),
     /// Waits until the replay barrier is open for this incarnation (R26). It is not logged.
     AwaitReplayBarrier(ProcessId, Incarnation),
     /// Makes the replay barrier stop waiting for the streams of the worker `process`, unless that has
@@ -155,6 +159,8 @@ pub enum ControlResponse {
     Promoted,
     /// `Open::expected_incarnation` was wrong; this is the current one.
     IncarnationChanged(Incarnation),
+    /// The next step of a handover, or `None` if the worker stays on its agent.
+    Handover(Option<HandoverStep>),
     /// What stream 0 has decided.
     PartDirective(PartDirective, WorkerProgress),
     /// The reports that stream 0 lacks, each with the index of its stream.

@@ -14,6 +14,7 @@ use crate::cluster::{ClusterHistory, LeaseHolder, Pressure, ShardRoute, WorkerAc
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
 use crate::datagram::{PathNotice, PathRequest};
+use crate::handover::HandoverStep;
 use crate::health::{LinkReport, Reporter};
 use crate::ids::{
     FeedVersion, Incarnation, JobId, OutboxPosition, ProcessId, Sequence, ShardId, ShardKind,
@@ -307,6 +308,7 @@ impl ControlRequest {
             | Self::OpenStream(_)
             | Self::DescribeStandby(_)
             | Self::AwaitReplayBarrier(..)
+            | Self::OfferHandover(_)
             | Self::SkipVerification { .. }
             | Self::DeleteIdleSpace { .. }
             | Self::Describe { .. }
@@ -419,6 +421,8 @@ pub enum Response {
         /// The revision of the job of the holder, if it is being suspended. The map of the server
         /// may be old, so the revision tells a new suspension from one that has ended.
         suspension_revision: Option<u64>,
+        /// Present if the holder is stream 0 of a worker that is about to be moved. It may be as old.
+        handover_step: Option<HandoverStep>,
     },
     /// The control leader does not answer the server, so a renewal or a heartbeat may not reach it.
     NotForwarded,

@@ -9,6 +9,7 @@ pub mod cluster;
 pub mod control;
 pub mod datagram;
 pub mod flush;
+pub mod handover;
 pub mod health;
 pub mod inspect;
 pub mod job;

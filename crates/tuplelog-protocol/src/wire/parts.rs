@@ -78,6 +78,8 @@ pub struct PartReport {
     pub manifest: Option<CheckpointManifest>,
     /// Whether the servers refuse that part for lack of disk space.
     pub is_flush_refused: bool,
+    /// The [`PartDirective::pause_counter`] that it knows.
+    pub pause_counter: Option<u64>,
 }
 
 /// Tells every stream to upload one part.
@@ -103,6 +105,8 @@ pub struct PartDirective {
     pub last_counter: Option<u64>,
     /// The lowest stream that has yet to save its part of the newest checkpoint.
     pub awaited_stream: Option<u32>,
+    /// The checkpoint after whose part each stream pauses for a handover (R38).
+    pub pause_counter: Option<u64>,
 }
 
 /// What the control shard has logged of the incarnation.

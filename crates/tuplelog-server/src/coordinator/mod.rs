@@ -20,6 +20,7 @@ use tuplelog_protocol::cluster::{
     ReplicaStatus, ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::handover::HandoverSteps;
 use tuplelog_protocol::health::{EvictionCause, LinkReport, Reporter};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::limits::MAX_NAME_BYTES;
@@ -107,6 +108,7 @@ pub struct Coordinator {
     renewals: BTreeMap<LeaseHolder, Option<WorkerActivity>>,
     is_bootstrapped: bool,
     checkpoint_reserve_bytes: u64,
+    handover_steps: HandoverSteps,
     pending_heartbeat: Option<RequestId>,
     last_heartbeat_at: Option<Instant>,
     /// The first heartbeat or liveness report since the control leader last answered one.
@@ -145,6 +147,7 @@ impl Coordinator {
             started_at: now,
             is_bootstrapped: false,
             checkpoint_reserve_bytes: 0,
+            handover_steps: HandoverSteps::new(),
             pending_heartbeat: None,
             last_heartbeat_at: None,
             unanswered_since: None,
@@ -219,7 +222,10 @@ impl Coordinator {
                     return Response::NotForwarded;
                 }
                 let revision = job.and_then(|job| self.map.suspending_jobs.get(&job));
-                Response::LeaseRenewed { suspension_revision: revision.copied() }
+                Response::LeaseRenewed {
+                    suspension_revision: revision.copied(),
+                    handover_step: self.handover_steps.get(&holder).copied(),
+                }
             }
         }
     }
@@ -404,6 +410,7 @@ impl Coordinator {
         if std::mem::replace(&mut self.checkpoint_reserve_bytes, reserve_bytes) != reserve_bytes {
             self.events.push_back(CoordinatorEvent::CheckpointReserveChanged(reserve_bytes));
         }
+        self.handover_steps = reply.handover_steps;
         self.directory.replace_remote_routes(now, reply.routes, reply.silent_stores);
     }
 

@@ -10,6 +10,7 @@ mod decisions;
 mod flush;
 mod formations;
 mod full_servers;
+mod handovers;
 mod health;
 mod holders;
 mod lease_usage;
@@ -52,6 +53,7 @@ use self::barriers::BarrierWaiters;
 use self::clock::{Clock, Uptime};
 use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
 use self::formations::Formations;
+use self::handovers::Handovers;
 pub use self::health::HealthConfig;
 use self::health::{HealthTable, Machine};
 use self::holders::Holders;
@@ -100,6 +102,7 @@ struct ControlService {
     holders: Holders,
     standbys: Standbys,
     scheduler: Scheduler,
+    handovers: Handovers,
     flushes: FlushAdmission,
     flush_monitor: FlushMonitor,
     suspensions: Suspensions,
@@ -130,6 +133,7 @@ impl ControlService {
             holders: Holders::default(),
             standbys: Standbys::default(),
             scheduler: Scheduler::default(),
+            handovers: Handovers::default(),
             flushes: FlushAdmission::default(),
             flush_monitor: FlushMonitor::default(),
             suspensions: Suspensions::default(),
@@ -318,6 +322,7 @@ impl ControlService {
                 .get_duration(now),
             routes: self.servers.list_routes(state.cluster()),
             silent_stores: self.health.list_silent_stores(state.cluster(), now),
+            handover_steps: self.handovers.list_steps(),
             lease_usage: self.lease_usage.current.clone(),
         };
         leader.reply(origin, Ok(ControlResponse::Heartbeat(reply).into()));

@@ -32,6 +32,7 @@ impl ControlService {
             }
             Request::PollDirective(poll) => self.parts.handle_directive_poll(leader, origin, poll),
             Request::PollReports(poll) => self.parts.handle_report_poll(leader, origin, poll, now),
+            Request::OfferHandover(offer) => self.handovers.handle_offer(leader, origin, offer),
             Request::JoinGroup(join) => self.formations.handle_request(leader, origin, join, now),
             Request::CheckProgram(check) => {
                 self.program_lists.handle_check(leader, origin, check, now)

@@ -28,6 +28,8 @@ pub(super) struct Coordinator {
     pub reports: Vec<PartReport>,
     /// The newest checkpoint that `is_checkpoint_due` has asked for.
     pub solicited_counter: u64,
+    /// See [`PartDirective::pause_counter`].
+    pub pause_counter: Option<u64>,
     complete_counter: u64,
     /// The checkpoint whose completion is being logged.
     completing_counter: Option<u64>,
@@ -40,6 +42,7 @@ impl Coordinator {
         Self {
             reports: vec![PartReport::default(); stream_count as usize],
             solicited_counter: 0,
+            pause_counter: None,
             complete_counter: 0,
             completing_counter: None,
             durable_counter: 0,
@@ -75,6 +78,12 @@ impl Coordinator {
     pub fn can_solicit(&self) -> bool {
         self.complete_counter == self.solicited_counter
             && self.reports.iter().all(|report| report.phase == StreamPhase::Live)
+    }
+
+    /// Returns whether every stream knows `pause_counter`. The program announces a checkpoint to its streams
+    /// faster than a directive reaches them.
+    pub fn is_pause_counter_known(&self) -> bool {
+        self.reports.iter().all(|report| report.pause_counter == self.pause_counter)
     }
 
     /// Returns whether the retention or the replay of some stream needs a checkpoint.
@@ -248,6 +257,7 @@ impl Coordinator {
         PartDirective {
             version: 0,
             complete_counter: self.complete_counter,
+            pause_counter: self.pause_counter,
             flush: self.flush.as_ref().and_then(|flush| flush.order),
             last_counter: match self.is_flush_refused() {
                 true => last_counter.map(|_| self.durable_counter),

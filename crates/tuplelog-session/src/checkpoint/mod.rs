@@ -8,6 +8,7 @@ mod admission;
 mod coordinator;
 mod flush;
 mod flush_policy;
+mod handover;
 mod parts;
 pub(crate) mod peer_replication;
 pub(crate) mod period;
@@ -31,6 +32,7 @@ use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy, CheckpointLabel};
 use crate::agent::AgentEvent;
 use crate::checkpoint::admission::FlushGoal;
 use crate::checkpoint::flush::Flusher;
+use crate::checkpoint::handover::{Handover, Pause};
 use crate::checkpoint::parts::Parts;
 use crate::checkpoint::peer_replication::PeerReplication;
 use crate::checkpoint::recovery_monitor::RecoveryMonitor;
@@ -115,6 +117,8 @@ pub(crate) struct Checkpointer {
     part_counts: CallPartCounts,
     last_counter: u64,
     committed_counter: u64,
+    /// The newest checkpoint that a holder has received.
+    held_counter: u64,
     /// The checkpoints up to this counter are flushed without delay.
     requested_counter: u64,
     /// The program or a suspension waits for the checkpoints up to this counter.
@@ -125,6 +129,10 @@ pub(crate) struct Checkpointer {
     is_due_for_suspension: bool,
     /// Whether a `finish` waits for the flush of the newest checkpoint.
     is_finishing: bool,
+    handover: Option<Handover>,
+    pause: Option<Pause>,
+    /// Less than the lease, after which the control leader takes a call for blocked.
+    pause_timeout: Duration,
 }
 
 impl Checkpointer {
@@ -150,11 +158,15 @@ impl Checkpointer {
             part_counts: CallPartCounts::default(),
             last_counter: 0,
             committed_counter: 0,
+            held_counter: 0,
             requested_counter: 0,
             urgent_counter: 0,
             min_suspension_revision: opened.job_revision,
             is_due_for_suspension: false,
             is_finishing: false,
+            handover: None,
+            pause: None,
+            pause_timeout: opened.lease / 2,
         }
     }
 
@@ -189,9 +201,10 @@ impl Checkpointer {
         checkpoint.durability = durability;
         checkpoint.is_deferred &= !is_urgent;
         let id = checkpoint.label.id;
-        if is_urgent {
+        if is_urgent || (self.is_handing_over() && self.sharing.is_none()) {
             self.urgent_counter = id.counter;
         }
+        self.pause_if_requested(context.now);
         self.add_checkpoint(context, checkpoint);
         id
     }
@@ -297,6 +310,7 @@ impl Checkpointer {
         if context.is_barrier_closed {
             return Ok(());
         }
+        self.advance_handover(context);
         self.flusher.advance(context);
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.check_estimate(context, &self.schedule);
@@ -335,8 +349,12 @@ impl Checkpointer {
                 && (newest.label.is_unchecked || !context.is_barrier_closed)
                 && !self.is_fetching
         });
+        let deadline = match self.is_handing_over() {
+            true => Duration::ZERO,
+            false => self.schedule.get_transfer_deadline(),
+        };
         if let Some(sharing) = &mut self.sharing {
-            sharing.offer_checkpoint(context, newest, self.schedule.get_transfer_deadline());
+            sharing.offer_checkpoint(context, newest, deadline);
         }
     }
 
@@ -348,6 +366,7 @@ impl Checkpointer {
             self.parts.as_ref().map_or(self.flusher.poll_timeout(), |parts| parts.poll_timeout()),
             self.poll_sharing_timeout(),
             self.get_fetch_time(),
+            self.poll_handover_timeout(),
         ]
         .into_iter()
         .flatten()
@@ -364,7 +383,11 @@ impl Checkpointer {
 
     pub fn handle_agent_event(&mut self, context: &mut Context, event: AgentEvent) {
         self.is_fetching &= !matches!(event, AgentEvent::Restored(_) | AgentEvent::Disconnected);
-        self.parts.iter_mut().for_each(|parts| parts.handle_agent_event(&event));
+        match event {
+            AgentEvent::Held { id, .. } => self.held_counter = self.held_counter.max(id.counter),
+            AgentEvent::CopyLost(id) if id.counter == self.held_counter => self.held_counter = 0,
+            _ => {}
+        }
         if let AgentEvent::Restored(Some(copy)) = &event {
             self.handle_fetched_copy(context, copy);
         }
@@ -479,6 +502,7 @@ impl Checkpointer {
         // A flush that still waits for its admission takes a newer checkpoint at no cost.
         let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
         let is_due = self.is_due_for_suspension
+            || self.is_due_for_handover()
             || self.was_released()
             || schedule.is_due_for_retention(None)
             || (can_use_newer && schedule.is_due_for_replay(now))

@@ -13,7 +13,6 @@ use tuplelog_protocol::parts::{
 };
 use tuplelog_protocol::tuple::ArgumentError;
 
-use crate::agent::AgentEvent;
 use crate::checkpoint::admission::is_flush_refused;
 use crate::checkpoint::coordinator::{Coordinator, reject_unsolicited_part};
 use crate::checkpoint::upload::CheckpointUpload;
@@ -38,7 +37,6 @@ pub(super) struct Parts {
     opened_id: Option<CheckpointId>,
     /// The parts before the newest that a flush may still choose, oldest first.
     older: VecDeque<SavedCheckpoint>,
-    held_counter: u64,
     upload: Option<PartUpload>,
     report: PartReport,
     directive: PartDirective,
@@ -58,7 +56,6 @@ impl Parts {
             chunk_shard_count: opened.space.chunk_shard_count,
             opened_id: opened.complete_checkpoint,
             older: VecDeque::new(),
-            held_counter: 0,
             upload: None,
             report: PartReport::default(),
             directive: PartDirective::default(),
@@ -85,12 +82,26 @@ impl Parts {
         self.older.push_back(part);
     }
 
-    pub fn handle_agent_event(&mut self, event: &AgentEvent) {
-        match event {
-            AgentEvent::Held { id, .. } => self.held_counter = self.held_counter.max(id.counter),
-            AgentEvent::CopyLost(id) if id.counter == self.held_counter => self.held_counter = 0,
-            _ => {}
-        }
+    /// Returns the newest checkpoint that `is_checkpoint_due` has asked for, on stream 0.
+    pub fn get_solicited_counter(&self) -> u64 {
+        self.coordinator.as_ref().map_or(0, |coordinator| coordinator.solicited_counter)
+    }
+
+    pub fn get_complete_counter(&self) -> u64 {
+        self.directive.complete_counter
+    }
+
+    /// Stream 0 follows its decision before that is in the directive.
+    pub fn get_pause_counter(&self) -> Option<u64> {
+        self.coordinator
+            .as_ref()
+            .map_or(self.directive.pause_counter, |coordinator| coordinator.pause_counter)
+    }
+
+    pub fn set_pause_counter(&mut self, counter: Option<u64>) {
+        self.coordinator.as_mut().expect("only stream 0 follows a handover").pause_counter =
+            counter;
+        self.has_new_input = true;
     }
 
     pub fn is_flush_requested(&self) -> bool {
@@ -222,12 +233,14 @@ impl Checkpointer {
     pub fn solicit_parts(&mut self, context: &Context) -> bool {
         let (now, is_needed_here) =
             (context.now, self.is_due_for_suspension || self.is_part_due(context));
+        let is_due_for_handover = self.is_due_for_handover();
         let parts = self.parts.as_mut().expect("the worker has several streams");
         let coordinator = parts.coordinator.as_mut().expect("only stream 0 asks");
         if !context.is_barrier_closed
             && parts.progress.finished_stream.is_none()
             && coordinator.can_solicit()
             && (is_needed_here
+                || (is_due_for_handover && coordinator.is_pause_counter_known())
                 || coordinator.is_checkpoint_needed()
                 || coordinator
                     .get_period()
@@ -310,7 +323,8 @@ impl Checkpointer {
                 .newest
                 .as_ref()
                 .map_or(self.committed_counter, |newest| newest.label.id.counter),
-            held_counter: parts.held_counter,
+            held_counter: self.held_counter,
+            pause_counter: parts.directive.pause_counter,
             parts: parts.older.iter().chain(unflushed).map(summarize).collect(),
             is_checkpoint_due: is_checkpoint_due && self.unsynced.is_empty(),
             period: self.schedule.get_period(),

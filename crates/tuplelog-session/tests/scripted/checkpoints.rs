@@ -266,7 +266,10 @@ fn each_suspension_since_the_open_makes_one_checkpoint_due() {
     ] {
         script.advance_time(Duration::from_millis(2500));
         let renewal = script.lease_renewals.pop().unwrap();
-        script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision }));
+        script.deliver(
+            renewal,
+            Ok(Response::LeaseRenewed { suspension_revision, handover_step: None }),
+        );
         assert_eq!(script.is_checkpoint_due(), is_expected_due, "{suspension_revision:?}");
         if is_expected_due {
             start_checkpoint(&mut script, "state");

@@ -167,7 +167,10 @@ fn call_sends_a_renewal_that_is_nearly_due() {
     let mut script = Script::open_with(create_options(), opened);
     script.assert_no_request();
     let renewal = script.lease_renewals.pop().unwrap();
-    script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: None }));
+    script.deliver(
+        renewal,
+        Ok(Response::LeaseRenewed { suspension_revision: None, handover_step: None }),
+    );
     let due_at = script.session.poll_timeout().unwrap();
     script.advance_time(due_at - script.now - Duration::from_millis(100));
     assert_eq!(script.lease_renewals, []);

@@ -5,6 +5,7 @@ mod calls;
 mod checkpoints;
 mod faults;
 mod finishes;
+mod handovers;
 mod parts;
 mod payloads;
 mod peer_checkpoints;

@@ -268,7 +268,10 @@ fn suspension_of_the_job_waits_for_a_checkpoint_that_follows_it() {
     for stream in &mut worker.streams {
         stream.advance_time(Duration::from_secs(2));
         let renewal = *stream.lease_renewals.last().unwrap();
-        stream.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: Some(1) }));
+        stream.deliver(
+            renewal,
+            Ok(Response::LeaseRenewed { suspension_revision: Some(1), handover_step: None }),
+        );
     }
     worker.exchange_messages();
     worker.save_complete_checkpoint(10);

@@ -29,7 +29,7 @@ fn create_peer_options(unix_time: Duration) -> SessionOptions {
     }
 }
 
-fn open_with_agent() -> Script {
+pub fn open_with_agent() -> Script {
     Script::open_with(
         create_peer_options(Duration::ZERO),
         Opened { job: Some(JobId(1)), ..create_opened(1) },
@@ -41,7 +41,7 @@ fn start_checkpoint(script: &mut Script) -> CheckpointId {
     script.session.start_checkpoint(script.now, data, Durability::Eventual).unwrap().unwrap()
 }
 
-fn accept_save(script: &mut Script) -> CheckpointId {
+pub fn accept_save(script: &mut Script) -> CheckpointId {
     let Some(AgentRequest::Save { label, data, .. }) = script.session.poll_agent_request() else {
         panic!()
     };
@@ -50,13 +50,13 @@ fn accept_save(script: &mut Script) -> CheckpointId {
     label.id
 }
 
-fn report_held(script: &mut Script, id: CheckpointId, cost: TransferCost) {
+pub fn report_held(script: &mut Script, id: CheckpointId, cost: TransferCost) {
     for event in [AgentEvent::Held { id, cost }, AgentEvent::Released(id)] {
         script.session.handle_agent_event(script.now, event);
     }
 }
 
-fn commit_flush(script: &mut Script) -> ControlRequest {
+pub fn commit_flush(script: &mut Script) -> ControlRequest {
     accept_chunks(script);
     let commit = script.take_request();
     script.reply(&commit, Response::Done);
@@ -301,7 +301,10 @@ fn suspension_flushes_the_held_checkpoint_but_awaits_a_newer_one() {
     script.assert_no_request();
 
     let renewal = script.lease_renewals.pop().unwrap();
-    script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: Some(1) }));
+    script.deliver(
+        renewal,
+        Ok(Response::LeaseRenewed { suspension_revision: Some(1), handover_step: None }),
+    );
 
     assert!(matches!(
         commit_flush(&mut script),
@@ -362,7 +365,10 @@ fn r27_buffer_is_not_overwritten_during_its_flush() {
     report_held(&mut script, id, TransferCost::default());
     script.assert_no_request();
     let renewal = script.lease_renewals.pop().unwrap();
-    script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: Some(1) }));
+    script.deliver(
+        renewal,
+        Ok(Response::LeaseRenewed { suspension_revision: Some(1), handover_step: None }),
+    );
 
     assert!(!try_overwrite(&mut script, &buffer));
     commit_flush(&mut script);

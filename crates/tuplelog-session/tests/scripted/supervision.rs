@@ -118,7 +118,7 @@ fn renewals_follow_the_lease_and_are_repeated_if_they_are_not_forwarded() {
     let opened = Opened { job: Some(JobId(1)), lease, ..create_opened(1) };
     let mut script = Script::open_with(create_options(), opened);
     for (response, max_interval) in [
-        (Response::LeaseRenewed { suspension_revision: None }, lease / 4),
+        (Response::LeaseRenewed { suspension_revision: None, handover_step: None }, lease / 4),
         (Response::NotForwarded, lease / 20),
     ] {
         script.assert_no_request();

@@ -52,6 +52,8 @@ pub struct Worker {
     /// The stream whose chunks get no answer.
     pub stalled_stream: Option<usize>,
     pub directive: PartDirective,
+    /// The offers for a handover, which get no answer.
+    pub offers: Vec<Sent>,
     reports: BTreeMap<u32, PartReport>,
     polls: BTreeMap<usize, Sent>,
 }
@@ -101,6 +103,10 @@ impl Worker {
             {
                 Some(ControlRequest::PollDirective(_) | ControlRequest::PollReports(_)) => {
                     self.polls.insert(index, sent.clone());
+                    continue;
+                }
+                Some(ControlRequest::OfferHandover(_)) => {
+                    self.offers.push(sent.clone());
                     continue;
                 }
                 Some(ControlRequest::AdmitFlush(request)) => {

@@ -106,7 +106,7 @@ fn answer_request(body: ClientMessageBody) -> (Option<Response>, Option<Observat
     let done = Some(Response::Done);
     match body {
         ClientMessageBody::Server(ServerRequest::RenewLease(..)) => (
-            Some(Response::LeaseRenewed { suspension_revision: None }),
+            Some(Response::LeaseRenewed { suspension_revision: None, handover_step: None }),
             Some(Observation::LeaseRenewal),
         ),
         ClientMessageBody::Server(_) => (Some(Response::Routes(list_routes())), None),

@@ -269,7 +269,10 @@ impl Cluster {
             ClientMessageBody::Server(ServerRequest::RenewLease(holder, job, activity)) => {
                 self.renewals.push((holder, activity));
                 let revision = job.and_then(|job| self.map.suspending_jobs.get(&job));
-                Response::LeaseRenewed { suspension_revision: revision.copied() }
+                Response::LeaseRenewed {
+                    suspension_revision: revision.copied(),
+                    handover_step: None,
+                }
             }
         };
         self.deliver_reply(client, id, Ok(response));

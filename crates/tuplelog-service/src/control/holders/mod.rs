@@ -9,7 +9,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
+use tuplelog_protocol::ids::{AgentId, CheckpointId, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessSummary;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::peer::{
@@ -197,6 +197,21 @@ impl Holders {
         holders.extend(self.get_planned_holders(state, process).iter().filter(has_no_copy));
         holders.retain(|agent| self.get_running_agent(*agent).is_some());
         holders
+    }
+
+    /// Returns whether a successor would find the checkpoint `id`, which some holder of `process` has. The
+    /// planned holders change with the agent, so that holder must have reported a copy, of any age.
+    pub fn can_locate_copy(
+        &self,
+        state: &ControlState,
+        process: ProcessId,
+        id: CheckpointId,
+    ) -> bool {
+        let owner = state.get_process(process).and_then(|row| row.agent());
+        let holders = self.get_planned_holders(state, process);
+        let has_reported = |holder: &AgentId| self.copies.contains_key(&(process, *holder));
+        self.find_held_copy(process, owner).is_some_and(|copy| copy.label.id >= id)
+            || (!holders.is_empty() && holders.iter().all(has_reported))
     }
 
     /// Answers `LocateCopies` with every agent that has reported a copy and is not lost, whatever its

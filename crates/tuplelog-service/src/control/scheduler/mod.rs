@@ -76,7 +76,9 @@ impl ControlService {
 
     pub(super) fn schedule_on_tick(&mut self, leader: &mut impl Leader<Self>) {
         if !self.scheduler.is_plan_unapplied {
-            self.propose_plan(leader, self.create_planner(leader.state()).place_all_processes());
+            let mut placements = self.create_planner(leader.state()).place_all_processes();
+            self.defer_handovers(leader, &mut placements);
+            self.propose_plan(leader, placements);
         }
     }
 

@@ -3,6 +3,7 @@
 mod decisions;
 mod flushes;
 mod formations;
+mod handovers;
 mod health;
 mod holders;
 mod leases;
