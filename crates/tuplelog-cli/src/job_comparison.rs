@@ -80,6 +80,9 @@ pub fn list_kept_job_settings(stored: &JobSpec, requested: &JobSpec) -> BTreeSet
     if stored.uses_standbys != requested.uses_standbys {
         settings.insert("standby".into());
     }
+    if stored.evacuates_slow_machines != requested.evacuates_slow_machines {
+        settings.insert("evacuate_slow_machines".into());
+    }
     if requested.output_directory.is_some() && stored.output_directory != requested.output_directory
     {
         settings.insert("output_directory".into());

@@ -31,6 +31,8 @@ pub struct JobFile {
     pub max_failure_count: Option<NonZeroU32>,
     #[serde(default)]
     pub standby: bool,
+    #[serde(default)]
+    pub evacuate_slow_machines: bool,
     #[serde(default, with = "config_value::duration")]
     pub progress_timeout: Option<Duration>,
     #[serde(default, with = "config_value::duration")]

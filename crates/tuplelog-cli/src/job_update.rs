@@ -75,6 +75,12 @@ pub struct JobUpdate {
     /// Start no standbys
     #[arg(long, conflicts_with = "standby")]
     no_standby: bool,
+    /// Move workers off slow machines, as `run --evacuate-slow-machines` does
+    #[arg(long)]
+    evacuate_slow_machines: bool,
+    /// Leave workers on slow machines
+    #[arg(long, conflicts_with = "evacuate_slow_machines")]
+    no_evacuate_slow_machines: bool,
 }
 
 impl JobUpdate {
@@ -123,6 +129,9 @@ impl JobUpdate {
         spec.progress_timeout =
             self.progress_timeout.or(spec.progress_timeout).filter(|_| !self.no_progress_timeout);
         spec.uses_standbys = (spec.uses_standbys || self.standby) && !self.no_standby;
+        spec.evacuates_slow_machines = (spec.evacuates_slow_machines
+            || self.evacuate_slow_machines)
+            && !self.no_evacuate_slow_machines;
         Ok(())
     }
 

@@ -106,6 +106,7 @@ fn build_submission(count: u32) -> ControlCommand {
         max_failure_count: 5,
         progress_timeout: None,
         uses_standbys: false,
+        evacuates_slow_machines: false,
         context: Default::default(),
     };
     ControlCommand::SubmitJob { token: 1, spec }

@@ -79,6 +79,7 @@ impl Target {
             max_failure_count: MAX_FAILURE_COUNT,
             progress_timeout: None,
             uses_standbys,
+            evacuates_slow_machines: false,
             context: Default::default(),
         };
         self.admin.submit_job(spec).await?;

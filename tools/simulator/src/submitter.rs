@@ -252,6 +252,7 @@ fn build_spec(scenario: &Scenario) -> JobSpec {
         max_failure_count: 1000,
         progress_timeout: None,
         uses_standbys: scenario.uses_standbys,
+        evacuates_slow_machines: false,
         context: Default::default(),
     }
 }

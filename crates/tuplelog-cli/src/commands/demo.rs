@@ -167,6 +167,7 @@ async fn submit_job(admin: &Admin, display: &Display) -> Result<JobId> {
         max_failure_count: 3,
         progress_timeout: None,
         uses_standbys: true,
+        evacuates_slow_machines: false,
         context: Default::default(),
     };
     Ok(admin.submit_job(spec).await?.id)

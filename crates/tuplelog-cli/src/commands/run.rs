@@ -93,6 +93,9 @@ pub struct Arguments {
     /// atomic and idempotent
     #[arg(long)]
     standby: bool,
+    /// Move the workers of a machine that `status` blames for slow or lossy links, each at its next checkpoint
+    #[arg(long)]
+    evacuate_slow_machines: bool,
     /// If the space has this job, continue it; it is an error if it has only other jobs
     #[arg(long)]
     resume: bool,
@@ -275,6 +278,7 @@ impl Arguments {
             max_failure_count: max_failure_count.map_or(DEFAULT_MAX_FAILURE_COUNT, NonZeroU32::get),
             progress_timeout: self.progress_timeout.or(file.progress_timeout),
             uses_standbys: self.standby || file.standby,
+            evacuates_slow_machines: self.evacuate_slow_machines || file.evacuate_slow_machines,
             context: SubmitterContext { input: input.into(), ..context },
         };
         let named_variables = (self.environment.iter())

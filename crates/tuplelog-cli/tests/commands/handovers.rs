@@ -1,6 +1,10 @@
 //! Workers of a coupled job that move to another agent at a checkpoint (R38).
 
-use crate::health::{RingJob, has_replayed, read_call_times, wait_for_steps};
+use std::time::Duration;
+
+use crate::health::{
+    RingJob, get_worker_ip, has_replayed, read_call_times, start_cluster, wait_for_steps,
+};
 use crate::network::run_in_private_network;
 use crate::support::wait_until;
 
@@ -27,6 +31,19 @@ fn drain_moves_a_worker_without_a_replay() {
         let job = RingJob::start();
         check_handover(&job, "its agent was drained", || {
             job.cluster.expect_exit("node drain agent-1 --wait", 0);
+        });
+    });
+}
+
+#[test]
+fn worker_of_a_job_with_the_option_leaves_a_slow_machine_without_a_replay() {
+    run_in_private_network(|network| {
+        let job = RingJob::start_with(start_cluster(5), "--evacuate-slow-machines");
+        check_handover(&job, "the links of its machine were faulty", || {
+            let ip = job.cluster.0.get_node("agent-1").unwrap().ip;
+            for ip in [ip, get_worker_ip(ip)] {
+                network.delay_connections(ip, Duration::from_millis(50));
+            }
         });
     });
 }

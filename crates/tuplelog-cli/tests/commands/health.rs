@@ -202,7 +202,7 @@ fn list_shard_servers(status: &StatusReport) -> Vec<Vec<String>> {
 }
 
 /// With more slots, an agent whose first probes are slow would get no worker, and another one two.
-fn start_cluster(server_count: u32) -> TestCluster {
+pub fn start_cluster(server_count: u32) -> TestCluster {
     let agent_count = WORKER_COUNT as u32;
     TestCluster::start_with(LocalOptions {
         server_count,

@@ -54,6 +54,11 @@ pub struct JobSpec {
     /// Whether the processes of a silent machine get standbys. The effects of the workers outside the
     /// space must then be atomic and idempotent.
     pub uses_standbys: bool,
+    /// Whether the workers of a machine that is blamed for its links are handed over at their next checkpoints.
+    /// A coupled job then regains its speed without an operator. It is off by default, because load can get a
+    /// healthy machine blamed, and each move costs a start of the program. Turn it on for a long coupled job
+    /// with spare slots. See `journal/handovers.md`.
+    pub evacuates_slow_machines: bool,
     /// What the workers inherit from the submitter.
     pub context: SubmitterContext,
 }

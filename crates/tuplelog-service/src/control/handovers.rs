@@ -21,6 +21,8 @@ use crate::{Leader, Origin};
 
 /// How long each step waits for the checkpoint of a worker that computes or completes calls.
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// A worker leaves a slow machine at most once in this time, since its own load may be the cause of the blame.
+const MIN_EVACUATION_INTERVAL: Duration = Duration::from_hours(1);
 
 struct Handover {
     job: JobId,
@@ -51,6 +53,8 @@ impl Handover {
 #[derive(Default)]
 pub(super) struct Handovers {
     entries: BTreeMap<ProcessId, Handover>,
+    /// When each worker left a slow machine, within [`MIN_EVACUATION_INTERVAL`].
+    evacuation_times: BTreeMap<ProcessId, Uptime>,
     updated_at: Uptime,
 }
 
@@ -88,6 +92,7 @@ impl Handovers {
     /// that it stays paused until its agent kills it.
     fn start_update(&mut self, state: &ControlState, now: Uptime) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        self.evacuation_times.retain(|_, time| now - *time < MIN_EVACUATION_INTERVAL);
         self.entries.retain(|&id, handover| {
             if std::mem::take(&mut handover.is_active) {
                 handover.active_time += elapsed;
@@ -162,14 +167,28 @@ impl ControlService {
                 return true;
             }
             self.handovers.activate_handover(id, process, agent);
-            if self.is_handover_ready(state, id) || self.is_handover_overdue(state, id) {
+            // Blame may be wrong, so only a drain moves a worker without its checkpoint.
+            let is_drain = state.agents()[&agent].is_draining;
+            if self.is_handover_ready(state, id) {
+                self.handovers.evacuation_times.extend((!is_drain).then_some((id, now)));
                 return true;
+            }
+            if self.is_handover_overdue(state, id) {
+                return is_drain;
             }
             awaited.push(id);
             false
         });
         self.handovers.start_pauses(&awaited);
         self.handovers.entries.values_mut().for_each(|handover| handover.answer_offer(leader));
+    }
+
+    /// Returns whether the worker `id` should leave its machine if that is slow.
+    pub(super) fn may_evacuate(&self, state: &ControlState, id: ProcessId) -> bool {
+        state.is_evacuation_enabled(id)
+            && !self.handovers.evacuation_times.contains_key(&id)
+            && self.expired_processes.get_expired_epoch(state, id).is_none()
+            && self.can_checkpoint(state, id)
     }
 
     /// Returns whether the worker `id` is live, and would learn of a handover.

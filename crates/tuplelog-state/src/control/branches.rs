@@ -45,6 +45,7 @@ impl ControlState {
             max_failure_count: source.max_failure_count,
             progress_timeout: source.progress_timeout,
             uses_standbys: source.uses_standbys,
+            evacuates_slow_machines: source.evacuates_slow_machines,
             context: Arc::clone(&source.context),
             resume_count: source.resume_count,
             suspension_requester: Some(SuspensionRequester::Operator),

@@ -46,6 +46,7 @@ pub(super) struct Job {
     pub max_failure_count: u32,
     pub progress_timeout: Option<Duration>,
     pub uses_standbys: bool,
+    pub evacuates_slow_machines: bool,
     pub context: Arc<SubmitterContext>,
     /// Its workers, and the external process that has created it with a `spawn`.
     pub process_ids: IdRanges,
@@ -83,6 +84,7 @@ impl Job {
             max_failure_count: IMPLICIT_MAX_FAILURE_COUNT,
             progress_timeout: None,
             uses_standbys: false,
+            evacuates_slow_machines: false,
             context: Arc::default(),
             process_ids: IdRanges::default(),
             remaining: Set::default(),
@@ -193,6 +195,7 @@ impl ControlState {
             max_failure_count: spec.max_failure_count,
             progress_timeout: spec.progress_timeout,
             uses_standbys: spec.uses_standbys,
+            evacuates_slow_machines: spec.evacuates_slow_machines,
             context: spec.context.into(),
             ..Job::new(space)
         });
@@ -362,6 +365,7 @@ impl ControlState {
         job.max_failure_count = spec.max_failure_count;
         job.progress_timeout = spec.progress_timeout;
         job.uses_standbys = spec.uses_standbys;
+        job.evacuates_slow_machines = spec.evacuates_slow_machines;
         job.context = spec.context.into();
         job.started_groups.clear();
         job.programs.clear();

@@ -129,6 +129,12 @@ impl ControlState {
         self.tables.jobs.get(job).ok().map(|job| job.state)
     }
 
+    /// Returns [`JobSpec::evacuates_slow_machines`] of the job of the worker `id`.
+    pub fn is_evacuation_enabled(&self, id: ProcessId) -> bool {
+        let worker = self.tables.workers.get(&id);
+        worker.is_some_and(|worker| self.tables.jobs.records[&worker.job].evacuates_slow_machines)
+    }
+
     /// Returns every space.
     pub fn list_spaces(&self) -> Vec<Space> {
         self.tables.spaces.iter().cloned().collect()
@@ -162,6 +168,7 @@ impl ControlState {
             max_failure_count: job.max_failure_count,
             progress_timeout: job.progress_timeout,
             uses_standbys: job.uses_standbys,
+            evacuates_slow_machines: job.evacuates_slow_machines,
             context: (*job.context).clone(),
         })
     }

@@ -30,6 +30,7 @@ fn event_times_follow_a_step_of_the_wall_clock() {
         max_failure_count: 1,
         progress_timeout: None,
         uses_standbys: false,
+        evacuates_slow_machines: false,
         context: Default::default(),
     };
     store.query_control(ControlRequest::SubmitJob { token: 1, spec });

@@ -217,6 +217,7 @@ impl TestStore {
             max_failure_count: 3,
             progress_timeout: None,
             uses_standbys: false,
+            evacuates_slow_machines: false,
             context: Default::default(),
         };
         self.query_control(ControlRequest::SubmitJob { token: run.0, spec });

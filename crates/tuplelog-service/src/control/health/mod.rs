@@ -238,6 +238,14 @@ impl HealthTable {
         })
     }
 
+    /// Iterates over the agents that were blamed and have not been cleared. Loss makes links look good at times.
+    pub fn iter_uncleared_agents(&self) -> impl Iterator<Item = AgentId> {
+        self.verdicts.iter().filter_map(|(machine, verdict)| match machine {
+            Machine::Agent(agent) if verdict.confirmed_at.is_some() => Some(*agent),
+            _ => None,
+        })
+    }
+
     pub fn is_agent_suspected(&self, agent: AgentId) -> bool {
         self.verdicts.get(&Machine::Agent(agent)).is_some_and(|row| !row.suspicion.is_zero())
     }

@@ -1,4 +1,4 @@
-//! Chooses agents for the processes that wait for a slot, have expired, are on a draining agent, or are stalled.
+//! Chooses agents for the processes that wait for a slot, have expired, are stalled, or are to be handed over.
 //!
 //! Blame and penalties only rank the agents, so no process waits while any has a free slot.
 
@@ -58,7 +58,7 @@ impl<'a> Planner<'a> {
         self.placements
     }
 
-    /// Also gives the remaining slots to the processes of draining agents, and to stalled ones.
+    /// Also gives the remaining slots to stalled processes, and to those of draining agents and slow machines.
     pub fn place_all_processes(mut self) -> Vec<ProcessPlacement> {
         let (state, health) = (self.state, &self.service.health);
         self.place_waiting_jobs();
@@ -74,11 +74,29 @@ impl<'a> Planner<'a> {
             .collect();
         if !processes.is_empty() {
             self.find_free_slots(|agent| !health.is_agent_cut_off(agent));
-            self.place_displaced_processes(Vec::from_iter(processes), |planner, id| {
-                planner.list_suspects(id)
-            });
+            self.place_displaced_processes(
+                Vec::from_iter(processes.iter().copied()),
+                |planner, id| planner.list_suspects(id),
+            );
         }
+        self.place_slow_processes(&processes);
         self.placements
+    }
+
+    /// Plans the evacuation of slow machines, except for `displaced`. It is optional, so it uses only agents that
+    /// have no suspicion and no penalty.
+    fn place_slow_processes(&mut self, displaced: &BTreeSet<ProcessId>) {
+        let (service, state) = (self.service, self.state);
+        let agents =
+            service.health.iter_uncleared_agents().filter_map(|id| state.agents().get(&id));
+        let processes: Vec<_> = (agents.flat_map(Agent::processes))
+            .filter(|&id| !displaced.contains(&id) && service.may_evacuate(state, id))
+            .collect();
+        if !processes.is_empty() {
+            self.find_free_slots(|agent| !service.health.is_agent_cut_off(agent));
+            self.free_slots.retain(|slot| !slot.has_bad_links && slot.penalty.is_zero());
+            self.place_displaced_processes(processes, |planner, id| planner.list_suspects(id));
+        }
     }
 
     /// Places a standby for each of `processes`, as if it had failed on its agent.

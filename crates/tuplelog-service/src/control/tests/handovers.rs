@@ -41,6 +41,17 @@ impl Fixture {
         fixture
     }
 
+    /// Starts one worker, whose machine is then blamed. The agents 1 to 4 are healthy.
+    fn start_slow_machine(evacuates_slow_machines: bool) -> Self {
+        let harness = Harness { has_network: true, ..Harness::start(3) };
+        let mut fixture = Self::start(harness, JobSpec { evacuates_slow_machines, ..build_job(1) });
+        (2..5).for_each(|agent| fixture.harness.start_agent(agent));
+        fixture.harness.delay_links(0);
+        fixture.run_for_seconds(10);
+        assert!(fixture.harness.get_status().agents[0].is_blamed);
+        fixture
+    }
+
     fn open_worker(&mut self, assignment: &Assignment) {
         self.harness.call_control(build_stream_open(assignment.get_id(), 0, assignment.epoch.0));
         let (process, incarnation) = (assignment.process, assignment.incarnation.next());
@@ -196,4 +207,50 @@ fn new_leader_starts_the_handover_again() {
     assert_eq!((fixture.count_remaining_workers(), fixture.list_steps()), (1, vec![Pause]));
     fixture.send_offer(0, Pause);
     assert_eq!(fixture.count_remaining_workers(), 0);
+}
+
+#[test]
+fn worker_leaves_a_slow_machine_only_with_the_option_and_only_at_a_checkpoint() {
+    for (is_enabled, expected_steps) in [(false, vec![]), (true, vec![Pause])] {
+        let mut fixture = Fixture::start_slow_machine(is_enabled);
+        fixture.time_in_call = fixture.harness.settings.lease;
+        fixture.run_for_seconds(100);
+        assert_eq!((fixture.count_remaining_workers(), fixture.list_steps()), (1, expected_steps));
+
+        fixture.send_offer(0, Pause);
+
+        assert_eq!(fixture.count_remaining_workers(), usize::from(!is_enabled));
+    }
+}
+
+#[test]
+fn worker_leaves_no_second_slow_machine_within_an_hour() {
+    let mut fixture = Fixture::start_slow_machine(true);
+    fixture.send_offer(0, Pause);
+    let successor = fixture.harness.list_assignments(1).remove(0);
+    fixture.open_worker(&successor);
+    fixture.harness.heal_network();
+    fixture.harness.delay_links(1);
+
+    fixture.run_for_seconds(3590);
+    assert_eq!(fixture.list_steps(), []);
+
+    fixture.run_for_seconds(20);
+    assert_eq!(fixture.list_steps(), [Pause]);
+}
+
+#[test]
+fn worker_does_not_leave_a_slow_machine_for_one_that_was_slow() {
+    let mut fixture = Fixture::start_slow_machine(true);
+    fixture.harness.delay_links(1);
+    (2..5).for_each(|agent| fixture.change_agent(agent, AgentChange::Drain));
+    fixture.run_for_seconds(10);
+    fixture.harness.heal_network();
+    fixture.harness.delay_links(0);
+    fixture.run_for_seconds(20);
+    assert_eq!(fixture.list_steps(), []);
+
+    fixture.change_agent(1, AgentChange::Activate);
+
+    assert_eq!(fixture.list_steps(), [Pause]);
 }

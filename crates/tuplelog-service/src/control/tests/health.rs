@@ -140,6 +140,10 @@ impl Harness {
             .extend(workers.map(|worker| build_stall_report(worker, seconds)));
     }
 
+    pub(super) fn delay_links(&mut self, agent: u64) {
+        self.network.machine_qualities.insert(get_agent(agent), build_delay(50));
+    }
+
     pub(super) fn heal_network(&mut self) {
         self.network = Network::default();
     }

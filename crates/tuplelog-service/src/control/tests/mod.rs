@@ -136,6 +136,7 @@ fn build_job(count: u32) -> JobSpec {
         max_failure_count: 3,
         progress_timeout: None,
         uses_standbys: false,
+        evacuates_slow_machines: false,
         context: Default::default(),
     }
 }

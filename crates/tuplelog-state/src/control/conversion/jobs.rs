@@ -116,6 +116,7 @@ fn convert_job(tables: &old::Tables, job: &old::jobs::Job) -> Job {
         max_failure_count: job.max_failure_count,
         progress_timeout: job.progress_timeout,
         uses_standbys: job.uses_standbys,
+        evacuates_slow_machines: false,
         restart_count: job.restart_count,
         resume_count: job.resume_count,
         events: convert_events(&job.events),

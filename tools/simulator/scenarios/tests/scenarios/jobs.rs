@@ -55,6 +55,7 @@ pub fn build_job_spec(count: u32) -> JobSpec {
         max_failure_count: 1,
         progress_timeout: None,
         uses_standbys: false,
+        evacuates_slow_machines: false,
         context: Default::default(),
     }
 }
