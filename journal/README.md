@@ -61,6 +61,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Placement that learns, and hung workers](learning-placement.md)
 - [Health measured end to end](health.md)
 - [Blame: one table, one decision, one penalty](blame.md)
+- [Handing a worker over at a checkpoint](handovers.md)
 - [Placement](placement.md)
 - [Data movement that ends](data-movement.md)
 - [Leaders by load](leaders-by-load.md)
