@@ -1,0 +1,45 @@
+# Exit code 0 with missing work
+
+## Problem
+
+A worker finishes by `finish` and exit code 0. Three plain programs gave both with work missing:
+
+- A handler sets a flag at SIGTERM, and the loop ends. The shim saw only the signals that reached it too, so not `kill PID`, earlyoom, `timeout` or `mpiexec`.
+- A thread or child dies of a refused open, as every further handle of 0.6.0 does, and the main thread finishes.
+- `model | tee log` or `model &` hides what happens to the program after its `finish`.
+
+## Signals
+
+The client replaces each handler of a stop signal by a wrapper. The designs that were rejected are in [outside the model](outside-the-model.md#a-stop-signal-that-no-wrapper-sees).
+
+| Question | Choice | Rejected |
+|---|---|---|
+| One wrapper, or several? | 16, each bound to one handler for ever. | One with a variable target. A program that saves the old handler and calls it from a new one would recurse, and one that installs it again would get the wrong target. |
+| When to look for new handlers? | At `open`, at `finish`, and whenever the session is polled or asked `is_checkpoint_due`: the first 64 times, and then at most each millisecond. Lease renewals poll it while the program computes. | Only at `open`: most programs install theirs inside the `with` block. Always: seven system calls for each call. |
+| What does `finish` do? | It fails. | Letting it succeed, with a restart at the exit. The program would write partial results, a script would run its next stage, and in a replay it would be a `Divergence`. |
+| A signal after `finish` | The wrapper sends a prepared message to the shim, on a connection of its own. | The connection of the stream, which may be closed, or waiting for a reply. `kill` of the shim fails across PID namespaces. |
+| Which signals? | The seven that the shim already had. | SIGTERM, SIGINT and SIGHUP, the first version. `sbatch --signal=USR1` and `ulimit -t` end loops in the same way. The price is that a program that handles SIGUSR1 at every start never finishes. |
+| External processes | Unchanged. | Nothing restarts them, and "run until SIGTERM, then finish" is a correct program. |
+
+The guess that this would make Python's code redundant was wrong. That refuses a *checkpoint* of a torn state, also in an external process, and must allow one after
+a handler that only sets a flag. Its counter of SIGINT now looks through the wrapper.
+
+The best of 10 batches, in three alternating runs of debug builds on four cores of a machine with a load of 90:
+
+| From Python | Before | With the scan |
+|---|---|---|
+| `is_checkpoint_due` | 313, 200, 312 ns | 252, 239, 238 ns |
+| A put and a take | 3.5, 2.4, 2.1 ms | 2.8, 2.9, 2.0 ms |
+
+The load hides any difference. By construction, a poll costs one more read of the clock, after its request has been sent.
+
+## The exit of a program
+
+At each `finish` the shim opens a pidfd. If the command exits with 0 while that process runs, the worker has failed. From Linux 6.15 the pidfd also has the exit status,
+whichever parent has reaped it. The first design took every status but 0 for a failure. But `with multiprocessing.Pool()` ends with SIGTERM to children whose work is complete, so such a
+worker would never finish. With several streams, that signal to a child after its `finish` is therefore no failure.
+
+## Refused opens
+
+The client reports a `Configuration` or `AlreadyFinished` error of the open of a stream to the shim, and exit code 0 is then a failure. It cannot know whether the program has handled the
+error, so a caught one counts too. A deadline or an interrupt does not, because a retry may succeed. Failing the worker at once would lose the message of the program, and gain nothing.
