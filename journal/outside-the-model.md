@@ -8,7 +8,7 @@ design that detects or refuses the case, and with an execution that needs only c
 |---|---|
 | A checkpoint omits state, or has addresses | Holds. |
 | An exception of a Python signal handler tears the state | **Failed** for two forms that the client can see. Holds for a suppressed exception. |
-| A stop signal that no wrapper sees, or a hidden exit status before Linux 6.15 | The signal holds. The exit status holds only as a choice. |
+| A stop signal that no wrapper sees, or a hidden exit status before Linux 6.15 | The signal holds. The exit status **failed**, and [is now reported](stop-signals.md#the-exit-of-a-program) on every kernel. |
 | gfortran's undefined `span` | Holds. |
 | A sole replica is restored from a live copy | Holds. |
 | A virtual machine is resumed from a snapshot | Holds for majority quorums, not for every protocol as was claimed. |
@@ -59,7 +59,9 @@ as one whose loop has ended by itself. It is also not deterministic, since its c
 | Refuse `finish` if a handler is unwrapped or a signal is blocked. | Such a program could never finish, though it has had no signal. |
 | Confirm each `finish` by a replay. | Every worker would repeat its last interval, and Python always has a handler. |
 
-A wrapper that hides the status of a program after its `finish` is the same kind before Linux 6.15. Only the parent gets that status. `/proc` shows it only until the parent has
+A signal that only a process without a stream handles reaches no client at all.
+
+A wrapper that hides the status of a program after its `finish` was first claimed to be the same kind before Linux 6.15. Only the parent gets that status. `/proc` shows it only until the parent has
 reaped the child, and the process connector needs privileges on many of those kernels. An exit handler that tells the shim would take `_exit(0)`, with which every child of `multiprocessing`
 ends, for a kill.
 

@@ -35,9 +35,20 @@ The load hides any difference. By construction, a poll costs one more read of th
 
 ## The exit of a program
 
-At each `finish` the shim opens a pidfd. If the command exits with 0 while that process runs, the worker has failed. From Linux 6.15 the pidfd also has the exit status,
-whichever parent has reaped it. The first design took every status but 0 for a failure. But `with multiprocessing.Pool()` ends with SIGTERM to children whose work is complete, so such a
-worker would never finish. With several streams, that signal to a child after its `finish` is therefore no failure.
+| Design | Result |
+|---|---|
+| The shim opens a pidfd at each `finish`, and reads the exit status from it. | Built first, and exact. But it needs Linux 6.15, which few clusters have. |
+| Each program reports its exit, and one without a report has failed (chosen). | It works on every kernel, and also covers a program that still runs when its command exits. `_exit` or `exec` after `finish`, below a wrapper, now fails the job. |
+
+The report comes from an `on_exit` handler that is registered when the library is loaded, so that it follows the handlers of the program. Only the last flush of `stdio` and, in a static
+link, the destructors of other libraries follow it, so a kill during those is missed. Children of `multiprocessing` end with `os._exit`, which the Python client replaces at `finish`. A finalizer of
+`multiprocessing` would not get the exit code.
+
+`with multiprocessing.Pool()` ends with SIGTERM to children whose work is complete, so such a worker would never finish. At its `finish`, a child without a handler gets one that reports a regular
+end if the sender is its parent, and then dies as before.
+
+A signal that a worker sends to itself is a stop too. Its sender is known only with `SA_SIGINFO`, and a wrapper that relied on that flag would read a wild pointer when a program calls it as a plain
+handler. A watchdog thread also stops its program that way.
 
 ## Refused opens
 

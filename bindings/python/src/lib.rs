@@ -6,6 +6,7 @@ mod blocking;
 mod call;
 mod checkpoints;
 mod errors;
+mod exits;
 mod fields;
 mod finalization;
 mod group;

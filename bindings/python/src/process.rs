@@ -685,6 +685,7 @@ impl Process {
             })?;
             drop(process);
             *self.lock_handle(py)? = Handle::Finished;
+            crate::exits::install_exit_hooks(py)?;
         }
         Ok(())
     }

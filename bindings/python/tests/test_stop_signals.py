@@ -1,7 +1,5 @@
 """A worker that a signal or a hidden failure has cut short is restarted after exit code 0."""
 
-import os
-import re
 import sys
 from pathlib import Path
 
@@ -25,7 +23,6 @@ for step in range(200):
     {in_loop}
 process.finish()
 """
-KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 @pytest.fixture(autouse=True)
@@ -107,13 +104,28 @@ open("result", "w").close()
     assert Path("result").exists()
 
 
-@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="a pidfd has no exit status")
 @pytest.mark.parametrize("failure", ["send_signal(9)", "send_signal()", "1 / (not is_first_start)"])
 def test_pipeline_does_not_hide_a_failure_after_finish(
     job_cluster: Path, space: str, failure: str
 ) -> None:
     program = PROLOGUE + f"tuplelog.open().finish(); {failure}; open('result', 'w').close()"
     run_job(job_cluster, space, "--", "sh", "-c", '"$0" -c "$1" | cat', sys.executable, program)
+    assert Path("result").exists()
+
+
+@pytest.mark.parametrize("failure", ["send_signal(9)", "send_signal()", "1 / (not is_first_start)"])
+def test_parent_does_not_hide_a_failure_of_its_child_after_finish(
+    job_cluster: Path, space: str, failure: str
+) -> None:
+    program = f"""
+def run_stream():
+    tuplelog.open().finish()
+    {failure}
+    open("result", "w").close()
+child = multiprocessing.get_context("fork").Process(target=run_stream)
+child.start(), child.join()
+"""
+    run_job(job_cluster, space, "--", sys.executable, "-c", PROLOGUE + program)
     assert Path("result").exists()
 
 
@@ -130,26 +142,30 @@ open("result", "w").close()
     assert Path("result").exists()
 
 
-@pytest.mark.parametrize("handler", ["signal.SIG_DFL", "lambda *_: os._exit(0)"])
+@pytest.mark.parametrize(
+    ("handler", "count"),
+    [("signal.SIG_DFL", 1), ("signal.SIG_DFL", 2), ("lambda *_: os._exit(0)", 2)],
+)
 def test_pool_may_terminate_the_children_whose_streams_have_finished(
-    job_cluster: Path, space: str, handler: str
+    job_cluster: Path, space: str, handler: str, count: int
 ) -> None:
     program = f"""
 assert is_first_start
 signal.signal(signal.SIGTERM, {handler})
 context = multiprocessing.get_context("fork")
-barrier = context.Barrier(3)
+barrier = context.Barrier({count} + 1)
 def run_stream(index):
     with tuplelog.open(stream=index) as process:
         process.complete_restore()
     barrier.wait()
     while True:
         time.sleep(0.01)
-children = [context.Process(target=run_stream, args=[index]) for index in range(2)]
+children = [context.Process(target=run_stream, args=[index]) for index in range({count})]
 [child.start() for child in children], barrier.wait()
 [(child.terminate(), child.join()) for child in children]
 """
-    run_job(job_cluster, space, "--stream-count=2", "--", sys.executable, "-c", PROLOGUE + program)
+    command = [sys.executable, "-c", PROLOGUE + program]
+    run_job(job_cluster, space, f"--stream-count={count}", "--", *command)
 
 
 def test_ignored_signal_and_signal_of_a_child_do_not_stop_the_worker(

@@ -43,6 +43,7 @@ mod calls;
 mod checkpoint_buffer;
 #[doc(hidden)]
 pub mod collectives;
+mod exit_hooks;
 mod fork;
 mod host_program;
 mod options;
@@ -65,6 +66,8 @@ pub use bytes::Bytes;
 pub use checkpoint_buffer::CheckpointBuffer;
 pub use collectives::{Group, GroupMember, Reduction, ResultLayout};
 #[doc(hidden)]
+pub use exit_hooks::accept_termination;
+#[doc(hidden)]
 pub use fork::defer_fork;
 #[doc(hidden)]
 pub use host_program::{
@@ -75,7 +78,7 @@ pub use process::Process;
 #[doc(hidden)]
 pub use program::{Script, get_start_time};
 #[doc(hidden)]
-pub use stop_signals::{unwrap_signal_handler, wrap_signal_handlers};
+pub use stop_signals::{report_exit, unwrap_signal_handler, wrap_signal_handlers};
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 pub use tuplelog_protocol::space::{KeyDeclaration, SpaceLimits, SpaceSettings};
 pub use tuplelog_protocol::tuple::{ANY, ArgumentError, Pattern, Template, Tuple};

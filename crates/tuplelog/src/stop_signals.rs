@@ -37,12 +37,35 @@ static RECEIVED_SIGNAL: AtomicI32 = AtomicI32::new(0);
 /// Null until the first stream opens. A handler may use it at any time, so it is never freed.
 static REPORTER: AtomicPtr<SignalReporter> = AtomicPtr::new(ptr::null_mut());
 
-/// Tells the shim of each stop signal, also of one that cuts short what follows `finish`.
+/// Tells the shim of each stop signal, also of one that cuts short what follows `finish`, and of the exit.
 struct SignalReporter {
     pid: u32,
     socket: ShimSocket,
     /// The encoded request for each of `STOP_SIGNALS`, because a handler cannot allocate.
     requests: [Vec<u8>; STOP_SIGNALS.len()],
+    /// The same for each exit code.
+    exit_requests: Vec<Vec<u8>>,
+}
+
+impl SignalReporter {
+    /// It is async-signal-safe, and preserves `errno`.
+    fn send_request(&self, request: &[u8]) {
+        let (socket, flags) = (self.socket.as_fd(), libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL);
+        // SAFETY: `errno` belongs to this thread, and the buffer has that length.
+        unsafe {
+            let errno = *libc::__errno_location();
+            libc::send(socket.as_raw_fd(), request.as_ptr().cast(), request.len(), flags);
+            *libc::__errno_location() = errno;
+        }
+    }
+}
+
+/// Tells the shim that this OS process is exiting with `status`, which a wrapper may hide. It is
+/// async-signal-safe.
+pub fn report_exit(status: c_int) {
+    if let Some(reporter) = get_reporter() {
+        reporter.send_request(&reporter.exit_requests[usize::from(status as u8)]);
+    }
 }
 
 fn iterate_stop_signals() -> impl Iterator<Item = c_int> {
@@ -64,11 +87,15 @@ pub(crate) struct SignalObserver {
 impl SignalObserver {
     /// Calls `connect` for a connection to the shim, unless this OS process already has one.
     pub fn start(connect: impl FnOnce() -> io::Result<ShimSocket>) -> io::Result<Self> {
+        crate::exit_hooks::link_exit_handler();
         let previous = REPORTER.load(Ordering::Acquire);
         if get_reporter().is_none() {
             let requests = STOP_SIGNALS
                 .map(|signal| codec::encode(&ShimRequest::Signal(signal as c_int)).to_vec());
-            let reporter = SignalReporter { pid: process::id(), socket: connect()?, requests };
+            let encode_exit = |code| codec::encode(&ShimRequest::Exit(code)).to_vec();
+            let exit_requests = (0..=u8::MAX).map(encode_exit).collect();
+            let reporter =
+                SignalReporter { pid: process::id(), socket: connect()?, requests, exit_requests };
             let reporter = Box::into_raw(Box::new(reporter));
             if (REPORTER.compare_exchange(previous, reporter, Ordering::AcqRel, Ordering::Acquire))
                 .is_err()
@@ -144,7 +171,7 @@ fn wrap_action(action: libc::sigaction) -> libc::sigaction {
     libc::sigaction { sa_sigaction: wrapper.unwrap_or(handler), ..action }
 }
 
-fn swap_action(signal: c_int, action: Option<&libc::sigaction>) -> libc::sigaction {
+pub(crate) fn swap_action(signal: c_int, action: Option<&libc::sigaction>) -> libc::sigaction {
     // SAFETY: zeros are a valid `sigaction`, and `action` has a handler of the program or its wrapper.
     unsafe {
         let mut previous = mem::zeroed();
@@ -153,17 +180,12 @@ fn swap_action(signal: c_int, action: Option<&libc::sigaction>) -> libc::sigacti
     }
 }
 
-/// It is async-signal-safe, and preserves `errno`. A program may install a saved wrapper for any `signal`.
+/// It is async-signal-safe. A program may install a saved wrapper for any `signal`.
 fn record_signal(signal: c_int) {
     let Some(index) = iterate_stop_signals().position(|other| other == signal) else { return };
     RECEIVED_SIGNAL.store(signal, Ordering::SeqCst);
-    let Some(SignalReporter { socket, requests, .. }) = get_reporter() else { return };
-    let (request, flags) = (&requests[index], libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL);
-    // SAFETY: `errno` belongs to this thread, and the buffer has that length.
-    unsafe {
-        let errno = *libc::__errno_location();
-        libc::send(socket.as_fd().as_raw_fd(), request.as_ptr().cast(), request.len(), flags);
-        *libc::__errno_location() = errno;
+    if let Some(reporter) = get_reporter() {
+        reporter.send_request(&reporter.requests[index]);
     }
 }
 

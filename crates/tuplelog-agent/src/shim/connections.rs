@@ -96,9 +96,13 @@ impl StreamServer {
         let Some((socket, pid)) = self.connections.remove(&connection) else { return };
         match socket.receive() {
             Ok(request) => {
+                // A peer that closes with an unread reply resets the connection, which hides its requests.
+                let has_reply = !matches!(request, ShimRequest::Signal(_) | ShimRequest::Exit(_));
                 let reply = self.handle_request(connection, pid, request);
                 self.fence_streams();
-                let _ = socket.send(&reply);
+                if has_reply {
+                    let _ = socket.send(&reply);
+                }
                 self.connections.insert(connection, (socket, pid));
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
@@ -149,6 +153,7 @@ impl StreamServer {
                     self.programs.record_finish(pid, stream_index);
                 }
             }
+            ShimRequest::Exit(code) => self.programs.record_exit(pid, code.into()),
             ShimRequest::Signal(signal) => {
                 let has_open_stream = self.streams.iter_unfinished_pids().any(|other| other == pid);
                 self.programs.record_signal(pid, signal, has_open_stream);

@@ -2,22 +2,17 @@
 //! none was refused, signalled or killed, because a thread, a handler or a pipeline hides that.
 
 use std::collections::BTreeMap;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::process::ExitStatusExt;
-use std::process::ExitStatus;
-use std::time::Duration;
 
-use rustix::process::{Pid, PidfdFlags, RawPid, pidfd_open};
+use rustix::process::RawPid;
 use tuplelog_protocol::job::ExitCause;
-
-use super::events::wait_until_readable;
 
 pub(super) struct ProgramMonitor {
     stream_count: u32,
     /// The process that the shim has started.
     pub worker_pid: RawPid,
-    /// A pidfd of each program that has finished a stream, and the index of that stream.
-    finished_programs: BTreeMap<RawPid, (OwnedFd, u32)>,
+    /// A stream that each program has finished.
+    finished_streams: BTreeMap<RawPid, u32>,
+    exit_codes: BTreeMap<RawPid, i32>,
     is_stopped: bool,
     first_refusal: Option<ExitCause>,
 }
@@ -27,16 +22,19 @@ impl ProgramMonitor {
         Self {
             stream_count,
             worker_pid: 0,
-            finished_programs: BTreeMap::new(),
+            finished_streams: BTreeMap::new(),
+            exit_codes: BTreeMap::new(),
             is_stopped: false,
             first_refusal: None,
         }
     }
 
-    /// The program `pid` must be waiting for its reply, so that its id is not reused.
     pub fn record_finish(&mut self, pid: RawPid, stream_index: u32) {
-        let pidfd = Pid::from_raw(pid).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
-        self.finished_programs.extend(pidfd.map(|pidfd| (pid, (pidfd, stream_index))));
+        self.finished_streams.insert(pid, stream_index);
+    }
+
+    pub fn record_exit(&mut self, pid: RawPid, code: i32) {
+        self.exit_codes.insert(pid, code);
     }
 
     /// Records that a handler of the program `pid` has received `signal`.
@@ -59,19 +57,18 @@ impl ProgramMonitor {
         self.first_refusal.clone().or_else(|| self.find_failed_exit())
     }
 
+    /// Only its parent gets the status of a program, so each reports its own exit.
     fn find_failed_exit(&self) -> Option<ExitCause> {
-        self.finished_programs.iter().find_map(|(&pid, &(ref pidfd, stream_index))| {
-            if wait_until_readable([pidfd.as_fd()], Duration::ZERO) == [false] {
+        let mut programs = self.finished_streams.iter().filter(|&(&pid, _)| pid != self.worker_pid);
+        programs.find_map(|(pid, &stream_index)| match self.exit_codes.get(pid) {
+            Some(0) => None,
+            Some(&code) => Some(ExitCause::Code(code)),
+            None => {
                 let reason = format!(
-                    "its OS process {pid} was still running when the command exited; wait for it"
+                    "its OS process {pid} did not call `exit` after its `finish`: it was killed, \
+                     called `_exit` or `exec`, or was still running when the command exited"
                 );
-                return Some(ExitCause::StreamFailed { stream_index, reason });
-            }
-            let status = read_exit_status(pidfd).filter(|status| !status.success())?;
-            match status.signal() {
-                Some(signal) if self.may_be_end_of_pool(pid, signal) => None,
-                Some(signal) => Some(ExitCause::Signal(signal)),
-                None => status.code().map(ExitCause::Code),
+                Some(ExitCause::StreamFailed { stream_index, reason })
             }
         })
     }
@@ -80,16 +77,4 @@ impl ProgramMonitor {
     fn may_be_end_of_pool(&self, pid: RawPid, signal: i32) -> bool {
         signal == libc::SIGTERM && self.stream_count > 1 && pid != self.worker_pid
     }
-}
-
-/// Returns the status of a process that any parent has reaped. Linux keeps it from version 6.15.
-fn read_exit_status(pidfd: &OwnedFd) -> Option<ExitStatus> {
-    // SAFETY: zeros are a valid `pidfd_info`.
-    let mut information: libc::pidfd_info = unsafe { std::mem::zeroed() };
-    information.mask = libc::PIDFD_INFO_EXIT.into();
-    // SAFETY: the request encodes the size of `information`.
-    let result =
-        unsafe { libc::ioctl(pidfd.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut information) };
-    let has_status = result == 0 && information.mask & u64::from(libc::PIDFD_INFO_EXIT) != 0;
-    has_status.then(|| ExitStatus::from_raw(information.exit_code))
 }

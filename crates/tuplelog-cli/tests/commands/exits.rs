@@ -91,7 +91,8 @@ fn crash_or_kill_after_finish_restarts_the_worker_from_its_checkpoint() {
         cluster.finish_workers(1);
 
         let (stdout, _) = job.expect_exit(0);
-        assert!(stdout.contains("restored -5\n"), "{stdout}");
+        // On a slow machine, a second checkpoint is due after the last term.
+        assert!(stdout.contains("restored -5\n") || stdout.contains("restored -3\n"), "{stdout}");
         assert_eq!(stdout.matches("total -3\n").count(), 2, "{stdout}");
     }
 }

@@ -31,8 +31,10 @@ pub enum ShimRequest {
     /// Kills the whole worker, unless it has been promoted.
     EndStandby,
     /// The program has received this stop signal, so no exit finishes the worker. It is sent from a signal
-    /// handler, on a connection that holds no stream, and the reply is not read.
+    /// handler, on a connection that holds no stream, and has no reply.
     Signal(i32),
+    /// The program is exiting with this code. It is sent as [`Self::Signal`] is.
+    Exit(u8),
     /// An open of a program was refused, so its work is missing and exit code 0 is a failure. The thread or
     /// child that gets the error may end without changing the exit code.
     RefusedOpen {

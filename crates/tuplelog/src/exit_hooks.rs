@@ -1,0 +1,51 @@
+//! Reports the regular ends of a program to its shim. Without a report, it counts as killed.
+
+use std::ffi::{c_int, c_void};
+use std::ptr;
+use std::sync::atomic::{AtomicI32, Ordering};
+
+use crate::stop_signals::{report_exit, swap_action};
+
+unsafe extern "C" {
+    fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+}
+
+/// Exit handlers run in the reverse order of their registration, so those of the program precede this one.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = register_exit_handler;
+
+static POOL_OWNER_PID: AtomicI32 = AtomicI32::new(0);
+
+extern "C" fn register_exit_handler() {
+    extern "C" fn handle_exit(status: c_int, _: *mut c_void) {
+        report_exit(status);
+    }
+    // SAFETY: the handler does not unwind, and the library is never unloaded.
+    unsafe { on_exit(handle_exit, ptr::null_mut()) };
+}
+
+/// Keeps `CONSTRUCTOR` in a program that links the client statically.
+pub(crate) fn link_exit_handler() {
+    std::hint::black_box(&CONSTRUCTOR);
+}
+
+/// Makes a fatal SIGTERM from `owner_pid` a regular end, because a pool ends its idle children that way.
+pub fn accept_termination(owner_pid: i32) {
+    extern "C" fn handle_signal(signal: c_int, information: *mut libc::siginfo_t, _: *mut c_void) {
+        // SAFETY: it is installed with `SA_SIGINFO`, and `SA_RESETHAND` makes the raised signal fatal.
+        unsafe {
+            if (*information).si_pid() == POOL_OWNER_PID.load(Ordering::Relaxed) {
+                report_exit(0);
+            }
+            libc::raise(signal);
+        }
+    }
+    POOL_OWNER_PID.store(owner_pid, Ordering::Relaxed);
+    let mut action = swap_action(libc::SIGTERM, None);
+    if action.sa_sigaction == libc::SIG_DFL {
+        action.sa_sigaction = handle_signal as extern "C" fn(_, _, _) as libc::sighandler_t;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_RESETHAND;
+        swap_action(libc::SIGTERM, Some(&action));
+    }
+}
