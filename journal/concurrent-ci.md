@@ -11,6 +11,8 @@ the most recorded bugs, and its last stage, the known issues, could not fail.
 | The other stages at once, on disjoint cores | Slurm: 69 scenarios in 161 s on 8 cores |
 | The known issues are a separate command | up to 330 s less |
 
+The first whole run, in a fresh clone, took 12 min 44 s beside other builds, at a load of 85 to 130: 349 s for the builds and lints, 220 s for the Rust tests, and 165 s for the rest.
+
 The Rust tests do not overlap the other stages. Their processor time fills the machine for most of their duration, and overload has failed CI before.
 
 A wrong guess: `pytest --ignore deploy` does not exclude a directory in `testpaths`. Each of six `xdist` workers then started all Slurm scenarios, and the load reached 1,700.
