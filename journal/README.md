@@ -52,6 +52,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Porting a real model, and getting its results out](porting-a-model.md)
 - [Streams in the client](client-streams.md)
 - [A group is a list of its members](member-lists.md)
+- [Exit code 0 with missing work](stop-signals.md)
 
 ## Supervision and self-healing
 

@@ -63,8 +63,9 @@ static BUILD_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
     let mut command = Command::new("sh");
     command.args(["-ec", SCRIPT, "sh", BINDINGS_DIRECTORY]).current_dir(&directory);
     // The build script of ring watches these, so the nested Cargo would rebuild the whole workspace.
-    let is_set_by_cargo =
-        |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+    let is_set_by_cargo = |name: &str| {
+        ["CARGO_PKG_", "CARGO_MANIFEST_", "OUT_DIR"].iter().any(|prefix| name.starts_with(prefix))
+    };
     command
         .env_clear()
         .envs(env::vars_os().filter(|(name, _)| !is_set_by_cargo(&name.to_string_lossy())));
