@@ -91,6 +91,9 @@ pub fn initialize_thread_locals() {
 /// the default floating-point mode, and receives no signal that is sent to the program.
 pub fn spawn_isolated_thread<T>(spawn: impl FnOnce(thread::Builder) -> T) -> T {
     let builder = thread::Builder::new().name("tuplelog".into()).stack_size(compute_stack_size());
+    // glibc frees the thread-local blocks of a cached stack before it clears their pointers. The child of a
+    // fork in between would free them again, when it starts a thread on that stack.
+    let _guard = crate::defer_fork();
     let previous_mask = block_signals();
     let result = run_in_default_float_mode(|| spawn(builder));
     // SAFETY: the mask is initialized.
