@@ -225,6 +225,16 @@ The five in bold were reported to their authors. The first has both checks again
 `r14_finished_process_is_refused…` and the scenario `random_faults` now end with `ForceFinish`, because a `finish` flushes and keeps its checkpoint. Their assertions are unchanged, so they
 are as strict about late writes and leaks, but the first no longer covers a late chunk after a program's own `finish`.
 
+Later changes:
+
+| Test | Verdict |
+|---|---|
+| `worker_that_is_cut_off_during_its_finish_moves…` | As strict about the result and the exit status. The relayed finish is gone, so it needs a second agent. |
+| `test_replay_replaces_no_published_file`, `test_fenced_replay_replaces_no_later_version` | As strict, and stricter about a fenced replay. The half about a consumed file is reversed with the behaviour. |
+| `crash_or_kill_after_finish_restarts…` | Looser, because the test was wrong: a second checkpoint may become due. It still rejects a restart from no checkpoint, and requires the total twice. |
+| The operator of the simulator activates draining servers before it gives up a rack. | As strict. An operator must do that, since the drain is refused otherwise. |
+| The tests of old control formats, the Veros ensemble, and those of refused opens in `test_streams.py` | Not read. |
+
 That model changed these itself, so they have had no second reader:
 
 | Change in the simulator or the harness | Effect |

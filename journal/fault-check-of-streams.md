@@ -39,16 +39,45 @@ Neither tool reaches the thread on which the control leader runs commands for a 
 |---|---|---|
 | After a power loss between the mark and the exit, an agent without its record started the same epoch again. The open got `AlreadyFinished`, and any exit with 0 then finished the worker. | simulator, seed 2 | It could lose the output after `finish`. Fixed: an opened epoch never starts again. |
 | A Python program that saves a checkpoint in or after its handler of SIGTERM loses a task. | [an attack on an assumption](outside-the-model.md) | A wrong answer. Fixed by a refusal. |
-| A shard whose only target is a draining server in the wrong rack stays at two copies, and `status` names no rack. | simulator, seed 523 | A missing diagnosis. |
+| A shard whose only target is a draining server in the wrong rack stays at two copies, and `status` names no rack. | simulator, seed 523 | A missing diagnosis. Fixed. |
 
 The simulator at first missed a deadlock that the author of the client found: `finish` waited for the barrier, although it is not logged and a logged call may depend on it. No script had a
 step after a `finish`. Half of them now do.
+
+## Runs
+
+All ran in the development profile, on 4 cores of a busy machine. None of these runs of the harness had a violation, and the longest recovery took 18.9 s. Commits are those before the last rebase.
+
+| Commit | Options | Logical calls | Faults |
+|---|---|---|---|
+| 7de04e14 | the defaults | 33,332 | 15 |
+| 7de04e14 | `--seed 2 --seconds 120 --standby` | 112,057 | 26 |
+| 94818c7f | `--seed 11 --seconds 400 --servers 3` | 183,641 | 80 |
+| 4a3adb40 | `--seed 12 --seconds 200`, only faults of holders | 105,236 | 10 |
+| 4a3adb40 | `--seed 13 --seconds 420 --servers 5 --agents 5 --standby` | 207,656 | 71 |
+| 210cacdc | `--seed 14 --seconds 330`, only persistent faults of workers, links and quotas | 253,557 | 5 |
+| 4b0cc864 | `--seed 15 --seconds 200 --agents 5`, only impaired machines and links | 200,907 | 4 |
+| 273f21b1 | `--seed 21 --seconds 360` | 223,362 | 60 |
+| 273f21b1 | `--seed 22 --seconds 240 --standby --servers 3` | 155,981 | 40 |
+| 19373dd1 | `--seed 31 --seconds 200` | 159,803 | 47 |
+| 19373dd1 | `--seed 32 --seconds 100 --standby --servers 3` | 111,389 | 29 |
+
+| Class of the simulator | Seeds without a failure before 19373dd1 | At 19373dd1 |
+|---|---|---|
+| streams | 2,200 | 200 |
+| protocol | 500 | 100 |
+| features | 400 | 100 |
+| limits | 32 | not run |
+| stability | 6 seeds did not end within 170 s, and reported no failure until then | not run |
+
+Neither tool drains agents. For handovers, a temporary patch did so in 580 seeds at cb8c71a1, without the check of replacements. Three stalled, because the patch had left an agent drained and a worker
+without a slot; all three passed once it was activated. The patch was not kept, since it needs a cause for the replacement of a drained worker.
 
 ## Mistakes in the tests
 
 - A stream waited for a message while it had the counter, which its sender still needed. That was a deadlock of the script, in 1 of 100 seeds.
 - The first excuse for a restart covered every worker of which a stream had not opened. It now needs the request that discards a checkpoint.
-- The harness ordered publications by round, and the last round can publish twice. That failed 2 of about 8 runs.
+- The harness ordered publications by round, and the last round can publish twice. That failed one run of the fourth row above, and one of another model.
 
 ## Planted bugs
 
