@@ -244,3 +244,6 @@ That model changed these itself, so they have had no second reader:
 | A restart needs no cause once a stream has discarded its checkpoint, or the program has been edited. | New excuses, for new behaviour. |
 | A scenario without agents spawns nothing, since only an agent may open a spawned worker. | Narrower. The scenario `r15_spawn_advances_the_frontier` still has an external parent. |
 | The checker excuses the restart of an incarnation of which a stream never opened. | It cannot see a discarded checkpoint. The simulator can. |
+
+A third model compared the deleted `missing_mount_during_suspension…` with `file_system_error_on_batch_host_does_not_end_chain`. That injects the same fault during the same suspension,
+but ends it as soon as the job is suspended. An outage that lasts beyond that has no test.
