@@ -36,8 +36,8 @@ const MIN_REPLAY_LIMIT: Duration = Duration::from_secs(4);
 const MAX_YIELD_PER_PERIOD: f64 = 0.25;
 /// and for at most this fraction of what the period leaves of the replay limit.
 const MAX_YIELD_PER_HEADROOM: f64 = 0.125;
-/// A process that mostly waits skips a period that is this many times its replay, unless its log is
-/// larger than its checkpoint: a whole rack fetches those logs at once, from busy servers.
+/// A process that mostly waits skips a period that is this many times its replay, which includes the
+/// download of its log.
 const MAX_PERIOD_PER_REPLAY: u32 = 8;
 /// However large a checkpoint is, one is flushed within this many replay budgets.
 const MAX_BUDGETS_PER_FLUSH: f64 = 10.0;
@@ -450,7 +450,6 @@ impl CheckpointSchedule {
             let unsaved = self.get_usage(now) - self.started_usage;
             unsaved.estimate_replay_time(&self.fetch_rate)
                 >= period.get_duration() / MAX_PERIOD_PER_REPLAY
-                || unsaved.retained_bytes > self.checkpoint_bytes
         };
         // A newer checkpoint could not overtake a transfer, and would need another buffer (R27).
         let has_period_ended = (self.period.as_ref()).is_some_and(|period| {

@@ -45,7 +45,7 @@ fn complete_take(script: &mut Script, length: usize) {
     script.take_output();
 }
 
-fn run_take(script: &mut Script, length: usize) {
+pub fn run_take(script: &mut Script, length: usize) {
     start_take(script);
     complete_take(script, length);
 }

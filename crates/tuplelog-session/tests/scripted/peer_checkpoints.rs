@@ -16,6 +16,7 @@ use tuplelog_session::{
     AgentEvent, AgentRequest, Call, Durability, Event, PeerCheckpointConfig, SessionOptions,
 };
 
+use crate::checkpoints::run_take;
 use crate::payloads::accept_chunks;
 use crate::script::{Script, create_opened, create_options};
 
@@ -146,6 +147,21 @@ fn period_follows_the_whole_cost_and_the_transfer_within_the_deadline() {
         let [.., previous, last] = list_due_times(0, costs);
         assert!((last - previous - expected_seconds).abs() < 0.02, "{previous} and {last}");
     }
+}
+
+#[test]
+fn period_is_skipped_while_the_replay_is_trivial_although_the_log_exceeds_the_checkpoint() {
+    let mut script = open_with_agent();
+    let (id, _) = lend_checkpoint(&mut script);
+    report_held(&mut script, id, TransferCost::default());
+    for _ in 0..10 {
+        script.session.start_waiting(script.now);
+        script.advance_time(Duration::from_secs(1));
+        run_take(&mut script, 1);
+        assert!(!script.is_checkpoint_due());
+    }
+    script.advance_time(Duration::from_millis(300));
+    assert!(script.is_checkpoint_due());
 }
 
 /// Returns the greatest age of a held checkpoint, once eight workers have shared a link for a minute.
