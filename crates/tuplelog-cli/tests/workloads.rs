@@ -93,8 +93,16 @@ fn demo_leaves_nothing_behind_after_ctrl_c() {
 }
 
 #[test]
-fn rack_failure_restarts_the_lost_workers_and_no_others() {
-    let report = run_and_verify("bench rack-failure --processes 6 --seconds 4 --keys 100");
+fn rack_failure_restarts_only_the_lost_workers_and_rejects_a_load_that_ends_first() {
+    let installation = Installation::new();
+    let arguments = "bench rack-failure --processes 6 --seconds 4 --keys 100 --json";
+    let output = installation.create_command(arguments).output().unwrap();
+    installation.assert_nothing_remains();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    // The lease outlasts the load. Every other check must pass.
+    let [problem] = &report["problems"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert!(problem.as_str().unwrap().contains("raise --seconds"), "{report}");
+    assert!(!output.status.success());
     assert_eq!(report["restarted_survivor_count"], 0);
     assert_positive(
         &report,
@@ -104,6 +112,9 @@ fn rack_failure_restarts_the_lost_workers_and_no_others() {
             "recovery_overhead_seconds_max",
             "survivor_throughput_ratio",
             "checkpoint_bytes_max",
+            "recovery_cpu_seconds_max",
+            "worker_call_cpu_microseconds",
+            "server_call_cpu_microseconds",
         ],
     );
     // The fault can follow a checkpoint at once. A step is a put, and then two calls that return bytes.

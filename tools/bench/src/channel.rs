@@ -37,6 +37,10 @@ pub struct Recovery {
     pub start_time: SystemTime,
     /// When `open` returned, with the checkpoint and the determinants.
     pub open_time: SystemTime,
+    /// When the first new call returned.
+    pub end_time: SystemTime,
+    /// The scheduler's account of the worker's thread, from the start of its process to `end_time`.
+    pub scheduling: Scheduling,
     /// When the restored checkpoint was written, and its size.
     pub checkpoint: Option<(SystemTime, usize)>,
     pub replayed_call_count: u64,
@@ -46,6 +50,24 @@ pub struct Recovery {
     pub replay_time: Duration,
     /// The time for which the worker repeated its own computation.
     pub recomputation_time: Duration,
+}
+
+/// How long a thread has run, and how long it has waited for a core.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Scheduling {
+    pub processor_time: Duration,
+    pub run_queue_delay: Duration,
+}
+
+impl Scheduling {
+    /// Returns the times of the main thread of this process.
+    pub fn read() -> Result<Self> {
+        let schedstat = procfs::process::Process::myself()?.schedstat()?;
+        Ok(Self {
+            processor_time: Duration::from_nanos(schedstat.sum_exec_runtime),
+            run_queue_delay: Duration::from_nanos(schedstat.run_delay),
+        })
+    }
 }
 
 /// The results of the workers of one generator.

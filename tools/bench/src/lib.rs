@@ -15,6 +15,7 @@ mod launch;
 pub mod measurement;
 mod options;
 mod plan;
+mod processor_time;
 mod report;
 mod target;
 mod usage;

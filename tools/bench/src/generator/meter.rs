@@ -2,12 +2,12 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::timer::Timer;
-use crate::channel::Recovery;
+use crate::channel::{Recovery, Scheduling};
 use crate::measurement::{Measurement, Sample};
 use crate::plan::Schedule;
 
@@ -141,8 +141,10 @@ impl Meter {
     /// Reports the recovery, if one is in progress.
     pub fn end_recovery(&mut self) {
         if let Some(Replay { recovery, sender }) = self.replay.take() {
+            // A kernel without CONFIG_SCHED_INFO has no such figures.
+            let scheduling = Scheduling::read().unwrap_or_default();
             // The receiver is gone only if the generator is failing.
-            let _ = sender.send(recovery);
+            let _ = sender.send(Recovery { end_time: SystemTime::now(), scheduling, ..recovery });
         }
     }
 

@@ -15,7 +15,7 @@ use super::backlog::{put_backlog, take_backlog};
 use super::checkpoint::{State, decode_checkpoint, generate_checkpoint};
 use super::meter::{Call, CallPacer, Interval, Meter, Replay, Transfer};
 use super::timer::{Timer, consume_processor_time};
-use crate::channel::Recovery;
+use crate::channel::{Recovery, Scheduling};
 use crate::data::{self, Ledger, Selector, TAGS};
 use crate::history::RecordedProcess;
 use crate::plan::{CheckpointPolicy, Group, Pattern, Shape};
@@ -60,6 +60,8 @@ impl OpenWorker {
             worker_name,
             start_time,
             open_time: SystemTime::now(),
+            end_time: start_time,
+            scheduling: Scheduling::default(),
             checkpoint: None,
             replayed_call_count: 0,
             replayed_bytes: 0,

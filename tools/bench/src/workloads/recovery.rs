@@ -17,6 +17,7 @@ use crate::history::record_kill;
 use crate::measurement::ALL_SECONDS;
 use crate::options::{CommonOptions, KeyOptions};
 use crate::plan::{CheckpointPolicy, Group, Schedule};
+use crate::processor_time::{JobProcesses, ProcessorUsage};
 use crate::report::Report;
 
 /// The rate of one process when 6,400 share 300,000 operations per second.
@@ -117,6 +118,8 @@ pub struct Fault {
     rack: Option<String>,
     /// Whether the workers were only cut off, and so need not restart.
     is_outage: bool,
+    /// From the start of the measured interval to the fault, on a local cluster.
+    steady_usage: Option<ProcessorUsage>,
 }
 
 impl Fault {
@@ -127,6 +130,7 @@ impl Fault {
             worker_names,
             rack: None,
             is_outage: false,
+            steady_usage: None,
         }
     }
 
@@ -141,6 +145,12 @@ impl Fault {
             }
         }
         first.into_values().collect()
+    }
+
+    fn is_recovered_under_load(&self, results: &Results, schedule: &Schedule) -> bool {
+        let end = schedule.get_instant(schedule.seconds);
+        let recoveries = self.find_recoveries(&results.recoveries);
+        recoveries.iter().all(|&(elapsed, _)| self.instant + elapsed <= end)
     }
 
     async fn wait_for_recoveries(&self, run: &mut Run<'_>) -> Result<()> {
@@ -159,7 +169,15 @@ impl Fault {
 pub async fn run_rack_failure(bench: &Bench, options: &RackOptions) -> Result<Report> {
     let mut run = prepare_job(bench, &options.job).await?;
     let (schedule, fault) = run_rack_fault(bench, &mut run, options).await?;
-    Ok(finish_job(bench, run, &schedule, &fault).await?.0)
+    let (mut report, results) = finish_job(bench, run, &schedule, &fault).await?;
+    if !fault.is_recovered_under_load(&results, &schedule) {
+        report.add_problem(format!(
+            "the load ended {} s after the fault, before the last worker had recovered, so the \
+             recovery times are too short; raise --seconds",
+            schedule.seconds - schedule.disturbance_second
+        ));
+    }
+    Ok(report)
 }
 
 /// Starts the load, and makes one rack fall silent: for good, or for the length of the outage.
@@ -170,13 +188,22 @@ pub async fn run_rack_fault(
 ) -> Result<(Schedule, Fault)> {
     let (rack_name, worker_names) = choose_rack(bench, options.rack.as_deref()).await?;
     let rack = Rack::find(bench.target.local.as_ref(), &rack_name)?;
+    let processes = bench.target.local.as_ref().map(JobProcesses::find).transpose()?;
+    let take_sample = || processes.as_ref().map(JobProcesses::take_sample).transpose();
     let schedule = run.start_load().await?;
     rack.announce_fault(
         schedule.start_time + Duration::from_secs(schedule.disturbance_second as u64),
     );
+    run.wait_until(schedule.get_instant(0)).await?;
+    let first_sample = take_sample()?;
     run.wait_until(schedule.get_instant(schedule.disturbance_second)).await?;
-    let is_outage = options.outage_seconds.is_some();
-    let fault = Fault { rack: Some(rack_name.clone()), is_outage, ..Fault::begin(worker_names) };
+    let samples = first_sample.zip(take_sample()?);
+    let fault = Fault {
+        steady_usage: samples.map(|(first, last)| ProcessorUsage::between(&first, &last)),
+        rack: Some(rack_name.clone()),
+        is_outage: options.outage_seconds.is_some(),
+        ..Fault::begin(worker_names)
+    };
     rack.pause_processes()?;
     if let Some(outage) = options.outage_seconds {
         run.wait_until(fault.instant + outage).await?;
@@ -240,7 +267,8 @@ pub async fn finish_job(
     let mut report = results.create_report();
     let mut restarted = bench.target.list_processes().await?;
     restarted.retain(|process| process.incarnation.0 > 1);
-    report.add_detail("restarted_process_count", restarted.len());
+    let restarted_count = restarted.len();
+    report.add_detail("restarted_process_count", restarted_count);
     let twice_restarted = restarted.iter().filter(|process| process.incarnation.0 > 2);
     report.add_detail("twice_restarted_process_count", twice_restarted.count());
     restarted.retain(|process| !fault.worker_names.contains(&process.name));
@@ -249,6 +277,14 @@ pub async fn finish_job(
     report.add_detail("kill_unix_seconds", get_unix_seconds(fault.time));
     add_recovery_details(&mut report, fault, &results, schedule);
     add_survivor_details(&mut report, &results, schedule);
+    if let Some(usage) = &fault.steady_usage {
+        // What a restarted worker did before the fault is lost, so it counts as a mean survivor.
+        let survivors = results.merge_measurements(|_, is_restarted| !is_restarted);
+        let process_count = results.get_step_counts().count();
+        let survivor_share = (process_count - restarted_count) as f64 / process_count as f64;
+        let call_rate = survivors.compute_rate(0..schedule.disturbance_second) / survivor_share;
+        usage.add_details(&mut report, call_rate);
+    }
     if let Some(rack) = &fault.rack {
         report.add_detail("rack", rack);
     }
@@ -265,27 +301,29 @@ fn add_recovery_details(
     let get_seconds = |later: SystemTime, earlier| {
         later.duration_since(earlier).unwrap_or_default().as_secs_f64()
     };
-    let mut add_maximum = |key, get_value: &dyn Fn(Duration, &Recovery) -> f64| {
+    let mut add_figure = |name, get_value: &dyn Fn(Duration, &Recovery) -> f64| {
         let values = recoveries.iter().map(|&(elapsed, recovery)| get_value(elapsed, recovery));
-        report.add_detail(key, values.fold(0.0, f64::max));
+        let mut values: Vec<f64> = values.collect();
+        values.sort_by(f64::total_cmp);
+        let median = values.get(values.len() / 2).unwrap_or(&0.0);
+        report.add_detail(&format!("{name}_seconds_median"), median);
+        report.add_detail(&format!("{name}_seconds_max"), values.last().unwrap_or(&0.0));
     };
-    add_maximum("recovery_seconds_max", &|elapsed, _| elapsed.as_secs_f64());
-    add_maximum("recovery_overhead_seconds_max", &|elapsed, recovery| {
+    add_figure("recovery", &|elapsed, _| elapsed.as_secs_f64());
+    add_figure("recovery_overhead", &|elapsed, recovery| {
         elapsed.saturating_sub(recovery.recomputation_time).as_secs_f64()
     });
-    add_maximum("process_start_seconds_max", &|_, recovery| {
-        get_seconds(recovery.start_time, fault.time)
-    });
-    add_maximum("replay_start_seconds_max", &|_, recovery| {
-        get_seconds(recovery.open_time, fault.time)
-    });
-    add_maximum("checkpoint_age_seconds_max", &|_, recovery| {
+    add_figure("process_start", &|_, recovery| get_seconds(recovery.start_time, fault.time));
+    add_figure("replay_start", &|_, recovery| get_seconds(recovery.open_time, fault.time));
+    add_figure("first_new_call", &|_, recovery| get_seconds(recovery.end_time, fault.time));
+    add_figure("replay", &|_, recovery| recovery.replay_time.as_secs_f64());
+    add_figure("recovery_cpu", &|_, recovery| recovery.scheduling.processor_time.as_secs_f64());
+    add_figure("run_queue_delay", &|_, recovery| recovery.scheduling.run_queue_delay.as_secs_f64());
+    add_figure("checkpoint_age", &|_, recovery| {
         recovery.checkpoint.map_or(0.0, |(time, _)| get_seconds(fault.time, time))
     });
 
-    let end = schedule.get_instant(schedule.seconds);
-    let is_under_load = recoveries.iter().all(|&(elapsed, _)| fault.instant + elapsed <= end);
-    report.add_detail("recovered_under_load", is_under_load);
+    report.add_detail("recovered_under_load", fault.is_recovered_under_load(results, schedule));
     let recoveries = recoveries.iter().map(|&(_, recovery)| recovery);
     let checkpoint_lengths = recoveries.clone().filter_map(|r| Some(r.checkpoint?.1));
     report.add_detail("checkpoint_bytes_max", checkpoint_lengths.max());
