@@ -11,6 +11,8 @@ mod format_5_model;
 mod format_6_model;
 #[path = "../../testdata/format-7/model.rs"]
 mod format_7_model;
+#[path = "../../testdata/format-8/model.rs"]
+mod format_8_model;
 #[path = "../../testdata/format-2/model.rs"]
 mod model;
 
@@ -78,6 +80,12 @@ fn run_format_6_model() {
 #[ignore = "this is the worker of another test"]
 fn run_format_7_model() {
     format_7_model::run_model();
+}
+
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_format_8_model() {
+    format_8_model::run_model();
 }
 
 /// Starts a cluster with `settings`, whose agent runs the ignored test `worker`, and replaces the data
@@ -257,10 +265,8 @@ fn read_results(cluster: &TestCluster, space: &str, count: u32) -> Vec<i64> {
     (0..count).map(read_result).collect()
 }
 
-#[test]
-fn every_job_of_format_7_runs_to_the_results_of_its_release() {
-    let cluster = start_model("format-7/servers.tar.gz", "run_format_7_model");
-    // The workers then write below this cluster, as after a move of its directory.
+/// The workers then write below `cluster`, as after a move of its directory.
+fn create_output_directories(cluster: &TestCluster) {
     for job in cluster.get_json("job list").as_array().unwrap() {
         if let Some((_, suffix)) =
             job["output_directory"].as_str().and_then(|path| path.split_once("/cluster/"))
@@ -268,6 +274,12 @@ fn every_job_of_format_7_runs_to_the_results_of_its_release() {
             std::fs::create_dir_all(cluster.0.directory().join(suffix)).unwrap();
         }
     }
+}
+
+#[test]
+fn every_job_of_format_7_runs_to_the_results_of_its_release() {
+    let cluster = start_model("format-7/servers.tar.gz", "run_format_7_model");
+    create_output_directories(&cluster);
     let expected = read_results(&cluster, "reference", format_7_model::RANK_COUNT);
     let side = cluster.get_json("process inspect side-1");
     assert_eq!((&side["job"], &side["checkpoint_bytes"]), (&Value::Null, &4.into()));
@@ -291,4 +303,40 @@ fn every_job_of_format_7_runs_to_the_results_of_its_release() {
         assert_eq!(tuples.as_array().unwrap().len(), 7, "{space}: {tuples}");
     }
     assert_eq!(["parent", "child"].map(|space| read_results(&cluster, space, 1)), [[7], [7]]);
+}
+
+#[test]
+fn every_job_of_format_8_runs_to_the_results_of_its_release() {
+    let cluster = start_model("format-8/servers.tar.gz", "run_format_8_model");
+    create_output_directories(&cluster);
+    let rank_count = format_8_model::RANK_COUNT;
+    assert!(cluster.get_json("process inspect worker-1")["checkpoint_sequence"].is_u64());
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("reference");
+    let retained = options.name("worker-2").read_only(true).open().unwrap();
+    assert_eq!(retained.restored_checkpoint().unwrap()[..8], 1i64.to_le_bytes());
+
+    // A running job has pinned the program that was linked with the earlier release.
+    for space in ["held", "running", "single"] {
+        Background::spawn(&mut cluster.build_command(&format!("job attach {space}")))
+            .expect_exit(1);
+    }
+    for (space, reference, stream_count) in [
+        ("test", "reference", 2),
+        ("held", "reference", 2),
+        ("running", "reference", 2),
+        ("single", "single-reference", 1),
+    ] {
+        cluster.expect_exit(&format!("job resume {space}"), 0);
+        cluster.get_json(&format!("tuple put --space {space} continue"));
+        Background::spawn(&mut cluster.build_command(&format!("job attach {space}")))
+            .expect_exit(0);
+        let key_count = rank_count * stream_count;
+        let [results, expected] =
+            [space, reference].map(|space| read_results(&cluster, space, key_count));
+        assert_eq!(results, expected, "{space}");
+        // Each stream has left "waiting" and "result" once, and the test "continue".
+        let tuples = cluster.get_json(&format!("tuple list --space {space}"));
+        assert_eq!(tuples.as_array().unwrap().len() as u32, 2 * key_count + 1, "{space}: {tuples}");
+    }
+    Background::spawn(&mut cluster.build_command("job attach plain")).expect_exit(0);
 }

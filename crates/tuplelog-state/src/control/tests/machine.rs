@@ -161,3 +161,23 @@ fn later_format_is_refused() {
     let error = ControlMachine::restore_snapshot(&snapshot).err().unwrap().to_string();
     assert!(error.contains("the snapshot has format version"), "{error}");
 }
+
+#[test]
+fn stored_logs_of_format_8_apply_to_their_stored_snapshots() {
+    let fixture = Bytes::from_static(include_bytes!("../../../testdata/format-8/control.bin"));
+    let logs: Vec<Vec<(codec::Payload, codec::Payload)>> = codec::decode(&fixture).unwrap();
+    assert_eq!(logs.len(), 24);
+    for (log_index, segments) in logs.into_iter().enumerate() {
+        let mut machine = ControlMachine::default();
+        for (segment_index, (entries, snapshot)) in segments.into_iter().enumerate() {
+            for entry in codec::decode::<Vec<ControlEntry>>(&entries.0).unwrap() {
+                assert_ne!(machine.apply(entry, &mut Vec::new()), EntryOutcome::Rejected);
+            }
+            let restored = ControlMachine::restore_snapshot(&snapshot.0).unwrap();
+            let [applied_state, stored_state] =
+                [&machine, &restored].map(|machine| codec::encode(machine.get_state()));
+            assert!(applied_state == stored_state, "log {log_index}, segment {segment_index}");
+            machine = restored;
+        }
+    }
+}

@@ -350,6 +350,3 @@ fn random_executions_keep_the_promises_and_can_always_finish() {
         assert!(coverage.contains(expected), "{expected} is missing in {coverage:?}");
     }
 }
-
-#[path = "../../../testdata/format-8/generate.rs"]
-mod fixture;
