@@ -19,6 +19,7 @@ pub mod process;
 mod procfs;
 mod runtime;
 mod shim;
+mod watchdog;
 
 pub use directory::{DataDirectory, WorkerMetadata, list_workers};
 pub use error::AgentError;

@@ -1,6 +1,6 @@
 //! Reads the processes of this machine from `/proc`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::Path;
 use std::{fs, io};
 
@@ -99,20 +99,6 @@ pub fn has_variables(pid: Pid, variables: &[(&str, &str)]) -> bool {
 pub fn is_reading_pipe(pid: u32) -> bool {
     let target = fs::read_link(format!("/proc/{pid}/fd/0"));
     target.is_ok_and(|target| target.to_string_lossy().starts_with("pipe:"))
-}
-
-/// Returns the bytes and the packets that each network interface but loopback has received and sent.
-pub fn read_network_counters() -> io::Result<HashMap<String, [u64; 2]>> {
-    let parse_line = |line: &str| {
-        let (name, text) = line.split_once(':').filter(|(name, _)| name.trim() != "lo")?;
-        // Each direction has eight counters, of which the first counts bytes and the second packets.
-        let sum_counters = |index| {
-            let fields = text.split_whitespace().skip(index).step_by(8);
-            fields.filter_map(|field| field.parse::<u64>().ok()).sum()
-        };
-        Some((name.to_owned(), [0, 1].map(sum_counters)))
-    };
-    Ok(fs::read_to_string("/proc/net/dev")?.lines().filter_map(parse_line).collect())
 }
 
 pub fn read_boot_id() -> io::Result<String> {

@@ -4,7 +4,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -20,8 +20,6 @@ use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tuplelog_protocol::codec;
-
-use crate::shared_memory::SharedBytes;
 
 pub(crate) const MAX_MESSAGE_BYTES: usize = 512;
 
@@ -92,13 +90,13 @@ impl LocalSocket {
         Ok(getsockopt(&self.0, PeerCredentials)?.pid())
     }
 
-    /// Sends `message`, and shares `memory` with the receiver.
+    /// Sends `message`, and shares `descriptor` with the receiver.
     pub async fn send(
         &self,
         message: &impl Serialize,
-        memory: Option<&SharedBytes>,
+        descriptor: Option<BorrowedFd<'_>>,
     ) -> io::Result<()> {
-        let (encoded, descriptor) = (codec::encode(message), memory.map(AsFd::as_fd));
+        let encoded = codec::encode(message);
         let send = |socket: &Socket| {
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
             let mut control = SendAncillaryBuffer::new(&mut space);

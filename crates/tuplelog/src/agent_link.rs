@@ -4,6 +4,7 @@
 //! program passed memory of its own, that thread also copies it into a shared buffer, and frees it.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::task::{Context, Poll};
@@ -153,7 +154,9 @@ impl AgentConnection<'_> {
         };
         match process_bytes(original.len(), share_data).await {
             Ok((shared, header, cpu_time)) => {
-                self.socket.send(&WorkerMessage::Save { header, deadline }, Some(&shared)).await?;
+                self.socket
+                    .send(&WorkerMessage::Save { header, deadline }, Some(shared.as_fd()))
+                    .await?;
                 let copy = CheckpointCopy { header, data: Bytes::from(shared) };
                 let replaced = (original.as_ptr() != copy.data.as_ptr()).then_some(original);
                 (self.pending_save, self.save_cpu_time) = (Some((copy, replaced)), cpu_time);

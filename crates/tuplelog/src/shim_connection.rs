@@ -81,7 +81,6 @@ impl ShimConnection {
     pub fn confirm_open(&mut self) {
         if self.state == StreamState::Opening {
             self.state = StreamState::Open;
-            self.send_request(&ShimRequest::ConfirmOpen);
         }
     }
 

@@ -5,8 +5,6 @@ use std::time::Duration;
 /// The timeouts and delays of an [`Agent`](super::Agent).
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
-    /// The time between heartbeats. Standbys start after about 1 s without one.
-    pub heartbeat_interval: Duration,
     /// The delay after a poll that was refused, or answered with an outdated list.
     pub poll_retry_delay: Duration,
     /// The delay after an exit report that was refused.
@@ -30,7 +28,6 @@ pub struct AgentConfig {
 impl Default for AgentConfig {
     fn default() -> Self {
         Self {
-            heartbeat_interval: Duration::from_millis(200),
             poll_retry_delay: Duration::from_millis(500),
             stale_assignment_timeout: Duration::from_secs(10),
             report_retry_delay: Duration::from_secs(5),

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::health::REPORT_INTERVAL;
 use tuplelog_protocol::job::AssignmentId;
 
-/// The reports that include a signal. The worker repeats it in each report interval. This is a count and
+/// The reports that include a signal. The agent reads a new one in every other report interval. This is a count and
 /// no timeout, because an agent that lacks a processor reads the signals as late as it sends its reports.
-const REPORTS_PER_SIGNAL: u32 = 3;
+const REPORTS_PER_SIGNAL: u32 = 4;
 /// The most that one signal adds to a stall. The worker may have had an answer during a longer gap.
 const MAX_STALL_INCREASE: Duration = REPORT_INTERVAL.saturating_mul(REPORTS_PER_SIGNAL);
 

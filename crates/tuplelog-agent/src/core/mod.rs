@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{ProcessId, ShardId, StoreId};
+use tuplelog_protocol::ids::{ProcessId, StoreId};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, AssignmentList};
 use tuplelog_protocol::message::{Channel, RequestId, ServerMessage};
 use tuplelog_router::{Endpoint, Transmit};
@@ -120,8 +120,6 @@ impl Agent {
             self.context.cancel_request(id);
         }
         if let Some(request) = request {
-            // A recovery needs the new leader before a timeout would find it.
-            self.context.router.query_replicas(ShardId::CONTROL);
             let id = self.context.send_control(request, Purpose::Store(purpose));
             self.store_requests.insert(purpose, id);
         }
@@ -140,6 +138,11 @@ impl Agent {
             supervisor.target = Target::Shutdown { kill_at };
         }
         self.advance_state(now);
+    }
+
+    /// Returns the time of the last tick, once. The runtime does its own periodic work then.
+    pub fn poll_tick(&mut self) -> Option<Instant> {
+        self.registration.unpolled_tick.take()
     }
 
     /// Returns the next action.

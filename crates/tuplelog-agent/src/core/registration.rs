@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::health::{LinkReport, REPORT_INTERVAL, Reporter};
+use tuplelog_protocol::health::{HEARTBEAT_INTERVAL, LinkReport, REPORT_INTERVAL, Reporter};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
 use tuplelog_protocol::message::RequestId;
 
@@ -40,6 +40,7 @@ pub(super) struct Registration {
     poll: PollState,
     report_at: Instant,
     heartbeat_at: Instant,
+    pub unpolled_tick: Option<Instant>,
     pub isolated_workers: IsolatedWorkers,
 }
 
@@ -54,6 +55,7 @@ impl Registration {
             poll,
             report_at: now,
             heartbeat_at: now,
+            unpolled_tick: None,
             isolated_workers: IsolatedWorkers::default(),
         }
     }
@@ -78,7 +80,8 @@ impl Registration {
             self.poll = PollState::Sent(context.send_control(request, Purpose::Poll));
         }
         if self.heartbeat_at <= context.now {
-            self.heartbeat_at = context.now + context.config.heartbeat_interval;
+            self.heartbeat_at = context.now + HEARTBEAT_INTERVAL;
+            self.unpolled_tick = Some(context.now);
             context.router.broadcast_heartbeat(LeaseHolder::Agent(self.descriptor.id));
         }
         // A report renews the lease through any server, whether or not the control shard answers polls.

@@ -2,62 +2,92 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
-use tuplelog_protocol::health::{Load, REPORT_INTERVAL};
+use ::procfs::process::Process;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tracing::warn;
+use tuplelog_protocol::health::{HEARTBEAT_INTERVAL, Load, MIN_SLOW_DELAY};
 use tuplelog_protocol::job::AssignmentId;
-use tuplelog_transport::StarvationMeter;
+use tuplelog_transport::DirectoryLock;
 
-use crate::procfs::read_network_counters;
+use crate::directory::DataDirectory;
 
 /// A call on a connection has a request, a reply and their acknowledgements.
 const PACKETS_PER_CALL: u64 = 4;
 
-pub(super) struct MachineSample {
-    /// The workers that have written their isolation file since the last sample.
-    pub isolated_workers: Vec<AssignmentId>,
-    pub is_saturated: bool,
+/// Measures whether the processors or the link of the machine are saturated.
+pub(super) struct SaturationMeter {
+    process: Option<Process>,
+    sampled_at: Instant,
+    /// The time that the main thread, which measures the links, had spent in a run queue by then.
+    run_delay: Duration,
+    /// The bytes and the packets of each network interface by then.
+    counters: HashMap<String, [u64; 2]>,
 }
 
-/// Sends a sample in each report interval, and removes the files in `isolation_path`.
-pub(super) async fn watch_machine(isolation_path: PathBuf, sender: mpsc::Sender<MachineSample>) {
-    let mut meter = StarvationMeter::default();
-    send_samples(isolation_path, sender, move || meter.check_starvation()).await;
-}
+impl SaturationMeter {
+    pub fn new() -> Self {
+        let (run_delay, counters) = Default::default();
+        Self { process: Process::myself().ok(), sampled_at: Instant::now(), run_delay, counters }
+    }
 
-async fn send_samples(
-    isolation_path: PathBuf,
-    sender: mpsc::Sender<MachineSample>,
-    mut check_starvation: impl FnMut() -> bool,
-) {
-    let (mut last_counters, mut last_time) = (HashMap::<_, [u64; 2]>::new(), Instant::now());
-    loop {
-        tokio::time::sleep(REPORT_INTERVAL).await;
-        let path = isolation_path.clone();
-        let task = spawn_blocking(move || (take_isolation_files(&path), read_network_counters()));
-        let Ok((isolated_workers, counters)) = task.await else { return };
-        let (counters, time) = (counters.unwrap_or_default(), Instant::now());
+    /// Returns whether the machine was saturated since the last sample, in every other tick.
+    pub fn take_due_sample(&mut self, now: Instant) -> Option<bool> {
+        let elapsed =
+            Some(now - self.sampled_at).filter(|time| *time > HEARTBEAT_INTERVAL * 3 / 2)?;
+        let process = self.process.as_ref()?;
+        let run_delay = Duration::from_nanos(process.schedstat().map_or(0, |row| row.run_delay));
+        let mut devices = process.dev_status().unwrap_or_default();
+        devices.remove("lo");
+        let counters = HashMap::from_iter(devices.into_iter().map(|(name, row)| {
+            (name, [row.recv_bytes + row.sent_bytes, row.recv_packets + row.sent_packets])
+        }));
         let [bytes_per_second, packets_per_second] = [0, 1].map(|index| {
             // A bond, a VLAN or a tunnel counts the same traffic again.
             let increases = counters.iter().filter_map(|(name, counts)| {
-                counts[index].checked_sub(last_counters.get(name)?[index])
+                counts[index].checked_sub(self.counters.get(name)?[index])
             });
-            let increase = increases.max().unwrap_or(0);
-            (increase as f64 / (time - last_time).as_secs_f64()) as u64
+            (increases.max().unwrap_or(0) as f64 / elapsed.as_secs_f64()) as u64
         });
-        (last_counters, last_time) = (counters, time);
         let operations_per_second = packets_per_second / PACKETS_PER_CALL;
-        let (load, is_starved) =
-            (Load { operations_per_second, bytes_per_second }, check_starvation());
+        let load = Load { operations_per_second, bytes_per_second };
+        let is_starved = run_delay.saturating_sub(self.run_delay) >= MIN_SLOW_DELAY;
         tracing::debug!(?load, is_starved);
-        let _ = sender.try_send(MachineSample {
-            isolated_workers,
-            is_saturated: is_starved || load.reaches_limit(Load::MIN_BUSY),
-        });
+        (self.sampled_at, self.run_delay, self.counters) = (now, run_delay, counters);
+        Some(is_starved || load.reaches_limit(Load::MIN_BUSY))
     }
+}
+
+/// Starts the thread that answers the probes of the lock, restores what has been deleted, and reports each
+/// worker that has written its isolation file. The tick does none of that, because a file system can hang.
+/// The thread ends with the receiver.
+pub(super) fn watch_directory(
+    directory: &Arc<DataDirectory>,
+) -> std::io::Result<UnboundedReceiver<AssignmentId>> {
+    let (directory, (sender, receiver)) = (Arc::downgrade(directory), unbounded_channel());
+    let mut was_intact = true;
+    let watch = move || loop {
+        std::thread::sleep(DirectoryLock::POLL_INTERVAL);
+        let Some(directory) = directory.upgrade().filter(|_| !sender.is_closed()) else { return };
+        for worker in take_isolation_files(directory.isolation.descriptor_path()) {
+            let _ = sender.send(worker);
+        }
+        directory.answer_lock_probe();
+        // Without the parent, a whole local cluster may have been deleted. The next start restores it.
+        let has_parent = directory.path().parent().is_some_and(Path::exists);
+        let result = if has_parent { directory.restore_files() } else { Ok(()) };
+        if let Err(error) = &result
+            && was_intact
+        {
+            warn!(path = ?directory.path(), %error, "cannot use the data directory; no worker can start");
+        }
+        was_intact = result.is_ok();
+    };
+    std::thread::Builder::new().name("directory".into()).spawn(watch)?;
+    Ok(receiver)
 }
 
 fn take_isolation_files(directory: &Path) -> Vec<AssignmentId> {
@@ -73,13 +103,13 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn sample_of_a_starved_agent_has_its_isolated_workers() {
-        let directory = tempfile::tempdir().unwrap();
+    async fn isolation_file_is_reported_and_removed() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Arc::new(DataDirectory::lock(&root.path().join("agent")).unwrap());
         let worker = AssignmentId { process: 1.into(), epoch: 2.into() };
-        fs::write(directory.path().join(worker.to_string()), "").unwrap();
-        let (sender, mut samples) = mpsc::channel(1);
-        tokio::spawn(send_samples(directory.path().to_owned(), sender, || true));
-        let sample = samples.recv().await.unwrap();
-        assert_eq!((sample.is_saturated, sample.isolated_workers), (true, vec![worker]));
+        let path = directory.isolation.path().join(worker.to_string());
+        fs::write(&path, "").unwrap();
+        assert_eq!(watch_directory(&directory).unwrap().recv().await, Some(worker));
+        assert!(!path.exists());
     }
 }

@@ -16,28 +16,26 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 use tracing::{info, warn};
-use tuplelog_protocol::health::REPORT_INTERVAL;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{AssignmentId, ExitCause};
 use tuplelog_protocol::message::Role;
 use tuplelog_transport::{ClusterFile, Dialer, Driver, RequestError};
 
 use self::launch::Launcher;
-use self::machine::watch_machine;
+use self::machine::{SaturationMeter, watch_directory};
 pub use self::options::AgentOptions;
 use self::store::StoreRuntime;
 use crate::core::{Action, Agent, AgentConfig, StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
 use crate::shim::{ShimHandle, spawn_shim};
+use crate::watchdog::Watchdog;
 
 /// A test cluster has hundreds of agents on one machine, and each thread counts against `pid_max`.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 const FIRST_DISCOVERY_WARNING_DELAY: Duration = Duration::from_secs(5);
 const FIRST_REDISCOVERY_DELAY: Duration = Duration::from_millis(500);
 const REDISCOVERY_COUNT: u32 = 7;
-/// The thread of `watch_machine` stays, because starting it costs more than its work.
-const BLOCKING_THREAD_KEEP_ALIVE: Duration = REPORT_INTERVAL.saturating_mul(2);
 
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
 /// instead, its workers continue, and the next agent with the same data directory adopts them.
@@ -54,7 +52,14 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     let agent_cluster_id = cluster_file.cluster_id().to_owned();
     let dialer = Dialer::new(cluster_file, options.source_ip);
     let store_options = options.build_store_options(&descriptor);
-    let mut store = StoreRuntime::start(dialer.clone(), descriptor.id, &directory, store_options)?;
+    let watchdog = Arc::new(Watchdog::start().map_err(AgentError::Runtime)?);
+    let mut store = StoreRuntime::start(
+        dialer.clone(),
+        descriptor.id,
+        &directory,
+        watchdog.clone(),
+        store_options,
+    )?;
     let launcher = Launcher {
         agent: descriptor.id,
         directory,
@@ -67,13 +72,11 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     let executor = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
         .build();
     executor.map_err(AgentError::Runtime)?.block_on(async {
         info!(?descriptor, "the agent has started");
         tokio::spawn(warn_until_discovery(dialer.clone()));
         tokio::spawn(repeat_first_discovery(dialer.clone()));
-        tokio::spawn(maintain_directory(Arc::clone(&launcher.directory)));
         let workers = (records.iter().map(|record| &record.metadata))
             .chain(unlinked_shims.iter().map(|(metadata, _)| metadata))
             .map(|worker| (worker.get_assignment_id(), worker.placement_token));
@@ -83,6 +86,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
             driver: Driver::new(dialer, agent),
             launcher,
             store: &mut store,
+            watchdog,
             signal_senders: HashMap::new(),
             workers: JoinSet::new(),
         };
@@ -97,27 +101,6 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         }
         runtime.run_event_loop().await
     })
-}
-
-/// Answers the probes of the lock, and restores what has been deleted.
-async fn maintain_directory(directory: Arc<DataDirectory>) {
-    let mut was_intact = true;
-    loop {
-        tokio::time::sleep(tuplelog_transport::DirectoryLock::POLL_INTERVAL).await;
-        let own = Arc::clone(&directory);
-        let task = spawn_blocking(move || {
-            own.answer_lock_probe();
-            // Without the parent, a whole local cluster may have been deleted. The next start restores it.
-            if own.path().parent().is_some_and(Path::exists) { own.restore_files() } else { Ok(()) }
-        });
-        let Ok(result) = task.await else { return };
-        if let Err(error) = &result
-            && was_intact
-        {
-            warn!(path = ?directory.path(), %error, "cannot use the data directory; no worker can start");
-        }
-        was_intact = result.is_ok();
-    }
 }
 
 /// An agent may start long before the servers, so a wrong cluster file is no error.
@@ -158,6 +141,7 @@ struct Runtime<'a> {
     launcher: Launcher,
     /// Its threads must be stopped outside of async code.
     store: &'a mut StoreRuntime,
+    watchdog: Arc<Watchdog>,
     /// One entry per task in `workers`.
     signal_senders: HashMap<ProcessId, mpsc::UnboundedSender<StopSignal>>,
     workers: JoinSet<(AssignmentId, WorkerExit)>,
@@ -167,11 +151,9 @@ impl Runtime<'_> {
     async fn run_event_loop(mut self) -> Result<(), AgentError> {
         let mut terminate = signal(SignalKind::terminate()).map_err(AgentError::Runtime)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(AgentError::Runtime)?;
-        let (sample_sender, mut samples) = mpsc::channel(1);
-        tokio::spawn(watch_machine(
-            self.launcher.directory.isolation.descriptor_path().to_owned(),
-            sample_sender,
-        ));
+        let mut isolated_workers =
+            watch_directory(&self.launcher.directory).map_err(AgentError::Runtime)?;
+        let mut meter = SaturationMeter::new();
         loop {
             tokio::select! {
                 biased;
@@ -182,17 +164,13 @@ impl Runtime<'_> {
                     self.signal_senders.remove(&worker.process);
                     self.driver.endpoint_mut().handle_worker_exit(Instant::now(), worker, exit);
                 }
-                Some(sample) = samples.recv() => {
-                    let agent = self.driver.endpoint_mut();
-                    agent.set_saturation(Instant::now(), sample.is_saturated);
-                    for worker in sample.isolated_workers {
-                        agent.handle_isolated_worker(Instant::now(), worker);
-                    }
+                Some(worker) = isolated_workers.recv() => {
+                    self.driver.endpoint_mut().handle_isolated_worker(Instant::now(), worker);
                 }
                 Some((purpose, request)) = self.store.requests.recv() => {
                     self.driver.endpoint_mut().set_store_request(Instant::now(), purpose, request);
                 }
-                action = poll_fn(|context| poll_action(&mut self.driver, context)) => {
+                action = poll_fn(|context| poll_action(&mut self.driver, &self.watchdog, &mut meter, context)) => {
                     let action = action.map_err(AgentError::Registration)?;
                     if let Some(result) = self.execute_action(action) {
                         return result;
@@ -212,10 +190,11 @@ impl Runtime<'_> {
         match action {
             Action::Spawn(assignment, context) => {
                 let metadata = self.launcher.describe_worker(assignment, (*context).clone());
-                let directory = self.launcher.directory.clone();
+                let (directory, watchdog) =
+                    (self.launcher.directory.clone(), self.watchdog.clone());
                 // `exec` can be slow on a shared file system, and must not delay the lease renewals.
                 self.watch_worker(metadata.clone(), async {
-                    let task = spawn_blocking(move || spawn_shim(&directory, &metadata));
+                    let task = spawn_blocking(move || spawn_shim(&directory, &metadata, &watchdog));
                     task.await.expect("`spawn_shim` does not panic")
                 });
             }
@@ -272,6 +251,8 @@ impl Runtime<'_> {
 /// Exchanges the messages of the agent, until it has an action.
 fn poll_action(
     driver: &mut Driver<Agent>,
+    watchdog: &Watchdog,
+    meter: &mut SaturationMeter,
     context: &mut Context<'_>,
 ) -> Poll<Result<Action, RequestError>> {
     if let Err(error) = driver.poll(context) {
@@ -280,5 +261,12 @@ fn poll_action(
         }
         warn!(%error, "a server refused the connection");
     }
-    driver.endpoint_mut().poll_action().map_or(Poll::Pending, |action| Poll::Ready(Ok(action)))
+    let agent = driver.endpoint_mut();
+    if let Some(tick_time) = agent.poll_tick() {
+        watchdog.restart();
+        if let Some(is_saturated) = meter.take_due_sample(tick_time) {
+            agent.set_saturation(tick_time, is_saturated);
+        }
+    }
+    agent.poll_action().map_or(Poll::Pending, |action| Poll::Ready(Ok(action)))
 }

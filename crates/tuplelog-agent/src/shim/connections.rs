@@ -6,7 +6,6 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::event::{Timespec, epoll};
 use rustix::process::RawPid;
@@ -22,9 +21,6 @@ use crate::process::ProcessHandle;
 
 const LISTENER_ID: ConnectionId = 0;
 const MAX_EVENT_COUNT: usize = 64;
-
-/// Whether a stream of the worker has completed an open, and so has renewed its lease.
-pub(super) static HAS_OPENED_STREAM: AtomicBool = AtomicBool::new(false);
 
 pub(super) struct StreamServer {
     listener: ShimListener,
@@ -147,7 +143,6 @@ impl StreamServer {
             ShimRequest::RefusedOpen { stream_index, reason, .. } => {
                 self.programs.record_refused_open(stream_index, &reason);
             }
-            ShimRequest::ConfirmOpen => HAS_OPENED_STREAM.store(true, Ordering::Relaxed),
             ShimRequest::Finish => {
                 if let Some(stream_index) = self.streams.finish_stream(connection) {
                     self.programs.record_finish(pid, stream_index);

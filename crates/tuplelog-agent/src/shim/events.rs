@@ -30,6 +30,8 @@ pub(super) enum Event {
     Exited(ExitCause),
     /// The agent that started the shim has died.
     Orphaned,
+    /// The descriptor of the agent monitor is readable.
+    Monitor,
     /// No descendant is left, and the output is written.
     Drained,
 }
@@ -90,7 +92,7 @@ impl EventSource {
     pub fn wait_for_event(
         &mut self,
         timeout: Duration,
-        server: Option<BorrowedFd<'_>>,
+        server_and_monitor: Option<[BorrowedFd<'_>; 2]>,
     ) -> Option<Event> {
         let (start_time, fifo) = (Instant::now(), io::stdin());
         loop {
@@ -109,10 +111,12 @@ impl EventSource {
                 RelayState::Due | RelayState::Running => self.relay_socket.as_fd(),
             };
             let sigchld = self.sigchld.as_fd();
-            let [has_signal, has_relay_event, has_request, _] = wait_until_readable(
-                [fifo.as_fd(), relay_descriptor, server.unwrap_or(sigchld), sigchld],
-                remaining,
-            );
+            let [server, monitor] = server_and_monitor.unwrap_or([sigchld; 2]);
+            let [has_signal, has_relay_event, has_request, has_monitor_event, _] =
+                wait_until_readable(
+                    [fifo.as_fd(), relay_descriptor, server, monitor, sigchld],
+                    remaining,
+                );
             let mut byte = [0];
             if has_signal && rustix::io::read(&fifo, &mut byte) == Ok(1) {
                 let is_kill = byte == [StopSignal::Kill as u8];
@@ -130,7 +134,10 @@ impl EventSource {
                     return Some(Event::Drained);
                 }
             }
-            if has_request && server.is_some() {
+            if has_monitor_event && server_and_monitor.is_some() {
+                return Some(Event::Monitor);
+            }
+            if has_request && server_and_monitor.is_some() {
                 return Some(Event::Request);
             }
         }

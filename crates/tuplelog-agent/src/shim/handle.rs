@@ -24,6 +24,7 @@ use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
 use crate::process::{ProcessHandle, ProcessRecord, create_record};
+use crate::watchdog::Watchdog;
 
 /// The delay after a FIFO could not be opened, as for lack of descriptors.
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -41,6 +42,7 @@ pub struct ShimHandle {
 pub fn spawn_shim(
     directory: &DataDirectory,
     metadata: &WorkerMetadata,
+    watchdog: &Watchdog,
 ) -> Result<ShimHandle, String> {
     let create_files = || {
         directory.restore_files()?;
@@ -53,7 +55,7 @@ pub fn spawn_shim(
     };
     let (record, fifo, handle) = create_files()
         .map_err(|error| format!("cannot record the worker in {:?}: {error}", directory.path()))?;
-    let pid = spawn_process(&fifo, &record)
+    let pid = spawn_process(&fifo, &record, watchdog)
         .map_err(|error| format!("cannot start a process: {error}"))?;
     Ok(ShimHandle { child: Some(pid), ..handle })
 }

@@ -10,9 +10,8 @@
 //!
 //! Each thread counts against `pid_max`, so it has a second one only while a shared file system could
 //! hang the first: during the start of the worker, and while it copies output. While its agent is dead,
-//! stopped or hung, another one [renews the lease](renewals).
+//! stopped or hung, another one [sends heartbeats](renewals).
 
-mod agent_monitor;
 mod connections;
 mod descendants;
 mod events;
@@ -33,16 +32,16 @@ use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use nix::sys::signal::SigSet;
-use rustix::process::{RawPid, getpid, getppid};
+use rustix::process::{Pid, RawPid, getpid, getppid};
 use tuplelog_protocol::job::{ExitCause, environment};
 
-use self::agent_monitor::AgentMonitor;
 use self::connections::StreamServer;
 use self::descendants::list_descendants;
 use self::events::{Event, EventSource, wait_until_readable};
 pub use self::handle::kill_workers;
 pub(crate) use self::handle::{ShimHandle, spawn_shim};
 use self::relay::OutputTail;
+use self::renewals::{AgentMonitor, AgentState};
 use self::streams::IncarnationEnd;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
@@ -79,6 +78,7 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(10);
 /// Runs one worker to its end. The process must exit when this returns.
 pub fn run_shim() -> io::Result<()> {
     let agent_pid = getppid();
+    let agent = AgentState { watchdog: spawn::take_watchdog()?, pid: Pid::as_raw(agent_pid) };
     // Slurm and systemd signal every process of a job. The worker gets its own copy.
     SigSet::all().thread_set_mask()?;
     // It also arrives when only the thread of the agent that started the shim has ended.
@@ -95,7 +95,8 @@ pub fn run_shim() -> io::Result<()> {
     let cause = match run_with_watchdog(&record, start_worker) {
         Ok(Ok((worker, mut events, mut server))) => {
             events.agent_pid = agent_pid;
-            let cause = wait_for_worker(worker, &mut events, &mut server, &metadata);
+            let mut monitor = AgentMonitor::new(agent);
+            let cause = wait_for_worker(worker, &mut events, &mut server, &mut monitor, &metadata);
             // What the worker has left behind can open no stream, and waits for no reply.
             drop(server);
             kill_descendants(&mut events);
@@ -165,34 +166,17 @@ fn wait_for_worker(
     mut worker: ProcessHandle,
     events: &mut EventSource,
     server: &mut StreamServer,
+    monitor: &mut AgentMonitor,
     metadata: &WorkerMetadata,
 ) -> ExitCause {
-    let (mut is_stopped, mut needs_renewals, mut is_renewing) = (false, false, false);
-    let (mut monitor, check_interval) =
-        (AgentMonitor::default(), renewals::get_check_interval(metadata));
-    let mut kill_at: Option<Instant> = None;
-    // Later checks compare with this sample.
-    if let Some(pid) = events.agent_pid {
-        monitor.detect_hang(pid.as_raw_pid());
-    }
+    let (mut is_stopped, mut kill_at) = (false, None::<Instant>);
     let cause = loop {
-        if needs_renewals && !is_renewing {
-            is_renewing =
-                renewals::start_renewals(metadata, worker.pid() as RawPid, monitor).is_ok();
-        }
-        let timeout = match kill_at {
-            Some(time) => time.saturating_duration_since(Instant::now()),
-            None if is_renewing => Duration::MAX,
-            None => check_interval,
-        };
-        match events.wait_for_event(timeout, Some(server.as_fd())) {
-            None if kill_at.is_some() => {
+        let timeout =
+            kill_at.map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
+        match events.wait_for_event(timeout, Some([server.as_fd(), monitor.as_fd()])) {
+            None => {
                 worker.send_signal(Signal::KILL);
                 break None;
-            }
-            None => {
-                needs_renewals |=
-                    events.agent_pid.is_some_and(|pid| monitor.detect_hang(pid.as_raw_pid()));
             }
             Some(Event::Request) => {
                 server.serve_requests();
@@ -218,7 +202,8 @@ fn wait_for_worker(
                 }
             }
             Some(Event::Exited(cause)) => break Some(cause),
-            Some(Event::Orphaned) => needs_renewals = true,
+            Some(Event::Orphaned) => monitor.handle_agent_exit(),
+            Some(Event::Monitor) => monitor.handle_event(metadata, worker.pid() as RawPid),
             // An ancestor that was stuck on a file system has reaped the suspended program.
             Some(Event::Drained) => break Some(ExitCause::Unknown),
         }

@@ -1,98 +1,157 @@
-//! Renews the lease of a worker while its machine has no agent, or one that is stopped or hangs.
+//! Sends heartbeats for a worker while its agent is dead, stopped or hung.
 //!
-//! A worker renews its own lease only while it has an open handle. Before its first `open` and after a
-//! `close`, a dead agent would look like a dead machine. The same goes for the heartbeats that
-//! keep a standby from starting.
+//! Without them, a dead agent would look like a dead machine. A worker sends none, and renews its lease
+//! only while it has an open handle.
 
-use std::io;
+use std::io::{self, PipeReader};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use rustix::process::RawPid;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tuplelog_protocol::cluster::LeaseHolder;
+use tuplelog_protocol::health::HEARTBEAT_INTERVAL;
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::message::ServerRequest;
+use tuplelog_protocol::peer::WorkerMessage;
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, LocalSocket};
 
-use super::agent_monitor::AgentMonitor;
 use super::list_descendants;
 use crate::directory::WorkerMetadata;
-use crate::procfs::is_process_stopped;
+use crate::procfs::{ProcessStat, is_process_stopped};
+use crate::watchdog::Watchdog;
 
-/// A third of the shortest lease.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-/// How often an idle shim checks whether its agent is stopped or hangs, which nothing signals.
-const AGENT_CHECK_INTERVAL: Duration = Duration::from_secs(3);
-/// The interval of those checks and of the heartbeats in a job with standbys, which start after 1 s.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// The ticks between two scans for stopped descendants.
+const SCAN_TICK_COUNT: u32 = 5;
+/// The thread and its connections stay for this many ticks after the agent has returned, so that an agent
+/// that is late again and again causes few handshakes.
+const IDLE_TICK_COUNT: u32 = 50;
 
-pub(super) fn get_check_interval(metadata: &WorkerMetadata) -> Duration {
-    if metadata.uses_standbys { HEARTBEAT_INTERVAL } else { AGENT_CHECK_INTERVAL }
+/// What a shim knows of its agent.
+pub(super) struct AgentState {
+    pub watchdog: Watchdog,
+    pub pid: RawPid,
 }
 
-/// Starts a thread that runs until the shim exits. The cluster file may be on a file system that hangs.
-pub(super) fn start_renewals(
-    metadata: &WorkerMetadata,
+pub(super) struct AgentMonitor {
+    /// `None` while `substitute` has it.
+    agent: Option<AgentState>,
+    /// The thread that sends the heartbeats, and a pipe that it closes at its end.
+    substitute: Option<(JoinHandle<AgentState>, PipeReader)>,
+}
+
+impl AgentMonitor {
+    pub fn new(agent: AgentState) -> Self {
+        Self { agent: Some(agent), substitute: None }
+    }
+
+    /// Spares the wait for the watchdog.
+    pub fn handle_agent_exit(&self) {
+        self.agent.iter().for_each(|agent| agent.watchdog.expire());
+    }
+
+    /// Starts the thread, or joins it. It blocks for a tick if no thread can start.
+    pub fn handle_event(&mut self, metadata: &WorkerMetadata, worker_pid: RawPid) {
+        if let Some((thread, _)) = self.substitute.take() {
+            self.agent = Some(thread.join().expect("the substitute does not panic"));
+            return;
+        }
+        let agent = self.agent.as_ref().expect("no thread has the state");
+        match start_substitute(agent, metadata.clone(), worker_pid) {
+            Ok(substitute) => (self.agent, self.substitute) = (None, Some(substitute)),
+            Err(_) => thread::sleep(HEARTBEAT_INTERVAL),
+        }
+    }
+}
+
+impl AsFd for AgentMonitor {
+    /// It is readable while [`Self::handle_event`] has work.
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match (&self.agent, &self.substitute) {
+            (Some(agent), _) => agent.watchdog.as_fd(),
+            (None, Some((_, pipe))) => pipe.as_fd(),
+            (None, None) => unreachable!("the monitor or its thread has the state"),
+        }
+    }
+}
+
+/// It needs a thread, because the cluster file may be on a file system that hangs.
+fn start_substitute(
+    agent: &AgentState,
+    metadata: WorkerMetadata,
     worker_pid: RawPid,
-    monitor: AgentMonitor,
-) -> io::Result<()> {
+) -> io::Result<(JoinHandle<AgentState>, PipeReader)> {
+    let agent = AgentState { watchdog: Watchdog(agent.watchdog.0.try_clone()?), pid: agent.pid };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let metadata = metadata.clone();
-    thread::Builder::new()
-        .spawn(move || runtime.block_on(renew_without_agent(&metadata, worker_pid, monitor)))
-        .map(drop)
+    let (reader, writer) = io::pipe()?;
+    let thread = thread::Builder::new().spawn(move || {
+        let agent = runtime.block_on(substitute_agent(agent, &metadata, worker_pid));
+        runtime.shutdown_background();
+        drop(writer);
+        agent
+    })?;
+    Ok((thread, reader))
 }
 
-async fn renew_without_agent(
+/// Returns the agent that has since been running for [`IDLE_TICK_COUNT`] ticks.
+async fn substitute_agent(
+    mut agent: AgentState,
     metadata: &WorkerMetadata,
     worker_pid: RawPid,
-    mut monitor: AgentMonitor,
-) {
-    let socket_path = metadata.get_variable(environment::AGENT_SOCKET).unwrap_or_default();
+) -> AgentState {
     let holder = LeaseHolder::Shim(metadata.process, metadata.epoch);
-    let check_interval = get_check_interval(metadata);
-    let mut ticks = interval(check_interval.min(RENEWAL_INTERVAL));
+    let mut ticks = interval(HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut client, mut agent) = (None, None);
-    let (mut renew_at, mut has_stopped_descendant) = (Instant::now(), false);
-    loop {
+    let (mut client, mut request) = (None, None);
+    let (mut idle_tick_count, mut scan_at, mut has_stopped_descendant) = (0, Instant::now(), false);
+    while idle_tick_count < IDLE_TICK_COUNT {
         let tick_time = ticks.tick().await;
-        agent = agent.or_else(|| LocalSocket::connect(Path::new(socket_path)).ok());
-        if let Some(socket) = &agent
-            && !socket.read_peer_process_id().is_ok_and(|pid| monitor.detect_hang(pid))
-        {
-            // An agent has adopted the worker. It sends nothing, and closes the socket when it dies.
-            client = None;
-            if timeout(check_interval, socket.receive::<()>()).await.is_ok() {
-                agent = None;
+        if !agent.watchdog.is_expired() {
+            idle_tick_count += 1;
+            continue;
+        }
+        idle_tick_count = 0;
+        // A stopped worker is silent.
+        if !is_process_stopped(worker_pid) && !has_stopped_descendant {
+            client = client.or_else(|| create_client(metadata));
+            let renewal =
+                (tick_time >= scan_at).then_some(ServerRequest::RenewLease(holder, None, None));
+            for request in renewal.into_iter().chain([ServerRequest::Heartbeat(holder)]) {
+                let Some(client) = client.clone() else { continue };
+                tokio::spawn(async move {
+                    let _ =
+                        timeout(Duration::from_secs(1), client.request_any_server(request)).await;
+                });
             }
-            continue;
         }
-        // A stopped worker is silent. This check usually spares the scan of all processes.
-        if is_process_stopped(worker_pid) {
-            continue;
+        if tick_time >= scan_at {
+            scan_at = tick_time + HEARTBEAT_INTERVAL * SCAN_TICK_COUNT;
+            // A scan reads every process, which would add to the load of a machine that starves its agent.
+            has_stopped_descendant = !matches!(ProcessStat::read(agent.pid), Ok(Some(process)) if process.is_runnable)
+                && list_descendants().any(|process| is_process_stopped(process.pid() as RawPid));
         }
-        let is_renewal_due = !metadata.uses_standbys || tick_time >= renew_at;
-        if is_renewal_due {
-            renew_at = tick_time + RENEWAL_INTERVAL;
-            has_stopped_descendant =
-                list_descendants().any(|process| is_process_stopped(process.pid() as RawPid));
+        let pending = request.get_or_insert_with(|| tokio::spawn(request_watchdog(metadata)));
+        if pending.is_finished() {
+            agent = pending.await.ok().flatten().unwrap_or(agent);
+            request = None;
         }
-        if has_stopped_descendant {
-            continue;
-        }
-        client = client.or_else(|| create_client(metadata));
-        let Some(client) = &client else { continue };
-        let renewal = is_renewal_due.then_some(ServerRequest::RenewLease(holder, None, None));
-        let heartbeat = metadata.uses_standbys.then_some(ServerRequest::Heartbeat(holder));
-        for request in heartbeat.into_iter().chain(renewal) {
-            let client = client.clone();
-            tokio::spawn(async move {
-                let _ = timeout(RENEWAL_INTERVAL, client.request_any_server(request)).await;
-            });
-        }
+    }
+    agent
+}
+
+/// Asks the agent that now has the data directory, which may be a successor.
+fn request_watchdog(metadata: &WorkerMetadata) -> impl Future<Output = Option<AgentState>> + use<> {
+    let path = metadata.get_variable(environment::AGENT_SOCKET).unwrap_or_default().to_owned();
+    async move {
+        let socket = LocalSocket::connect(Path::new(&path)).ok()?;
+        socket.send(&WorkerMessage::GetWatchdog, None).await.ok()?;
+        let ((), descriptor) = socket.receive().await.ok()?;
+        Some(AgentState {
+            watchdog: Watchdog(descriptor?),
+            pid: socket.read_peer_process_id().ok()?,
+        })
     }
 }
 

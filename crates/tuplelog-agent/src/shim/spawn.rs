@@ -6,7 +6,7 @@
 
 use std::ffi::{CString, OsString};
 use std::fs::File;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 use std::{env, io};
 
@@ -15,15 +15,27 @@ use rustix::process::Pid;
 use tuplelog_protocol::job::environment;
 
 use super::{EAGER_COMMIT_VARIABLE, SHIM_SUBCOMMAND};
+use crate::watchdog::Watchdog;
 
-/// Starts a shim with `fifo` as its standard input and `record` as its standard output. The caller
-/// must reap it.
-pub(super) fn spawn_process(fifo: &File, record: &File) -> io::Result<Pid> {
+const WATCHDOG_DESCRIPTOR: RawFd = 3;
+
+/// Takes the watchdog that this shim has inherited, and keeps the worker from inheriting it. Call it once.
+pub(super) fn take_watchdog() -> io::Result<Watchdog> {
+    // SAFETY: `spawn_process` has opened the descriptor, and nothing else in a shim uses it.
+    let descriptor = unsafe { OwnedFd::from_raw_fd(WATCHDOG_DESCRIPTOR) };
+    rustix::io::fcntl_setfd(&descriptor, rustix::io::FdFlags::CLOEXEC)?;
+    Ok(Watchdog(descriptor))
+}
+
+/// Starts a shim with `fifo` as its standard input, `record` as its standard output, and `watchdog`
+/// as [`WATCHDOG_DESCRIPTOR`]. The caller must reap it.
+pub(super) fn spawn_process(fifo: &File, record: &File, watchdog: &Watchdog) -> io::Result<Pid> {
     let null = File::options().write(true).open("/dev/null")?;
     let mut actions = PosixSpawnFileActions::init()?;
     for (descriptor, file) in (0..).zip([fifo, record, &null]) {
         actions.add_dup2(file.as_raw_fd(), descriptor)?;
     }
+    actions.add_dup2(watchdog.0.as_raw_fd(), WATCHDOG_DESCRIPTOR)?;
     let mut attributes = PosixSpawnAttr::init()?;
     attributes.set_flags(PosixSpawnFlags::from_bits_retain(libc::POSIX_SPAWN_SETSID.into()))?;
     let arguments = [c"tuplelog".into(), CString::new(SHIM_SUBCOMMAND)?];

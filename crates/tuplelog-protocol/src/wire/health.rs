@@ -11,6 +11,8 @@ use crate::job::AssignmentId;
 
 /// A link with a shorter delay is never slow.
 pub const MIN_SLOW_DELAY: Duration = Duration::from_millis(20);
+/// The time between two ticks of an agent, in each of which it sends a heartbeat.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The time between two [`LinkReport`]s of an agent or a client.
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 

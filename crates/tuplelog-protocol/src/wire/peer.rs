@@ -123,6 +123,8 @@ pub enum WorkerMessage {
     Copied,
     /// That copy did not match its digest.
     Discard(ProcessId, CheckpointId),
+    /// From a shim. The reply is `()`, with the descriptor of the watchdog of the agent.
+    GetWatchdog,
 }
 
 /// What it took to get one checkpoint to a holder (R30).

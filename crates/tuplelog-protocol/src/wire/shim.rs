@@ -18,8 +18,6 @@ pub enum ShimRequest {
         /// The index of the stream.
         stream_index: u32,
     },
-    /// The open has completed, so the stream renews the lease of its worker.
-    ConfirmOpen,
     /// The `finish` of the stream has committed.
     Finish,
     /// The stream makes no further call, for this reason.

@@ -49,12 +49,6 @@ impl RouteQueries {
 }
 
 impl Router {
-    /// Asks every replica of `shard` for its route. That keeps the list of replicas current, and a
-    /// connection open to each, on which the next leader announces itself.
-    pub fn query_replicas(&mut self, shard: ShardId) {
-        self.send_to_replicas(shard, &ServerRequest::GetRoutes(vec![shard]));
-    }
-
     /// Learns that the leader of `shard` has just answered, so the requests that it holds are not stalled.
     pub fn confirm_leader(&mut self, now: Instant, shard: ShardId) {
         let Some(leader) = self.routes.get_leader(shard) else { return };

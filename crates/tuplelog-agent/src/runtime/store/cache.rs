@@ -1,6 +1,5 @@
 //! The buffers of the copies from other machines, and the watch on the memory that they use (R29).
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -74,12 +73,6 @@ impl BufferCache {
         match cache_bytes {
             0 => MAX_SAMPLE_INTERVAL,
             _ => Duration::from_secs_f64(safe_time).clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL),
-        }
-    }
-
-    pub async fn watch_memory(self: Arc<Self>, store: SharedStore) {
-        loop {
-            tokio::time::sleep(self.check_memory(&store)).await;
         }
     }
 }

@@ -12,7 +12,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -31,6 +30,7 @@ use crate::checkpoint_store::{CheckpointStore, PushCost, StoreAction, StoreConfi
 use crate::core::ControlResult;
 use crate::directory::DataDirectory;
 use crate::error::AgentError;
+use crate::watchdog::Watchdog;
 
 /// The data of one `Write` or `Read`.
 const PIECE_BYTES: usize = 256 << 10;
@@ -63,6 +63,7 @@ impl StoreRuntime {
         dialer: Dialer,
         agent: AgentId,
         directory: &Arc<DataDirectory>,
+        watchdog: Arc<Watchdog>,
         options: StoreOptions,
     ) -> Result<Self, AgentError> {
         let executor = tokio::runtime::Builder::new_multi_thread()
@@ -76,7 +77,7 @@ impl StoreRuntime {
         let (request_sender, requests) = unbounded_channel();
         let (results, result_receiver) = unbounded_channel();
         executor.spawn(async move {
-            let tasks = StoreTasks::start(dialer, agent, worker_listener, options).await;
+            let tasks = StoreTasks::start(dialer, agent, worker_listener, watchdog, options).await;
             tasks.execute_actions(request_sender, result_receiver).await;
         });
         Ok(Self { requests, results, _executor: executor })
@@ -120,6 +121,7 @@ impl StoreTasks {
         dialer: Dialer,
         agent: AgentId,
         worker_listener: WorkerListener,
+        watchdog: Arc<Watchdog>,
         StoreOptions { config, max_bytes_per_second, port }: StoreOptions,
     ) -> Self {
         let address = SocketAddr::new(dialer.find_local_ip().await, port);
@@ -151,8 +153,7 @@ impl StoreTasks {
             info!(%address, "listening for peer checkpoints");
             tokio::spawn(holder_server::accept_agents(listener, store.clone(), cache.clone()));
         }
-        tokio::spawn(workers.accept_workers(worker_listener, store.clone()));
-        tokio::spawn(cache.watch_memory(store));
+        tokio::spawn(workers.accept_workers(worker_listener, store, watchdog));
         tasks
     }
 
@@ -162,6 +163,7 @@ impl StoreTasks {
         mut results: UnboundedReceiver<(StorePurpose, ControlResult)>,
     ) {
         let (store, changes) = &*self.store.0;
+        let mut sample_at = Instant::now();
         loop {
             let timeout = {
                 let mut store = store.lock();
@@ -177,14 +179,19 @@ impl StoreTasks {
                         action => drop(tokio::spawn(self.clone().contact_holder(action))),
                     }
                 }
-                store.poll_timeout()
+                store.poll_timeout().map_or(sample_at, |time| time.min(sample_at))
             };
             tokio::select! {
                 Some((purpose, result)) = results.recv() => {
                     store.lock().handle_control_result(Instant::now(), purpose, result);
                 }
                 () = changes.notified() => {}
-                Some(()) = OptionFuture::from(timeout.map(|time| sleep_until(time.into()))) => {}
+                // Each timeout takes a sample, so the samples fall into step with the reports.
+                () = sleep_until(timeout.into()) => {
+                    store.lock().handle_timeout(Instant::now());
+                    let interval = self.cache.check_memory(&self.store);
+                    sample_at = Instant::now() + interval;
+                }
             }
         }
     }

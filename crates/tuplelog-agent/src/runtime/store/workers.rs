@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tuplelog_transport::{LocalListener, LocalSocket, SharedBytes};
 use super::SharedStore;
 use crate::checkpoint_store::WorkerId;
 use crate::directory::DataDirectory;
+use crate::watchdog::Watchdog;
 
 /// The pause after a failed accept, which mostly means that no descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -56,7 +58,12 @@ impl Workers {
         }
     }
 
-    pub async fn accept_workers(self, mut listener: WorkerListener, store: SharedStore) {
+    pub async fn accept_workers(
+        self,
+        mut listener: WorkerListener,
+        store: SharedStore,
+        watchdog: Arc<Watchdog>,
+    ) {
         for worker in (1..).map(WorkerId) {
             let socket = match listener.accept().await {
                 Ok(socket) => socket,
@@ -70,9 +77,9 @@ impl Workers {
             };
             let (sender, replies) = unbounded_channel();
             self.0.lock().insert(worker, sender);
-            let (workers, store) = (self.clone(), store.clone());
+            let (workers, store, watchdog) = (self.clone(), store.clone(), watchdog.clone());
             tokio::spawn(async move {
-                let _ = serve_worker(worker, socket, replies, &store).await;
+                let _ = serve_worker(worker, socket, replies, &store, &watchdog).await;
                 workers.0.lock().remove(&worker);
                 store.update(|store, now| store.handle_disconnect(now, worker));
             });
@@ -85,6 +92,7 @@ async fn serve_worker(
     socket: LocalSocket,
     mut replies: UnboundedReceiver<Reply>,
     store: &SharedStore,
+    watchdog: &Watchdog,
 ) -> io::Result<()> {
     // The buffer that the worker is copying, which must not be reused meanwhile (R28).
     let mut _restored = None;
@@ -92,7 +100,7 @@ async fn serve_worker(
         let (message, descriptor) = tokio::select! {
             received = socket.receive() => received?,
             Some((message, data)) = replies.recv() => {
-                socket.send(&message, data.as_ref()).await?;
+                socket.send(&message, data.as_ref().map(AsFd::as_fd)).await?;
                 _restored = data.or(_restored);
                 continue;
             }
@@ -127,6 +135,7 @@ async fn serve_worker(
             WorkerMessage::Restore(query) => {
                 store.update(|store, now| store.start_search(now, worker, query));
             }
+            WorkerMessage::GetWatchdog => socket.send(&(), Some(watchdog.as_fd())).await?,
             WorkerMessage::Copied => _restored = None,
             WorkerMessage::Discard(process, id) => {
                 store.update(|store, _| store.discard_copy(process, id));
