@@ -238,7 +238,7 @@ pub fn prepare_hang(cluster: &mut TestCluster, agent: &str) -> impl Fn(&TestClus
     cluster.0.spawn_node(agent).unwrap();
     move |cluster| {
         while rustix::io::write(&pipe, b".").is_ok() {}
-        cluster.expect_exit("run --detach --space other -n 6 -- sleep 600", 0);
+        cluster.expect_exit("run --detach --space other -n 6 -- true", 0);
     }
 }
 
