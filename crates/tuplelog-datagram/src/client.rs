@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use smallvec::SmallVec;
 use tuplelog_protocol::call::Call;
 use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathRequest, PathSample};
 use tuplelog_protocol::message::{
@@ -33,11 +34,12 @@ pub struct DatagramReply {
     pub sample: Option<PathSample>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost each call a TLB miss")]
 enum Keys {
     Absent,
     /// A server without datagrams leaves the path in this state.
     Requested,
-    Present(Box<Cipher>),
+    Present(Cipher),
 }
 
 #[derive(Clone, Copy)]
@@ -55,6 +57,9 @@ struct SentCall {
     overdue_at: Instant,
 }
 
+/// Oldest first. A process mostly has one call at a time.
+type SentCalls = SmallVec<[SentCall; 1]>;
+
 /// The client's end of a path. Every message of the connection passes through it, in both
 /// directions, and it must be dropped with the connection.
 pub struct ClientPath {
@@ -64,10 +69,10 @@ pub struct ClientPath {
     validation: Validation,
     estimator: TimeoutEstimator,
     /// The calls that await a datagram.
-    calls: VecDeque<SentCall>,
+    calls: SentCalls,
     /// The latest calls that were reported as overdue. Some never get a reply, so the oldest is
     /// dropped; at worst it then waits for the retransmission by its router.
-    overdue_calls: VecDeque<SentCall>,
+    overdue_calls: SentCalls,
     outputs: VecDeque<ClientOutput>,
 }
 
@@ -80,8 +85,8 @@ impl ClientPath {
             keys: Keys::Absent,
             validation: Validation::Probing { probe_at: now, interval: config.min_probe_interval },
             estimator: TimeoutEstimator::default(),
-            calls: VecDeque::new(),
-            overdue_calls: VecDeque::new(),
+            calls: SentCalls::new(),
+            overdue_calls: SentCalls::new(),
             outputs: VecDeque::new(),
         }
     }
@@ -92,13 +97,30 @@ impl ClientPath {
         if get_call(&message).is_some() {
             self.request_keys_if_needed();
             self.send_probe_if_due(now);
-            if let Some((number, datagram)) = self.seal_call(&message) {
-                let overdue_at = now + self.estimator.get_timeout(&self.config, now);
-                self.calls.push_back(SentCall { message, number, sent_at: now, overdue_at });
-                return self.outputs.push_back(ClientOutput::Datagram(datagram));
-            }
         }
-        self.outputs.push_back(ClientOutput::Message(message));
+        let datagram = self.seal_call(now, &message);
+        self.outputs
+            .push_back(datagram.map_or(ClientOutput::Message(message), ClientOutput::Datagram));
+    }
+
+    /// Returns the datagram of `message` if that is a small call and the path works. The caller must
+    /// send it. Otherwise nothing has changed, and `message` belongs to [`Self::send_message`].
+    pub fn seal_call(&mut self, now: Instant, message: &Arc<ClientMessage>) -> Option<Vec<u8>> {
+        get_call(message)?;
+        if !matches!(self.validation, Validation::Valid) || self.calls.len() == WINDOW_CALL_COUNT {
+            return None;
+        }
+        let cipher = self.get_sealing_cipher()?;
+        let number = cipher.get_next_number();
+        let datagram = cipher.seal_packet(&Packet::Message(&**message))?;
+        let overdue_at = now + self.estimator.get_timeout(&self.config, now);
+        self.calls.push(SentCall {
+            message: Arc::clone(message),
+            number,
+            sent_at: now,
+            overdue_at,
+        });
+        Some(datagram)
     }
 
     /// Handles a `message` from the connection, and returns it unless it was meant for the path.
@@ -135,18 +157,19 @@ impl ClientPath {
 
     /// Reports the overdue calls. That also tests the connection, which fails if the server is gone.
     pub fn handle_timeout(&mut self, now: Instant) {
-        while let Some(call) = self.calls.pop_front_if(|call| call.overdue_at <= now) {
+        while self.poll_timeout().is_some_and(|overdue_at| overdue_at <= now) {
+            let call = self.calls.remove(0);
             self.send_request(PathRequest::Recover(call.number, call.message.id));
             if self.overdue_calls.len() == WINDOW_CALL_COUNT {
-                self.overdue_calls.pop_front();
+                self.overdue_calls.remove(0);
             }
-            self.overdue_calls.push_back(call);
+            self.overdue_calls.push(call);
         }
     }
 
     /// Returns when [`Self::handle_timeout`] must next be called.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.calls.front().map(|call| call.overdue_at)
+        self.calls.first().map(|call| call.overdue_at)
     }
 
     /// Returns the next thing to send.
@@ -159,7 +182,7 @@ impl ClientPath {
             PathNotice::Offer(offer) => {
                 // Installing the keys of a repeated offer would restart their nonces.
                 let Keys::Requested = self.keys else { return };
-                self.keys = Keys::Present(Box::new(Cipher::for_client(&offer)));
+                self.keys = Keys::Present(Cipher::for_client(&offer));
             }
             PathNotice::NotPending(id) => {
                 // A reply that was only late has arrived by now.
@@ -202,14 +225,6 @@ impl ClientPath {
         }
     }
 
-    fn seal_call(&mut self, message: &ClientMessage) -> Option<(PacketNumber, Vec<u8>)> {
-        if !matches!(self.validation, Validation::Valid) || self.calls.len() == WINDOW_CALL_COUNT {
-            return None;
-        }
-        let cipher = self.get_sealing_cipher()?;
-        Some((cipher.get_next_number(), cipher.seal_packet(&Packet::Message(message))?))
-    }
-
     /// Returns the latency of the call `id`, if it was sent in a datagram and not repeated.
     fn complete_call(&mut self, now: Instant, id: RequestId) -> Option<Duration> {
         let call = remove_call(&mut self.calls, id)
@@ -236,6 +251,6 @@ fn get_call(message: &ClientMessage) -> Option<&Call> {
     }
 }
 
-fn remove_call(calls: &mut VecDeque<SentCall>, id: RequestId) -> Option<SentCall> {
-    calls.remove(calls.iter().position(|call| call.message.id == id)?)
+fn remove_call(calls: &mut SentCalls, id: RequestId) -> Option<SentCall> {
+    Some(calls.remove(calls.iter().position(|call| call.message.id == id)?))
 }

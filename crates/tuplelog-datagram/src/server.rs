@@ -1,9 +1,9 @@
 //! The server's end of a path. It has no timer, and sends at most one datagram for each authentic
 //! one that it receives.
 
-use std::collections::VecDeque;
 use std::time::Instant;
 
+use smallvec::SmallVec;
 use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathOffer};
 use tuplelog_protocol::message::{ClientMessage, RequestId, ServerMessage};
 
@@ -24,13 +24,13 @@ pub struct ServerPath {
     cipher: Cipher,
     /// The requests whose replies go into datagrams, and when each arrived. A reply to any other
     /// request uses the connection, so forgetting one is harmless.
-    pending: VecDeque<(RequestId, Instant)>,
+    pending: SmallVec<[(RequestId, Instant); 1]>,
 }
 
 impl ServerPath {
     /// Creates the path that `offer` describes, to the client that asked with `client_path_id`.
     pub fn new(offer: &PathOffer, client_path_id: PathId) -> Self {
-        Self { cipher: Cipher::for_server(offer, client_path_id), pending: VecDeque::new() }
+        Self { cipher: Cipher::for_server(offer, client_path_id), pending: SmallVec::new() }
     }
 
     /// Opens a `datagram` that reached the machine no earlier than `arrived_at`. Returns `None` if
@@ -44,9 +44,9 @@ impl ServerPath {
             probe @ Packet::Probe(_) => self.cipher.seal_packet(&probe).map(ServerInput::Echo),
             Packet::Message(message) => {
                 if self.pending.len() == WINDOW_CALL_COUNT {
-                    self.pending.pop_front();
+                    self.pending.remove(0);
                 }
-                self.pending.push_back((message.id, arrived_at));
+                self.pending.push((message.id, arrived_at));
                 Some(ServerInput::Request(message))
             }
         }
@@ -85,6 +85,6 @@ impl ServerPath {
 
     fn remove_pending(&mut self, id: RequestId) -> Option<Instant> {
         let index = self.pending.iter().position(|(pending_id, _)| *pending_id == id)?;
-        self.pending.remove(index).map(|(_, arrived_at)| arrived_at)
+        Some(self.pending.remove(index).1)
     }
 }

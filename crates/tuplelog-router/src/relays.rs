@@ -6,11 +6,10 @@
 //! Delay alone would select the wrong servers, because it varies as much as a hot key raises it.
 //! Clients return to the direct path after a while, to measure it again.
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::StoreId;
 
@@ -62,7 +61,7 @@ impl Server {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Relays(BTreeMap<StoreId, Server>);
+pub(crate) struct Relays(FxHashMap<StoreId, Server>);
 
 impl Relays {
     pub fn get_latency(&self, store: StoreId) -> Duration {

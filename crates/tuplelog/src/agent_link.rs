@@ -7,7 +7,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use tuplelog_protocol::peer::{
     AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, WorkerMessage,
 };
 use tuplelog_session::{AgentEvent, AgentRequest, Session};
-use tuplelog_transport::{Driver, LocalSocket, SharedBytes, read_thread_cpu_time};
+use tuplelog_transport::{LocalSocket, SharedBytes, read_thread_cpu_time};
 
 use crate::agent_directory::check_agent_user;
 use crate::checkpoint_buffer::CheckpointPool;
@@ -59,13 +59,13 @@ impl AgentLink {
         Self { requests, events, task, pool, is_sharing: false, has_requested_spare: false }
     }
 
-    /// Gives the session the events that have arrived. A later one wakes `driver`.
-    pub fn deliver_events(&mut self, driver: &mut Driver<Session>) {
+    /// Gives the session the events that have arrived. A later one wakes `waker`.
+    pub fn deliver_events(&mut self, session: &mut Session, waker: &Waker) {
         while let Poll::Ready(Some((event, replaced))) =
-            self.events.poll_recv(&mut Context::from_waker(driver.waker()))
+            self.events.poll_recv(&mut Context::from_waker(waker))
         {
             self.has_requested_spare &= !matches!(event, AgentEvent::Saved(_));
-            driver.endpoint_mut().handle_agent_event(Instant::now(), event);
+            session.handle_agent_event(Instant::now(), event);
             if let Some(replaced) = replaced.filter(|data| data.len() > MAX_INLINE_BYTES) {
                 spawn_blocking(|| drop(replaced));
             }

@@ -86,11 +86,12 @@ impl State {
     }
 
     fn poll(&mut self, context: &mut Context<'_>) {
-        if let Some(link) = &mut self.agent_link {
-            link.deliver_events(&mut self.driver);
-        }
-        self.output_sync.deliver_completion(self.driver.endpoint_mut());
-        let outcome = self.driver.poll(context);
+        let outcome = self.driver.poll_with_inputs(context, |session, waker| {
+            if let Some(link) = &mut self.agent_link {
+                link.deliver_events(session, waker);
+            }
+            self.output_sync.deliver_completion(session);
+        });
         let session = self.driver.endpoint_mut();
         if let Some(link) = &mut self.agent_link {
             link.send_requests(session);
@@ -126,7 +127,6 @@ impl State {
             reporter.report_progress(session);
         }
         self.report_end();
-        self.scan_signal_handlers();
     }
 
     fn scan_signal_handlers(&mut self) {
@@ -205,6 +205,7 @@ impl SessionDriver {
             state.background_waker = Some(context.waker().clone());
             if !state.is_caller_polling {
                 state.poll(context);
+                state.scan_signal_handlers();
             }
             Poll::Pending
         }));
@@ -266,7 +267,12 @@ impl SessionDriver {
             poll_count += 1;
             let mut state = self.lock();
             state.poll(context);
-            match get_result(&started, &mut state.progress) {
+            let result = get_result(&started, &mut state.progress);
+            // The calling thread has installed no handler since the first poll.
+            if poll_count == 1 || result.is_none() {
+                state.scan_signal_handlers();
+            }
+            match result {
                 Some(result) => Poll::Ready(Ok(result)),
                 None => {
                     state.progress.failure.clone().map_or(Poll::Pending, |e| Poll::Ready(Err(e)))

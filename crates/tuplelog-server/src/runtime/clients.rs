@@ -110,9 +110,7 @@ impl Clients {
         // After a stall, a datagram should be seen before the report that it is overdue.
         self.read_datagrams();
         if self.ready_ids.is_empty() {
-            let mut ids = Vec::from(std::mem::take(&mut self.ready_ids));
-            self.ready_list.take_sources(&mut ids);
-            self.ready_ids = ids.into();
+            self.ready_list.take_sources(&mut self.ready_ids);
         }
         for _ in 0..PASS_CONNECTION_COUNT {
             let Some(id) = self.ready_ids.pop_front() else { break };

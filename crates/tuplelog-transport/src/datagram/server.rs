@@ -12,7 +12,8 @@ use tuplelog_datagram::{ServerInput, ServerPath, read_path_id};
 use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathRequest};
 use tuplelog_protocol::message::{ClientMessage, RequestId, ServerMessage};
 
-use super::socket::{DatagramSocket, ReceivedDatagram, get_connection_ips};
+use super::receive::ReceivedDatagram;
+use super::socket::{DatagramSocket, MAX_BATCH_LENGTH, get_connection_ips};
 use crate::connection::Connection;
 use crate::driver::ReadyList;
 
@@ -20,9 +21,6 @@ use crate::driver::ReadyList;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// What one datagram occupies in a socket buffer, if the network driver gives each a page.
 const BUFFER_BYTES_PER_PATH: usize = 4 << 10;
-
-/// The most datagrams in one system call.
-const BATCH_LENGTH: usize = 32;
 
 /// An authentic request that arrived in a datagram.
 #[derive(Debug)]
@@ -97,14 +95,12 @@ impl DatagramServer {
 
     /// Reads up to about `max_datagram_count` datagrams, and returns the requests among them.
     pub fn receive_requests(&mut self, max_datagram_count: usize) -> Vec<DatagramRequest> {
-        let mut woken_indexes = Vec::new();
-        self.ready_list.take_sources(&mut woken_indexes);
-        self.ready_indexes.extend(woken_indexes);
+        self.ready_list.take_sources(&mut self.ready_indexes);
         let mut requests = Vec::new();
-        for _ in 0..max_datagram_count.div_ceil(BATCH_LENGTH) {
+        for _ in 0..max_datagram_count.div_ceil(MAX_BATCH_LENGTH) {
             let Some(index) = self.ready_indexes.pop_front() else { break };
             let socket = &self.sockets[index].socket;
-            if socket.receive_datagrams::<BATCH_LENGTH>(|datagram| {
+            if socket.receive_datagrams::<MAX_BATCH_LENGTH>(|datagram| {
                 requests.extend(open_datagram(&mut self.paths, &self.sockets, datagram));
             }) {
                 self.ready_indexes.push_back(index);
@@ -127,7 +123,7 @@ impl DatagramServer {
         };
         let shared = &mut self.sockets[path.socket_index];
         shared.replies.push((datagram, path.client_address));
-        if shared.replies.len() == BATCH_LENGTH {
+        if shared.replies.len() == MAX_BATCH_LENGTH {
             shared.flush_replies();
         }
         true
@@ -135,7 +131,8 @@ impl DatagramServer {
 
     /// Sends the queued replies.
     pub fn flush_replies(&mut self) {
-        self.sockets.iter_mut().for_each(SharedSocket::flush_replies);
+        let sockets = self.sockets.iter_mut().filter(|shared| !shared.replies.is_empty());
+        sockets.for_each(SharedSocket::flush_replies);
     }
 
     /// Treats a received request as lost, so that its client repeats it on the connection.

@@ -1,36 +1,22 @@
 //! A UDP socket that never fragments, and reports when each datagram reached the machine.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSlice};
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use nix::errno::Errno;
-use nix::sys::socket::{
-    ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg, setsockopt,
-    sockopt,
-};
-use nix::sys::time::{TimeVal, TimeValLike};
+use nix::sys::socket::{setsockopt, sockopt};
+use rustix::net::addr::SocketAddrArg;
+use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, sendmmsg, sendto};
 use smallvec::SmallVec;
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tuplelog_datagram::MAX_DATAGRAM_BYTES;
 
+use super::receive::{ReceivedDatagram, receive_batch};
 use crate::connection::Connection;
 
-type Buffer = [u8; MAX_DATAGRAM_BYTES];
-/// The length, the source and the arrival of a datagram. A source that is not IP is `None`.
-type Metadata = (usize, Option<SocketAddr>, Instant);
-
-pub(crate) struct ReceivedDatagram<'a> {
-    pub bytes: &'a mut [u8],
-    pub source: SocketAddr,
-    /// When the kernel received it. A step of the wall clock falsifies this, which costs no more
-    /// than one latency sample.
-    pub arrived_at: Instant,
-}
+/// The most datagrams in one system call.
+pub(super) const MAX_BATCH_LENGTH: usize = 32;
 
 pub(crate) struct DatagramSocket {
     /// Registered for reads only. With write interest, every send would wake the reactor.
@@ -54,7 +40,7 @@ impl DatagramSocket {
     pub fn bind(address: SocketAddr, waker: Waker) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
         socket.set_nonblocking(true)?;
-        setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
+        setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         #[cfg(target_os = "linux")]
         forbid_fragmentation(&socket, address)?;
         Ok(Self {
@@ -75,25 +61,26 @@ impl DatagramSocket {
 
     /// A failure, such as a full buffer, a lower MTU or a packet filter, is a lost datagram.
     pub fn send_datagram(&self, datagram: &[u8], destination: SocketAddr) {
-        if let Err(cause) = self.socket.get_ref().send_to(datagram, destination) {
+        if let Err(cause) = sendto(&self.socket, datagram, SendFlags::empty(), &destination) {
             tracing::debug!(%destination, %cause, "cannot send a datagram");
         }
     }
 
     /// Sends each datagram to its destination, with one system call unless one of them is lost.
-    pub fn send_datagrams(&self, mut datagrams: &[(Vec<u8>, SocketAddr)]) {
-        while !datagrams.is_empty() {
-            let (slices, destinations): (Vec<_>, Vec<_>) = (datagrams.iter())
-                .map(|(bytes, to)| ([IoSlice::new(bytes)], Some(SockaddrStorage::from(*to))))
-                .unzip();
-            let mut headers = MultiHeaders::preallocate(datagrams.len(), None);
-            let descriptor = self.socket.as_raw_fd();
-            let result =
-                sendmmsg(descriptor, &mut headers, &slices, destinations, [], MsgFlags::empty());
-            let sent_count = result
-                .inspect_err(|cause| tracing::debug!(%cause, "cannot send a datagram"))
-                .map_or(1, Iterator::count);
-            datagrams = &datagrams[sent_count.max(1)..];
+    pub fn send_datagrams(&self, datagrams: &[(Vec<u8>, SocketAddr)]) {
+        type Batch<T> = SmallVec<[T; MAX_BATCH_LENGTH]>;
+        let parts: Batch<_> = (datagrams.iter())
+            .map(|(bytes, destination)| ([IoSlice::new(bytes)], destination.as_any()))
+            .collect();
+        let mut controls: Batch<_> = parts.iter().map(|_| SendAncillaryBuffer::default()).collect();
+        let mut headers: Batch<_> = (parts.iter().zip(&mut controls))
+            .map(|((bytes, address), control)| MMsgHdr::new_with_addr(address, bytes, control))
+            .collect();
+        let mut unsent = &mut headers[..];
+        while !unsent.is_empty() {
+            let sent_count = sendmmsg(&self.socket, unsent, SendFlags::empty())
+                .inspect_err(|cause| tracing::debug!(%cause, "cannot send a datagram"));
+            unsent = &mut unsent[sent_count.unwrap_or(0).max(1)..];
         }
     }
 
@@ -101,26 +88,15 @@ impl DatagramSocket {
     /// more. If not, the waker is woken when there is one.
     pub fn receive_datagrams<const MAX_COUNT: usize>(
         &self,
-        mut handle_datagram: impl FnMut(ReceivedDatagram<'_>),
+        handle_datagram: impl FnMut(ReceivedDatagram<'_>),
     ) -> bool {
         let context = &mut Context::from_waker(&self.waker);
         let Poll::Ready(Ok(mut readiness)) = self.socket.poll_read_ready(context) else {
             return false;
         };
-        // The stack is in the cache, however rarely each socket of a thread is read.
-        let mut buffers = [[0; MAX_DATAGRAM_BYTES]; MAX_COUNT];
-        let batch = read_datagrams(self.socket.get_ref(), &mut buffers);
-        for (&(length, source, arrived_at), buffer) in batch.iter().zip(&mut buffers) {
-            if let Some(source) = source {
-                handle_datagram(ReceivedDatagram {
-                    bytes: &mut buffer[..length],
-                    source,
-                    arrived_at,
-                });
-            }
-        }
+        let count = receive_batch::<MAX_COUNT>(self.socket.get_ref(), handle_datagram);
         // A short batch has emptied the socket, which saves the read that would say so.
-        if batch.len() < MAX_COUNT {
+        if count < MAX_COUNT {
             readiness.clear_ready();
         }
         self.socket.poll_read_ready(context).is_ready()
@@ -136,38 +112,4 @@ fn forbid_fragmentation(socket: &UdpSocket, address: SocketAddr) -> rustix::io::
         SocketAddr::V4(_) => sockopt::set_ip_mtu_discover(socket, Ipv4PathMtuDiscovery::DO),
         SocketAddr::V6(_) => sockopt::set_ipv6_mtu_discover(socket, Ipv6PathMtuDiscovery::DO),
     }
-}
-
-/// A datagram that exceeds its buffer is truncated, and then fails its authentication.
-fn read_datagrams<const COUNT: usize>(
-    socket: &UdpSocket,
-    buffers: &mut [Buffer; COUNT],
-) -> SmallVec<[Metadata; COUNT]> {
-    let mut headers = MultiHeaders::preallocate(COUNT, Some(nix::cmsg_space!(TimeVal)));
-    let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
-    let result = recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None);
-    if let Some(cause) = result.as_ref().err().filter(|&&cause| cause != Errno::EAGAIN) {
-        tracing::debug!(%cause, "cannot receive datagrams");
-    }
-    let (now, wall_time) = (Instant::now(), SystemTime::now());
-    (result.into_iter().flatten())
-        .map(|message| {
-            let age = match message.cmsgs().into_iter().flatten().next() {
-                Some(ControlMessageOwned::ScmTimestamp(time)) => measure_age(wall_time, time),
-                _ => Duration::ZERO,
-            };
-            let source = message.address.and_then(convert_address);
-            (message.bytes, source, now.checked_sub(age).unwrap_or(now))
-        })
-        .collect()
-}
-
-fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
-    (address.as_sockaddr_in().map(|&address| address.into()))
-        .or_else(|| address.as_sockaddr_in6().map(|&address| address.into()))
-}
-
-fn measure_age(now: SystemTime, timestamp: TimeVal) -> Duration {
-    let time = UNIX_EPOCH + Duration::from_micros(timestamp.num_microseconds().unsigned_abs());
-    now.duration_since(time).unwrap_or_default()
 }

@@ -4,6 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::task::Waker;
 
+use smallvec::SmallVec;
+
 use crate::connection::Connection;
 use crate::datagram::{DatagramSocket, get_connection_ips};
 
@@ -16,7 +18,7 @@ pub(super) struct DatagramRoute {
 
 pub(super) struct DatagramSockets {
     /// One for each local IP address from which a link has opened a path.
-    pub sockets: Vec<DatagramSocket>,
+    pub sockets: SmallVec<[DatagramSocket; 1]>,
     pub waker: Waker,
 }
 

@@ -56,6 +56,13 @@ pub(super) enum Disconnect {
     Failed(ConnectError),
 }
 
+/// What has become of a message.
+pub(super) enum Delivery {
+    Sent,
+    /// It waits for [`Link::poll`].
+    Queued,
+}
+
 pub(super) struct Link {
     pub store: StoreId,
     pub channel: Channel,
@@ -73,8 +80,22 @@ impl Link {
         Self { store, channel, path_id, state, messages, backoff, waker }
     }
 
-    pub fn queue_message(&mut self, message: Arc<ClientMessage>) {
+    /// A datagram is sent at once, without touching the connection or any queue.
+    pub fn send_message(
+        &mut self,
+        now: Instant,
+        message: Arc<ClientMessage>,
+        sockets: &DatagramSockets,
+    ) -> Delivery {
+        if let State::Open(link) = &mut self.state
+            && let Some(route) = link.route
+            && let Some(datagram) = link.path.seal_call(now, &message)
+        {
+            sockets.send_datagram(route, &datagram);
+            return Delivery::Sent;
+        }
         self.messages.push_back(message);
+        Delivery::Queued
     }
 
     pub fn is_open(&self) -> bool {

@@ -6,7 +6,6 @@ mod outage;
 mod ready_list;
 mod silence;
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
@@ -14,6 +13,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tokio::time::{Sleep, sleep, sleep_until};
 use tuplelog_datagram::read_path_id;
 use tuplelog_protocol::datagram::PathId;
@@ -22,7 +23,7 @@ use tuplelog_protocol::message::Channel;
 use tuplelog_router::{Endpoint, Transmit};
 
 use self::datagrams::DatagramSockets;
-use self::link::{Disconnect, Link};
+use self::link::{Delivery, Disconnect, Link};
 pub use self::ready_list::ReadyList;
 use self::ready_list::Source;
 use crate::backoff::Backoff;
@@ -37,6 +38,8 @@ const POLL_DATAGRAM_COUNT: usize = 256;
 /// The one reply of a call is then a short batch, which needs no second read.
 const DATAGRAM_BATCH_LENGTH: usize = 2;
 
+type Sources = SmallVec<[Source; 4]>;
+
 /// The connections, the timer and the discovery of one [`Endpoint`].
 ///
 /// It spawns no task: nothing happens unless it is polled, within a tokio runtime, and it must be
@@ -45,9 +48,9 @@ pub struct Driver<E> {
     endpoint: E,
     dialer: Dialer,
     links: Vec<Link>,
-    link_indexes: BTreeMap<(StoreId, Channel), usize>,
+    link_indexes: FxHashMap<(StoreId, Channel), usize>,
     /// The indexes of the links that may have a timeout, which spares a scan of all for each call.
-    timed_link_indexes: Vec<usize>,
+    timed_link_indexes: SmallVec<[usize; 4]>,
     datagrams: DatagramSockets,
     /// Present until a server is found, and while the address of a silent one is checked. Each
     /// failed connection also refreshes the addresses.
@@ -58,9 +61,8 @@ pub struct Driver<E> {
     /// When `timer` fires, unless it has fired.
     timer_deadline: Option<Instant>,
     timer_waker: Waker,
+    external_waker: Waker,
     ready_list: ReadyList<Source>,
-    /// An empty vector, kept for its capacity.
-    sources: Vec<Source>,
     permanent_error: Option<ConnectError>,
     has_logged_refusal: bool,
 }
@@ -70,13 +72,14 @@ impl<E: Endpoint> Driver<E> {
     pub fn new(dialer: Dialer, endpoint: E) -> Self {
         let ready_list = ReadyList::default();
         ready_list.create_waker(Source::Discovery).wake();
+        ready_list.create_waker(Source::External).wake();
         Self {
             endpoint,
             links: Vec::new(),
-            link_indexes: BTreeMap::new(),
-            timed_link_indexes: Vec::new(),
+            link_indexes: FxHashMap::default(),
+            timed_link_indexes: SmallVec::new(),
             datagrams: DatagramSockets {
-                sockets: Vec::new(),
+                sockets: SmallVec::new(),
                 waker: ready_list.create_waker(Source::Datagrams),
             },
             discovery: Some(wait_for_servers(dialer.clone(), None).boxed()),
@@ -85,8 +88,8 @@ impl<E: Endpoint> Driver<E> {
             timer: Box::pin(None),
             timer_deadline: None,
             timer_waker: ready_list.create_waker(Source::Timer),
+            external_waker: ready_list.create_waker(Source::External),
             ready_list,
-            sources: Vec::new(),
             permanent_error: None,
             has_logged_refusal: false,
         }
@@ -108,9 +111,22 @@ impl<E: Endpoint> Driver<E> {
     /// Fails with an error that [is permanent](ConnectError::is_permanent), such as a rejected
     /// credential. The driver stays usable, and keeps retrying if it is polled again.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Result<(), ConnectError> {
-        let now = Instant::now();
-        let mut sources = mem::take(&mut self.sources);
+        self.poll_with_inputs(context, |_, _| {})
+    }
+
+    /// Like [`Self::poll`], but starts with `deliver_inputs` in the first poll, and whenever
+    /// [`Self::waker`], which is also its second argument, has been woken.
+    pub fn poll_with_inputs(
+        &mut self,
+        context: &mut Context<'_>,
+        deliver_inputs: impl FnOnce(&mut E, &Waker),
+    ) -> Result<(), ConnectError> {
+        let mut sources = Sources::new();
         self.ready_list.take_sources(&mut sources);
+        if sources.contains(&Source::External) {
+            deliver_inputs(&mut self.endpoint, &self.external_waker);
+        }
+        let now = Instant::now();
         // A late reply must be seen before the timeout of its call, and before a `NotPending`.
         if sources.contains(&Source::Datagrams) {
             self.receive_datagrams(now);
@@ -124,21 +140,20 @@ impl<E: Endpoint> Driver<E> {
             match source {
                 Source::Discovery => self.poll_discovery(now),
                 Source::Timer => self.timer_deadline = None,
-                Source::Datagrams => {}
+                Source::Datagrams | Source::External => {}
                 Source::Link(index) => self.poll_link(now, index),
             }
         }
         if self.endpoint.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.endpoint.handle_timeout(now);
         }
-        while self.queue_transmits(&mut sources) {
+        while self.queue_transmits(now, &mut sources) {
             for source in sources.drain(..) {
                 if let Source::Link(index) = source {
                     self.poll_link(now, index);
                 }
             }
         }
-        self.sources = sources;
         self.arm_timer();
         self.ready_list.register_task(context.waker());
         self.permanent_error.take().map_or(Ok(()), Err)
@@ -146,7 +161,7 @@ impl<E: Endpoint> Driver<E> {
 
     /// Wakes the task that the next event of the driver would, whichever that is by then.
     pub fn waker(&self) -> &Waker {
-        &self.timer_waker
+        &self.external_waker
     }
 
     /// Makes the next event wake `task` instead of the task that polled last.
@@ -154,21 +169,29 @@ impl<E: Endpoint> Driver<E> {
         self.ready_list.register_task(task);
     }
 
-    /// Moves the output of the endpoint to its links, and lists those in `sources`, so that each
-    /// writes all of its messages at once. Returns whether there was any.
-    fn queue_transmits(&mut self, sources: &mut Vec<Source>) -> bool {
+    /// Sends the output of the endpoint in datagrams, or else moves it to its links and lists those
+    /// in `sources`, so that each writes all of its messages at once. Returns whether it listed any.
+    fn queue_transmits(&mut self, now: Instant, sources: &mut Sources) -> bool {
         while let Some(Transmit { store, channel, message }) = self.endpoint.poll_transmit() {
             let index = *self.link_indexes.entry((store, channel)).or_insert(self.links.len());
             if index == self.links.len() {
                 let waker = self.ready_list.create_waker(Source::Link(index));
                 self.links.push(Link::new(store, channel, PathId(index as u64), waker));
             }
-            self.links[index].queue_message(message);
-            if !sources.contains(&Source::Link(index)) {
-                sources.push(Source::Link(index));
+            match self.links[index].send_message(now, message, &self.datagrams) {
+                Delivery::Sent => self.track_timeout(index),
+                Delivery::Queued if sources.contains(&Source::Link(index)) => {}
+                Delivery::Queued => sources.push(Source::Link(index)),
             }
         }
         !sources.is_empty()
+    }
+
+    /// `arm_timer` removes the link again if it has no timeout.
+    fn track_timeout(&mut self, index: usize) {
+        if !self.timed_link_indexes.contains(&index) {
+            self.timed_link_indexes.push(index);
+        }
     }
 
     fn receive_datagrams(&mut self, now: Instant) {
@@ -203,9 +226,7 @@ impl<E: Endpoint> Driver<E> {
         }
         let (silent_address, is_attempt_slow) =
             (link.poll_silent_address(now), link.poll_slow_attempt(now));
-        if link.poll_timeout().is_some() && !self.timed_link_indexes.contains(&index) {
-            self.timed_link_indexes.push(index);
-        }
+        self.track_timeout(index);
         if let Some(address) = silent_address {
             self.dialer.book().mark_failed(store, address);
         }
@@ -281,7 +302,7 @@ impl<E: Endpoint> Driver<E> {
     /// Replaces the timer whenever the deadline changes. After `Sleep::reset` to a later time, tokio
     /// would still wake the thread at the earlier one, and a wakeup costs as much as a call.
     fn arm_timer(&mut self) {
-        self.timed_link_indexes.retain(|&index| self.links[index].poll_timeout().is_some());
+        self.timed_link_indexes.retain(|&mut index| self.links[index].poll_timeout().is_some());
         let deadline = (self.timed_link_indexes.iter())
             .filter_map(|&index| self.links[index].poll_timeout())
             .chain(self.endpoint.poll_timeout())

@@ -1,21 +1,25 @@
 //! Remembers which event sources woke a task, so that it polls only those.
 
-use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Wake, Waker};
+
+use smallvec::SmallVec;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Source {
     Discovery,
     Timer,
     Datagrams,
+    /// An input that the owner of the driver delivers.
+    External,
     /// The link with this index.
     Link(usize),
 }
 
 #[derive(Debug)]
 struct State<S> {
-    sources: Vec<S>,
+    /// Inline, because a buffer would be one more cache miss in each wakeup.
+    sources: SmallVec<[S; 2]>,
     task: Option<Waker>,
 }
 
@@ -28,7 +32,7 @@ pub struct ReadyList<S>(Arc<Mutex<State<S>>>);
 
 impl<S> Default for ReadyList<S> {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(State { sources: Vec::new(), task: None })))
+        Self(Arc::new(Mutex::new(State { sources: SmallVec::new(), task: None })))
     }
 }
 
@@ -42,11 +46,11 @@ impl<S: Copy + Send + Sync + 'static> ReadyList<S> {
         Arc::new(SourceWaker { list: self.clone(), source }).into()
     }
 
-    /// Exchanges the ready sources for `empty`. No task is woken until one is registered again.
-    pub fn take_sources(&self, empty: &mut Vec<S>) {
+    /// Moves the ready sources to `output`. No task is woken until one is registered again.
+    pub fn take_sources(&self, output: &mut impl Extend<S>) {
         let mut state = self.lock_state();
         state.task = None;
-        mem::swap(&mut state.sources, empty);
+        output.extend(state.sources.drain(..));
     }
 
     /// Wakes `task` as soon as a source is ready, which may be now.
