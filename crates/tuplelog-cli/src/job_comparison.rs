@@ -122,7 +122,10 @@ pub fn check_space(space: &Space, options: &SpaceOptions) -> anyhow::Result<Vec<
     }
     let limits = options.limits.override_limits(settings.limits)?;
     let threshold = u64::from(settings.chunk_threshold_bytes);
+    let (schedule, stored_schedule) = (limits.schedule, settings.limits.schedule);
     let comparisons = [
+        ("recovery_target", schedule.recovery_target != stored_schedule.recovery_target),
+        ("max_flush_age", schedule.max_flush_age != stored_schedule.max_flush_age),
         ("replay_budget", limits.replay_budget != settings.limits.replay_budget),
         ("retention_limit", limits.retention_limit_bytes != settings.limits.retention_limit_bytes),
         ("chunk_threshold", options.chunk_threshold.is_some_and(|size| size.0 != threshold)),

@@ -36,6 +36,10 @@ pub struct JobFile {
     #[serde(default, with = "config_value::duration")]
     pub progress_timeout: Option<Duration>,
     #[serde(default, with = "config_value::duration")]
+    pub recovery_target: Option<Duration>,
+    #[serde(default, with = "config_value::duration")]
+    pub max_flush_age: Option<Duration>,
+    #[serde(default, with = "config_value::duration")]
     pub replay_budget: Option<Duration>,
     pub retention_limit: Option<ByteSize>,
     pub chunk_threshold: Option<ByteSize>,
@@ -90,11 +94,14 @@ impl JobFile {
                 keys.push(KeyDeclaration { tag, field_indexes });
             }
         }
-        let LimitOptions { replay_budget, retention_limit } = overrides.limits;
+        let LimitOptions { recovery_target, max_flush_age, replay_budget, retention_limit } =
+            overrides.limits;
         SpaceOptions {
             keys,
             chunk_threshold: overrides.chunk_threshold.or(self.chunk_threshold),
             limits: LimitOptions {
+                recovery_target: recovery_target.or(self.recovery_target),
+                max_flush_age: max_flush_age.or(self.max_flush_age),
                 replay_budget: replay_budget.or(self.replay_budget),
                 retention_limit: retention_limit.or(self.retention_limit),
             },

@@ -5,11 +5,17 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use tuplelog_protocol::limits::{MAX_FIELD_COUNT, MAX_INLINE_BYTES};
-use tuplelog_protocol::space::{KeyDeclaration, SpaceLimits, SpaceSettings};
+use tuplelog_protocol::space::{KeyDeclaration, ScheduleLimits, SpaceLimits, SpaceSettings};
 use tuplelog_transport::config_value::parse_duration;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LimitOptions {
+    /// The download and replay after the loss of a machine that checkpoints aim at [initially: 4s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub recovery_target: Option<Duration>,
+    /// The longest time between two flushes of a worker's checkpoints [initially: 5m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub max_flush_age: Option<Duration>,
     /// A checkpoint is due when a replay would take this long [initially: 30s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub replay_budget: Option<Duration>,
@@ -24,9 +30,19 @@ impl LimitOptions {
         let replay_budget = self.replay_budget.unwrap_or(limits.replay_budget);
         let retention_limit_bytes =
             self.retention_limit.map_or(limits.retention_limit_bytes, |size| size.0);
-        ensure!(!replay_budget.is_zero(), "the replay budget is 0; it must be positive");
+        let schedule = ScheduleLimits {
+            recovery_target: self.recovery_target.unwrap_or(limits.schedule.recovery_target),
+            max_flush_age: self.max_flush_age.unwrap_or(limits.schedule.max_flush_age),
+        };
+        for (name, duration) in [
+            ("replay budget", replay_budget),
+            ("recovery target", schedule.recovery_target),
+            ("maximum flush age", schedule.max_flush_age),
+        ] {
+            ensure!(!duration.is_zero(), "the {name} is 0; it must be positive");
+        }
         ensure!(retention_limit_bytes > 0, "the retention limit is 0; it must be positive");
-        Ok(SpaceLimits { replay_budget, retention_limit_bytes })
+        Ok(SpaceLimits { replay_budget, retention_limit_bytes, schedule })
     }
 }
 

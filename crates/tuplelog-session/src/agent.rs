@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{CheckpointId, ProcessId};
-use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyQuery, TransferCost};
+use tuplelog_protocol::peer::{
+    CheckpointCopy, CheckpointLabel, CopyQuery, OutputState, TransferCost,
+};
 
 /// A request to the agent. The driver answers each `Save` and `Restore` with one [`AgentEvent`], in
 /// order.
@@ -12,8 +14,8 @@ use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyQuery, Transf
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum AgentRequest {
     /// Hash `data` and lend it to the agent, which should have sent it to a holder within `deadline`.
-    /// The answer is `Saved`, `Refused` or `Disconnected`.
-    Save { label: CheckpointLabel, data: Bytes, deadline: Duration },
+    /// The answer is `Saved`, `Refused` or `Disconnected`. After `Saved`, `output` is synced.
+    Save { label: CheckpointLabel, data: Bytes, deadline: Duration, output: OutputState },
     /// The copy that was restored does not match its digest. There is no answer.
     Discard(ProcessId, CheckpointId),
     /// Get the newest match. The answer is `Restored` or `Disconnected`.
@@ -39,6 +41,8 @@ pub enum AgentEvent {
     Held { id: CheckpointId, cost: TransferCost },
     /// The holder of this checkpoint no longer has it.
     CopyLost(CheckpointId),
+    /// One of the holders of the process has been lost or replaced.
+    HolderLost,
     /// The machine is short of memory. Until `ResumeSharing` or `Disconnected`, checkpoints are
     /// scheduled, flushed and freed as without an agent (R29).
     StopSharing,
@@ -56,10 +60,16 @@ pub struct PeerCheckpointConfig {
     pub unix_time: Duration,
     /// The shortest period.
     pub min_period: Duration,
-    /// The period is about this many times the whole cost of a checkpoint (R30).
-    pub period_per_cost: u32,
+    /// With a hot standby or in a replay, the period is at most this many times the whole cost of a
+    /// checkpoint, whatever the recovery target allows.
+    pub max_period_per_cost: u32,
+    /// The period is at least this many times that cost, whatever the recovery target needs. Most of it is
+    /// processor time, which the program loses only on a machine without an idle core.
+    pub min_period_per_cost: u32,
+    /// The period is at least this many times the part of the cost for which the program stands still.
+    pub min_period_per_stall: u32,
     /// The period is at least this many times the mean delay until a holder has a checkpoint.
-    pub period_per_transfer: u32,
+    pub min_period_per_transfer: u32,
     /// Checkpoints are due at multiples of at least this many pauses, if the period is that long.
     pub alignment_per_pause: u32,
     /// The delay before the newest checkpoint is offered again to an agent that was not running.
@@ -71,9 +81,11 @@ impl PeerCheckpointConfig {
     pub fn new(unix_time: Duration) -> Self {
         Self {
             unix_time,
-            min_period: Duration::from_secs(2),
-            period_per_cost: 50,
-            period_per_transfer: 4,
+            min_period: Duration::from_secs(1),
+            max_period_per_cost: 50,
+            min_period_per_cost: 12,
+            min_period_per_stall: 40,
+            min_period_per_transfer: 4,
             alignment_per_pause: 100,
             reconnect_delay: Duration::from_secs(1),
         }
@@ -81,6 +93,7 @@ impl PeerCheckpointConfig {
 
     pub(crate) fn assert_valid(&self) {
         assert!(self.min_period >= Duration::from_millis(1), "{self:?}");
-        assert!(self.period_per_cost > 1 && self.period_per_transfer > 1, "{self:?}");
+        assert!((2..=self.max_period_per_cost).contains(&self.min_period_per_cost), "{self:?}");
+        assert!(self.min_period_per_stall > 1 && self.min_period_per_transfer > 1, "{self:?}");
     }
 }

@@ -1,4 +1,5 @@
-//! Makes the file writes of the program durable before a checkpoint or a `finish` counts (R32).
+//! The syncs with which a process itself makes its file writes durable, before a checkpoint or a `finish`
+//! counts (R32).
 //!
 //! The program continues meanwhile. A sync covers only the writes before its start, so the requests that
 //! arrive during one share the next.

@@ -346,10 +346,6 @@ impl Process {
         }
     }
 
-    pub fn start_waiting(&mut self, context: &Context) {
-        self.checkpointer.schedule.stop_computing(context.now);
-    }
-
     pub fn is_sharing_checkpoints(&self) -> bool {
         self.checkpointer.is_sharing()
     }

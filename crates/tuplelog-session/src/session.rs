@@ -267,12 +267,6 @@ impl Session {
         }
     }
 
-    /// Declares that the program waits until its next call completes, and that a replay skips that wait.
-    pub fn start_waiting(&mut self, now: Instant) {
-        self.context.now = now;
-        self.process.iter_mut().for_each(|process| process.start_waiting(&self.context));
-    }
-
     /// Returns the id of the space, or 0 before the open has committed.
     pub fn space_id(&self) -> SpaceId {
         self.context.space

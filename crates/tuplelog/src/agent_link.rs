@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tuplelog_protocol::peer::{
-    AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, WorkerMessage,
+    AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, OutputState, WorkerMessage,
 };
 use tuplelog_session::{AgentEvent, AgentRequest, Session};
 use tuplelog_transport::{LocalSocket, SharedBytes, read_thread_cpu_time};
@@ -131,8 +131,8 @@ struct AgentConnection<'a> {
 impl AgentConnection<'_> {
     async fn send_request(&mut self, request: AgentRequest) -> io::Result<()> {
         let message = match request {
-            AgentRequest::Save { label, data, deadline } => {
-                return self.send_checkpoint(label, data, deadline).await;
+            AgentRequest::Save { label, data, deadline, output } => {
+                return self.send_checkpoint(label, data, deadline, output).await;
             }
             AgentRequest::Restore(query) => WorkerMessage::Restore(query),
             AgentRequest::Discard(process, id) => WorkerMessage::Discard(process, id),
@@ -145,6 +145,7 @@ impl AgentConnection<'_> {
         label: CheckpointLabel,
         original: Bytes,
         deadline: Duration,
+        output: OutputState,
     ) -> io::Result<()> {
         let (pool, data) = (self.pool.clone(), original.clone());
         let share_data = move || {
@@ -155,7 +156,7 @@ impl AgentConnection<'_> {
         match process_bytes(original.len(), share_data).await {
             Ok((shared, header, cpu_time)) => {
                 self.socket
-                    .send(&WorkerMessage::Save { header, deadline }, Some(shared.as_fd()))
+                    .send(&WorkerMessage::Save { header, deadline, output }, Some(shared.as_fd()))
                     .await?;
                 let copy = CheckpointCopy { header, data: Bytes::from(shared) };
                 let replaced = (original.as_ptr() != copy.data.as_ptr()).then_some(original);
@@ -191,6 +192,7 @@ impl AgentConnection<'_> {
             }
             AgentMessage::Released(id) => AgentEvent::Released(id),
             AgentMessage::CopyLost(id) => AgentEvent::CopyLost(id),
+            AgentMessage::HolderLost => AgentEvent::HolderLost,
             AgentMessage::StopSharing => AgentEvent::StopSharing,
             AgentMessage::ResumeSharing => AgentEvent::ResumeSharing,
             AgentMessage::Searching => AgentEvent::Searching,

@@ -412,14 +412,6 @@ impl AsyncProcess {
         Ok(())
     }
 
-    /// Declares that the time until the next call completes is a wait, which a replay skips. A load
-    /// generator calls it before it sleeps to pace its calls.
-    #[doc(hidden)]
-    pub fn start_waiting(&self) -> Result<()> {
-        self.driver.get()?.lock().session_mut().start_waiting(Instant::now());
-        Ok(())
-    }
-
     pub(crate) fn has_background_work(&self) -> bool {
         self.inspect_session(Session::has_background_work)
     }

@@ -80,7 +80,7 @@ pub use program::{Script, get_start_time};
 #[doc(hidden)]
 pub use stop_signals::{report_exit, unwrap_signal_handler, wrap_signal_handlers};
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
-pub use tuplelog_protocol::space::{KeyDeclaration, SpaceLimits, SpaceSettings};
+pub use tuplelog_protocol::space::{KeyDeclaration, ScheduleLimits, SpaceLimits, SpaceSettings};
 pub use tuplelog_protocol::tuple::{ANY, ArgumentError, Pattern, Template, Tuple};
 pub use tuplelog_protocol::value::{Array, Element, ElementType, FieldType, Order, Value};
 pub use tuplelog_protocol::{limits, template, tuple};

@@ -58,10 +58,6 @@ impl RecordedProcess {
         &mut self.process
     }
 
-    pub fn start_waiting(&self) -> Result<()> {
-        Ok(self.process.start_waiting()?)
-    }
-
     pub async fn put_many(&mut self, items: Vec<Tuple>) -> Result<()> {
         self.record_event(|_| Ok(Event::Invoke(Call::Put(describe_items(&items)?))))?;
         self.process.put_many(items).await?;

@@ -57,7 +57,7 @@ impl Target {
 
     /// Returns the options that open a process in the space.
     pub fn open_options(&self) -> OpenOptions {
-        OpenOptions::new().sync_output(false).cluster(&self.cluster_path).space(&self.space.name)
+        OpenOptions::new().cluster(&self.cluster_path).space(&self.space.name)
     }
 
     /// Returns a handle that can stop and start the nodes of the local cluster.

@@ -16,6 +16,7 @@ use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyHeader, Holder};
 use tuplelog_session::{AgentEvent, AgentRequest};
 
 use crate::environment::{Environment, Event, Node};
+use crate::history::describe_checkpoint;
 use crate::scenario::choose;
 
 /// The delay on the socket between a worker and its agent, which loses and reorders nothing.
@@ -24,6 +25,8 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) enum StoreEvent {
     Timeout,
+    /// The end of the sync with this id.
+    OutputSynced(u64),
     WorkerRequest {
         execution: usize,
         request: AgentRequest,
@@ -60,6 +63,12 @@ pub(crate) struct StoreHost {
     timeout: Option<Instant>,
     connected_executions: BTreeSet<usize>,
     exchanges: BTreeMap<u64, StoreAction<Bytes>>,
+    /// The checkpoint of each execution whose `Save` has no reply yet.
+    pending_saves: BTreeMap<usize, CheckpointCopy>,
+    /// The digests of the checkpoints that have arrived since the last sync began.
+    unsynced_checkpoints: Vec<u32>,
+    /// The id of the running sync, and the digests of the checkpoints that it covers.
+    sync: Option<(u64, Vec<u32>)>,
 }
 
 impl StoreHost {
@@ -75,6 +84,9 @@ impl StoreHost {
             timeout: None,
             connected_executions: BTreeSet::new(),
             exchanges: BTreeMap::new(),
+            pending_saves: BTreeMap::new(),
+            unsynced_checkpoints: Vec::new(),
+            sync: None,
         }
     }
 
@@ -125,19 +137,26 @@ impl StoreHost {
                 let sample = MemorySample { total_bytes: 0, available_bytes, cache_bytes: 0 };
                 self.store.handle_memory_sample(now, sample);
             }
+            StoreEvent::OutputSynced(id) => {
+                if let Some((_, digests)) = self.sync.take_if(|(running_id, _)| *running_id == id) {
+                    environment.agent_synced_checkpoints.extend(digests);
+                    self.store.handle_output_sync(now);
+                }
+            }
             StoreEvent::WorkerRequest { execution, request } => {
                 self.connected_executions.insert(execution);
                 let worker = WorkerId(execution as u64);
                 match request {
                     AgentRequest::Restore(query) => self.store.start_search(now, worker, query),
                     AgentRequest::Discard(process, id) => self.store.discard_copy(process, id),
-                    AgentRequest::Save { label, data, deadline } => {
+                    AgentRequest::Save { label, data, deadline, output } => {
                         let header = CopyHeader::compute(label, &data);
                         // The copy of the agent holds no reference to the buffer of the worker.
                         let copy = CheckpointCopy { header, data: Bytes::copy_from_slice(&data) };
-                        self.store.save_copy(now, worker, damage_copy(environment, copy), deadline);
-                        let event = AgentEvent::Saved(CheckpointCopy { header, data });
-                        send_to_worker(environment, execution, event);
+                        let copy = damage_copy(environment, copy);
+                        self.unsynced_checkpoints.push(describe_checkpoint(0, &data).digest);
+                        self.pending_saves.insert(execution, CheckpointCopy { header, data });
+                        self.store.save_copy(now, worker, copy, deadline, output);
                     }
                 }
             }
@@ -208,9 +227,21 @@ impl StoreHost {
             StoreAction::Control { purpose, request } => {
                 agent.set_store_request(environment.now, purpose, request);
             }
+            StoreAction::SyncOutput => {
+                let id = environment.random.u64(..);
+                self.sync = Some((id, std::mem::take(&mut self.unsynced_checkpoints)));
+                let time = environment.draw_completion_time(environment.scenario.disk_latency);
+                let event = Event::Store(Box::new(StoreEvent::OutputSynced(id)));
+                environment.schedule(time, self.node, event);
+            }
             StoreAction::Reply { worker, message, data } => {
                 let event = match message {
-                    AgentMessage::Saved | AgentMessage::Refused => return,
+                    AgentMessage::Saved | AgentMessage::Refused => {
+                        let copy = self.pending_saves.remove(&(worker.0 as usize));
+                        let copy = copy.filter(|_| message == AgentMessage::Saved);
+                        copy.map_or(AgentEvent::Refused, AgentEvent::Saved)
+                    }
+                    AgentMessage::HolderLost => AgentEvent::HolderLost,
                     AgentMessage::Held { id, cost } => AgentEvent::Held { id, cost },
                     AgentMessage::StopSharing => {
                         environment.increment_count("sharing stopped for lack of memory");

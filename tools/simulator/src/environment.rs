@@ -161,6 +161,8 @@ pub(crate) struct Environment {
     pub traffic: Traffic,
     pub replica_states: ReplicaStates,
     pub counts: BTreeMap<&'static str, u64>,
+    /// The digests of the checkpoints whose earlier output an agent has synced.
+    pub agent_synced_checkpoints: BTreeSet<u32>,
     events: BTreeMap<(Instant, u64), (Node, QueuedEvent)>,
     event_count: u64,
     /// The earliest queued timer of each node.
@@ -188,6 +190,7 @@ impl Environment {
             worker_machines: BTreeMap::new(),
             muted_machine: None,
             counts: BTreeMap::new(),
+            agent_synced_checkpoints: BTreeSet::new(),
             events: BTreeMap::new(),
             event_count: 0,
             timers: BTreeMap::new(),

@@ -69,7 +69,9 @@ pub(crate) fn format_process_name(index: usize) -> String {
 }
 
 pub(crate) fn build_space_settings(scenario: &Scenario) -> SpaceSettings {
-    let limits = scenario.workload.limits;
+    let mut limits = scenario.workload.limits;
+    let target = &mut limits.schedule.recovery_target;
+    *target = scenario.peer_checkpoint_period.unwrap_or(*target);
     SpaceSettings {
         chunk_threshold_bytes: CHUNK_THRESHOLD_BYTES,
         limits,

@@ -438,9 +438,20 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "checkpoint-before-output-sync",
         class: Protocol,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-session/src/checkpoint/mod.rs",
-            original: "context.is_output_synced(*sync))",
-            replacement: "true || context.is_output_synced(*sync))",
+            path: "crates/tuplelog-session/src/checkpoint/unsynced.rs",
+            original: "context.is_output_synced(sync))",
+            replacement: "true || context.is_output_synced(sync))",
+        }],
+    },
+    // An agent uses a checkpoint without the sync that its worker has left to it (R32).
+    PlantedBug {
+        name: "agent-skips-output-sync",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-agent/src/checkpoint_store/mod.rs",
+            original: "OutputState::Synced => self.accept_save(save),",
+            replacement: "_ if true => self.accept_save(save),
+            OutputState::Synced => self.accept_save(save),",
         }],
     },
     // A `finish` does so (R32).

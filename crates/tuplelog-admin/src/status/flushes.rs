@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tuplelog_protocol::flush::FlushStatus;
-use tuplelog_protocol::recovery_time::SlowRecovery;
+use tuplelog_protocol::recovery_time::{PeriodLimit, RecoveryTargetStatus, SlowRecovery};
 
 /// The flushes of checkpoints. A figure is `None` until the current control leader has measured it.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -66,6 +66,39 @@ impl SlowRecoveryRow {
             budget_seconds: round_up_to_seconds(estimate.replay_budget),
             start_seconds: round_up_to_seconds(estimate.start_time),
             recovery_seconds: round_up_to_seconds(estimate.get_total_time()),
+        }
+    }
+}
+
+/// How the running workers of a space compare with its recovery target.
+#[derive(Clone, Debug, Serialize)]
+pub struct RecoveryTargetRow {
+    /// The name of the space.
+    pub space: String,
+    /// Its recovery target.
+    pub target_seconds: f64,
+    /// The longest download and replay that the last period of a worker would have needed.
+    pub expected_seconds: f64,
+    /// The number of streams for which that exceeds the target.
+    pub late_stream_count: u64,
+    /// Why the slowest of those does not save more often.
+    pub cause: Option<&'static str>,
+}
+
+impl From<RecoveryTargetStatus> for RecoveryTargetRow {
+    fn from(
+        RecoveryTargetStatus { space, target, slowest, late_count }: RecoveryTargetStatus,
+    ) -> Self {
+        Self {
+            space,
+            target_seconds: target.as_secs_f64(),
+            expected_seconds: (10.0 * slowest.time.as_secs_f64()).ceil() / 10.0,
+            late_stream_count: late_count,
+            cause: (late_count > 0).then_some(match slowest.limit {
+                PeriodLimit::Program => "the program saves later than a checkpoint is due",
+                PeriodLimit::Cost => "more checkpoints would slow the program down",
+                PeriodLimit::Link => "the link of its machine cannot carry more checkpoints",
+            }),
         }
     }
 }

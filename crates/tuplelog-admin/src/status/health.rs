@@ -61,6 +61,9 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
         servers,
         removed_servers: removed_servers.map(|server| server.name.clone()).collect(),
         agents: cluster.as_ref().map(describe_agents).unwrap_or_default(),
+        recovery_targets: (cluster.iter())
+            .flat_map(|cluster| cluster.recovery_targets.iter().cloned().map(Into::into))
+            .collect(),
         peer_checkpoint_warnings: (cluster.iter())
             .flat_map(|cluster| cluster.peer_checkpoint_warnings.clone())
             .collect(),

@@ -43,6 +43,8 @@ pub struct StatusReport {
     pub agents: Vec<AgentRow>,
     /// For each agent whose checkpoints lack peer copies, why.
     pub peer_checkpoint_warnings: Vec<String>,
+    /// Each space whose workers save peer checkpoints.
+    pub recovery_targets: Vec<super::RecoveryTargetRow>,
     /// Every shard.
     pub shards: Vec<ShardRow>,
     /// For how long every server is known to have been idle.

@@ -36,7 +36,7 @@ pub struct StoreConfig {
     /// How long a holder that was full or did not answer gets no copy.
     pub failed_holder_delay: Duration,
     /// How long a search waits for the control leader, and for a holder that has reported a newer copy
-    /// and is not lost. It exceeds the default lease.
+    /// and is not lost, and before that for the sync of a local one. It exceeds the default lease.
     pub absent_holder_timeout: Duration,
     /// The time between its requests to the control leader meanwhile.
     pub locate_interval: Duration,

@@ -34,6 +34,9 @@ pub enum StoreAction<D> {
     Reply { worker: WorkerId, message: AgentMessage, data: Option<D> },
     /// Pass both to [`Agent::set_store_request`](crate::core::Agent::set_store_request).
     Control { purpose: StorePurpose, request: Option<ControlRequest> },
+    /// Sync every file system, and then call
+    /// [`CheckpointStore::handle_output_sync`](super::CheckpointStore::handle_output_sync).
+    SyncOutput,
     /// Send `copy` to `holder`, by `deadline` if the link allows it.
     Push { holder: Holder, copy: CheckpointCopy<D>, deadline: Instant },
     /// Ask `holder` for the header of its match of `query`.

@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod copies;
 mod memory;
+mod output_sync;
 mod replication;
 mod search;
 #[cfg(test)]
@@ -21,7 +22,7 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{CheckpointId, ProcessId};
 use tuplelog_protocol::peer::{
     AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, CopyQuery, CopyReport, Holder,
-    HolderPlan,
+    HolderPlan, OutputState,
 };
 
 pub use self::config::StoreConfig;
@@ -30,6 +31,7 @@ pub use self::context::{PushCost, SearchId, StoreAction, StorePurpose, WorkerId}
 use self::copies::{Entry, Origin};
 use self::memory::MemoryBudget;
 pub use self::memory::MemorySample;
+use self::output_sync::{OutputSync, Save};
 use self::replication::Replicator;
 use self::search::Search;
 use crate::core::ControlResult;
@@ -39,6 +41,9 @@ pub struct CheckpointStore<D> {
     context: Context<D>,
     replicator: Replicator<D>,
     memory: MemoryBudget,
+    output_sync: OutputSync<D>,
+    /// The searches that wait for the sync of a checkpoint of their process, each until a timeout.
+    deferred_searches: Vec<(Instant, WorkerId, CopyQuery)>,
     searches: BTreeMap<SearchId, Search>,
     last_search: SearchId,
     /// When the report that is in flight was sent.
@@ -56,6 +61,8 @@ impl<D: Clone> CheckpointStore<D> {
             context: Context::new(now, config, identity),
             replicator: Replicator::new(),
             memory: MemoryBudget::new(now),
+            output_sync: OutputSync::new(),
+            deferred_searches: Vec::new(),
             searches: BTreeMap::new(),
             last_search: SearchId(0),
             pending_report: None,
@@ -72,17 +79,35 @@ impl<D: Clone> CheckpointStore<D> {
         worker: WorkerId,
         copy: CheckpointCopy<D>,
         deadline: Duration,
+        output: OutputState,
     ) {
+        self.context.now = now;
+        let save = Save { worker, origin: Origin::Worker(worker), copy, deadline: now + deadline };
+        match output {
+            OutputState::Synced => self.accept_save(save),
+            OutputState::Unsynced => self.output_sync.add_save(&mut self.context, save),
+        }
+        self.advance_state(now);
+    }
+
+    /// Ends a [`StoreAction::SyncOutput`].
+    pub fn handle_output_sync(&mut self, now: Instant) {
+        self.context.now = now;
+        for save in self.output_sync.complete_sync(&mut self.context) {
+            self.accept_save(save);
+        }
+        self.advance_state(now);
+    }
+
+    fn accept_save(&mut self, Save { worker, origin, copy, deadline }: Save<D>) {
         let context = &mut self.context;
-        context.now = now;
-        let entry = Entry { copy: copy.clone(), origin: Origin::Worker(worker), stored_at: now };
+        let entry = Entry { copy: copy.clone(), origin, stored_at: context.now };
         if !self.memory.is_stopped(worker) && context.copies.insert_entry(entry) {
             context.notify_worker(worker, AgentMessage::Saved);
-            self.replicator.enqueue_copy(context, Some(worker), copy, now + deadline);
+            self.replicator.enqueue_copy(context, Some(worker), copy, deadline);
         } else {
             context.notify_worker(worker, AgentMessage::Refused);
         }
-        self.advance_state(now);
     }
 
     /// Drops the copy `id` of `process`, which does not match its digest.
@@ -95,14 +120,13 @@ impl<D: Clone> CheckpointStore<D> {
         self.memory.remove_worker(worker);
         let ended = Origin::EndedWorker(now + self.context.config.restart_timeout);
         self.context.copies.replace_origins(|origin| origin == Origin::Worker(worker), ended);
+        self.output_sync.set_origin(worker, ended);
     }
 
     /// Starts to look for the newest match of `query`. A [`StoreAction::Reply`] follows.
     pub fn start_search(&mut self, now: Instant, worker: WorkerId, query: CopyQuery) {
-        self.context.now = now;
-        self.last_search.0 += 1;
-        let search = Search::start(&mut self.context, self.last_search, worker, query);
-        self.searches.insert(self.last_search, search);
+        let timeout_at = now + self.context.config.absent_holder_timeout;
+        self.deferred_searches.push((timeout_at, worker, query));
         self.advance_state(now);
     }
 
@@ -250,6 +274,7 @@ impl<D: Clone> CheckpointStore<D> {
     pub fn poll_timeout(&self) -> Option<Instant> {
         (self.searches.values().map(|search| search.poll_timeout(&self.context)))
             .chain(self.pending_report.is_none().then_some(self.report_at))
+            .chain(self.deferred_searches.iter().map(|(timeout_at, ..)| *timeout_at))
             .chain(self.replicator.poll_timeout())
             .min()
     }
@@ -267,6 +292,14 @@ impl<D: Clone> CheckpointStore<D> {
     /// Runs after every input.
     fn advance_state(&mut self, now: Instant) {
         self.context.now = now;
+        let is_ready = |(timeout_at, _, query): &mut (Instant, _, CopyQuery)| {
+            *timeout_at <= now || !self.output_sync.has_save(query.process)
+        };
+        for (_, worker, query) in self.deferred_searches.extract_if(.., is_ready) {
+            self.last_search.0 += 1;
+            let search = Search::start(&mut self.context, self.last_search, worker, query);
+            self.searches.insert(self.last_search, search);
+        }
         self.searches.retain(|_, search| search.advance(&mut self.context));
         self.replicator.start_pushes(&mut self.context);
         if self.pending_report.is_none() && self.report_at <= now {

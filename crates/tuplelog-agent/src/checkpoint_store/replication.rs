@@ -115,6 +115,14 @@ impl<D: Clone> Replicator<D> {
                 context.notify_worker(worker, AgentMessage::CopyLost(id));
             }
         }
+        for (process, plan) in &processes {
+            let mut previous_holders = self.holders.get(process).into_iter().flatten();
+            if previous_holders.any(|holder| !plan.holders.contains(holder))
+                && let Some(worker) = self.held_copies.get(process).and_then(|held| held.worker)
+            {
+                context.notify_worker(worker, AgentMessage::HolderLost);
+            }
+        }
         processes.iter().for_each(|(&process, plan)| self.forward_copy(context, process, plan));
         self.holders = processes.into_iter().map(|(id, plan)| (id, plan.holders)).collect();
         self.release_dropped_copies(context);

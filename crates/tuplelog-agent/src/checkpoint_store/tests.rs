@@ -30,6 +30,7 @@ fn build_copy(process: u64, counter: u64, data: u64) -> CheckpointCopy<u64> {
         untrimmed_log: Default::default(),
         is_unchecked: false,
         previous_id: None,
+        forecast: None,
     };
     CheckpointCopy { header: CopyHeader::compute(label, &[0; 100]), data }
 }
@@ -56,7 +57,13 @@ fn apply_plan(store: &mut Store, holders: ProcessHolders) {
 }
 
 fn save_checkpoint(store: &mut Store, counter: u64) {
-    store.save_copy(store.context.now, WORKER, build_copy(1, counter, 0), Duration::ZERO);
+    store.save_copy(
+        store.context.now,
+        WORKER,
+        build_copy(1, counter, 0),
+        Duration::ZERO,
+        OutputState::Synced,
+    );
 }
 
 fn receive_copy(store: &mut Store, process: u64, counter: u64) -> bool {
@@ -189,7 +196,7 @@ fn worker_is_asked_again_for_a_copy_that_no_holder_reports() {
     set_holders(&mut store, [1, 2]);
     store.handle_timeout(store.context.now + store.context.config.confirmation_timeout);
     apply_plan(&mut store, ProcessHolders { holders: Vec::new(), held_id: Some(build_id(1)) });
-    assert_eq!(take_messages(&mut store), []);
+    assert_eq!(take_messages(&mut store), [AgentMessage::HolderLost]);
 
     set_holders(&mut store, [1, 2]);
 
@@ -416,4 +423,64 @@ fn full_holder_refuses_a_part_instead_of_dropping_the_complete_one() {
     let mut store = Store::new(Instant::now(), StoreConfig::new(150), build_holder(0));
     assert!(receive_part(&mut store, 1) && !receive_part(&mut store, 2));
     assert_eq!(list_counters(&store), [1]);
+}
+
+fn save_unsynced(store: &mut Store, process: u64) {
+    let (now, copy) = (store.context.now, build_copy(process, 1, 0));
+    store.save_copy(now, WorkerId(process), copy, Duration::ZERO, OutputState::Unsynced);
+}
+
+/// Removes the requests for a sync from the actions, and returns their number.
+fn take_syncs(store: &mut Store) -> usize {
+    let action_count = store.context.actions.len();
+    store.context.actions.retain(|action| *action != StoreAction::SyncOutput);
+    action_count - store.context.actions.len()
+}
+
+#[test]
+fn r32_checkpoints_that_arrive_during_a_sync_share_the_next_and_are_hidden_until_its_end() {
+    let mut store = create_store();
+    (1..=3).for_each(|process| save_unsynced(&mut store, process));
+    for (synced_processes, saved_count) in [(vec![], 0), (vec![1], 1), (vec![1, 2, 3], 2)] {
+        assert_eq!(take_messages(&mut store), vec![AgentMessage::Saved; saved_count]);
+        assert_eq!(list_processes(&store), synced_processes);
+        let is_complete = synced_processes.len() == 3;
+        assert_eq!(take_syncs(&mut store), usize::from(!is_complete));
+        if !is_complete {
+            store.handle_output_sync(store.context.now);
+        }
+    }
+}
+
+#[test]
+fn search_waits_for_the_sync_of_a_checkpoint_of_its_process_until_a_timeout() {
+    for is_sync_hung in [false, true] {
+        let mut store = create_store();
+        let now = store.context.now;
+        save_unsynced(&mut store, 1);
+        store.handle_disconnect(now, WorkerId(1));
+        store.start_search(now, WorkerId(2), build_query());
+        assert!(store.searches.is_empty());
+
+        match is_sync_hung {
+            true => store.handle_timeout(now + store.context.config.absent_holder_timeout),
+            false => store.handle_output_sync(now),
+        }
+
+        assert_eq!((store.last_search.0, store.list_headers().is_empty()), (1, is_sync_hung));
+        assert!(!store.context.copies.iterate_entries(ProcessId(1)).any(Entry::is_worker_buffer));
+    }
+}
+
+#[test]
+fn worker_learns_once_that_a_holder_has_left_its_plan() {
+    let mut store = create_store();
+    save_checkpoint(&mut store, 1);
+    end_push(&mut store, true);
+    take_messages(&mut store);
+    for (holders, loss_count) in [([2, 1], 0), ([1, 3], 1), ([1, 3], 0)] {
+        let holders = holders.map(build_holder).into();
+        apply_plan(&mut store, ProcessHolders { holders, held_id: Some(build_id(1)) });
+        assert_eq!(take_messages(&mut store), vec![AgentMessage::HolderLost; loss_count]);
+    }
 }

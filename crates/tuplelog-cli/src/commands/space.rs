@@ -63,6 +63,8 @@ pub enum Arguments {
 struct SpaceRow {
     id: SpaceId,
     name: String,
+    recovery_target_seconds: f64,
+    max_flush_age_seconds: f64,
     replay_budget_seconds: f64,
     retention_limit_bytes: u64,
     chunk_threshold_bytes: u32,
@@ -78,6 +80,8 @@ impl From<&Space> for SpaceRow {
         Self {
             id: space.id,
             name: space.name.clone(),
+            recovery_target_seconds: space.settings.limits.schedule.recovery_target.as_secs_f64(),
+            max_flush_age_seconds: space.settings.limits.schedule.max_flush_age.as_secs_f64(),
             replay_budget_seconds: space.settings.limits.replay_budget.as_secs_f64(),
             retention_limit_bytes: space.settings.limits.retention_limit_bytes,
             chunk_threshold_bytes: space.settings.chunk_threshold_bytes,

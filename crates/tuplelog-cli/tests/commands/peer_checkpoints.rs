@@ -375,8 +375,7 @@ fn holders_that_restart_on_the_same_port_get_the_copy_of_a_blocked_worker_again(
 #[tokio::test]
 #[ignore = "this is the worker of another test"]
 async fn run_asynchronous_worker() {
-    // A sync could outlast the replay.
-    let mut process = OpenOptions::new().sync_output(false).open_async().await.unwrap();
+    let mut process = OpenOptions::new().open_async().await.unwrap();
     let first_step = process.restored_checkpoint().map_or(0, |bytes| bytes[0]);
     for step in first_step..40 {
         match (process.incarnation().0, step) {

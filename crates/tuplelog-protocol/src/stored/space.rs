@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::format::AddedIn;
 use crate::ids::{ProcessId, ShardId, SpaceId};
 use crate::key::{FieldKey, Fields, TemplateKey, TupleKey};
 use crate::tuple::Tuple;
@@ -26,11 +27,33 @@ pub struct SpaceLimits {
     pub replay_budget: Duration,
     /// The most bytes that the determinants of one process may pin.
     pub retention_limit_bytes: u64,
+    /// How often the workers of agents save and flush checkpoints.
+    #[serde(with = "AddedIn::<9>")]
+    pub schedule: ScheduleLimits,
+}
+
+/// The limits from which the schedule of peer checkpoints follows (R30).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduleLimits {
+    /// The longest download and replay after the loss of a machine, if the link and the cost allow it.
+    pub recovery_target: Duration,
+    /// The longest time between a commit and the next flush.
+    pub max_flush_age: Duration,
+}
+
+impl Default for ScheduleLimits {
+    fn default() -> Self {
+        Self { recovery_target: Duration::from_secs(4), max_flush_age: Duration::from_mins(5) }
+    }
 }
 
 impl Default for SpaceLimits {
     fn default() -> Self {
-        Self { replay_budget: Duration::from_secs(30), retention_limit_bytes: 4 << 30 }
+        Self {
+            replay_budget: Duration::from_secs(30),
+            retention_limit_bytes: 4 << 30,
+            schedule: ScheduleLimits::default(),
+        }
     }
 }
 

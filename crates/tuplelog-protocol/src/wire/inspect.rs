@@ -17,6 +17,7 @@ use crate::ids::{
 use crate::job::{AgentDescriptor, ExitCause, JobState, StreamPosition};
 use crate::key::{TemplateKey, TupleKey};
 use crate::peer::CopyHeader;
+use crate::recovery_time::RecoveryTargetStatus;
 pub use crate::stored::cluster::ServerState;
 pub use crate::stored::job::ProcessState;
 
@@ -40,6 +41,8 @@ pub struct ClusterStatus {
     /// For each agent whose checkpoints lack peer copies, why, and for each worker whose checkpoint lacks a
     /// part, which stream has yet to save that.
     pub peer_checkpoint_warnings: Vec<String>,
+    /// Each space whose workers save peer checkpoints.
+    pub recovery_targets: Vec<RecoveryTargetStatus>,
     /// Every shard.
     pub shards: Vec<ShardSummary>,
     /// The flushes of checkpoints.

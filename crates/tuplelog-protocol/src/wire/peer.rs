@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::call::LastCall;
 use crate::codec::Payload;
 use crate::ids::{AgentId, CheckpointId, Digest, ProcessId, SpaceId};
+use crate::recovery_time::RecoveryForecast;
 
 /// The size of a part of the log of one process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +59,8 @@ pub struct CheckpointLabel {
     /// For a part: the checkpoint that a recovery needs until this one is complete, and which this copy
     /// therefore does not replace (R34).
     pub previous_id: Option<CheckpointId>,
+    /// For `status`. `None` until a holder has had a checkpoint of the incarnation.
+    pub forecast: Option<RecoveryForecast>,
 }
 
 /// Describes one peer checkpoint.
@@ -108,13 +111,22 @@ impl CopyQuery {
     }
 }
 
+/// Whether the files that a program wrote before a checkpoint are durable (R32).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutputState {
+    /// They are, or the program needs no sync.
+    Synced,
+    /// The agent syncs them before it uses the checkpoint, and before it replies `Saved`.
+    Unsynced,
+}
+
 /// From a worker to its agent. A worker has one `Save` or `Restore` outstanding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum WorkerMessage {
     /// Keep the attached data, and send it to a holder within `deadline`. The reply is `Saved` or
     /// `Refused`. After `Released`, the worker may overwrite the data (R27).
-    Save { header: CopyHeader, deadline: Duration },
+    Save { header: CopyHeader, deadline: Duration, output: OutputState },
     /// The worker cannot create shared memory, because of this `errno`.
     SharingFailed(i32),
     /// Find the newest match, on any agent. The reply is `Restored`.
@@ -159,6 +171,8 @@ pub enum AgentMessage {
     Released(CheckpointId),
     /// Not a reply: the holder of this checkpoint no longer has it.
     CopyLost(CheckpointId),
+    /// Not a reply: one of the holders of the process has been lost or replaced.
+    HolderLost,
     /// Not a reply: the machine is short of memory, so the worker must keep no checkpoint longer than
     /// its flush takes (R29).
     StopSharing,

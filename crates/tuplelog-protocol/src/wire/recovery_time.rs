@@ -50,6 +50,11 @@ impl RecoveryEstimate {
             .fold(RECOVERY_SLACK, Duration::saturating_add)
     }
 
+    /// Returns the longest replay that meets `deadline` without a second crash.
+    pub fn get_max_single_replay_time(&self, deadline: Duration) -> Option<Duration> {
+        deadline.checked_sub(RECOVERY_SLACK.saturating_add(self.get_restart_time()))
+    }
+
     /// Returns the longest replay with a total time within `deadline`, if `unreplicated_replay_time`
     /// never exceeds `max_unreplicated_time`. Returns `None` if even one restart misses `deadline`.
     ///
@@ -63,8 +68,7 @@ impl RecoveryEstimate {
         if self.detection_time.is_none() {
             return Some(Duration::MAX);
         }
-        let after_restart =
-            deadline.checked_sub(RECOVERY_SLACK.saturating_add(self.get_restart_time()))?;
+        let after_restart = self.get_max_single_replay_time(deadline)?;
         let after_two_restarts = after_restart.saturating_sub(self.get_restart_time());
         let machine_loss_limit =
             (after_two_restarts / 2).max(after_two_restarts.saturating_sub(max_unreplicated_time));
@@ -89,6 +93,39 @@ impl RecoveryEstimate {
     pub fn get_headroom(&self) -> Option<Duration> {
         Some(self.get_budget_headroom()?.min(self.get_deadline_headroom(RECOVERY_DEADLINE)?))
     }
+}
+
+/// What sets the time between the checkpoints of a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeriodLimit {
+    /// Nothing but the target, and the points at which the program saves.
+    Program,
+    /// A shorter period would slow the program down too much.
+    Cost,
+    /// The link of its machine cannot carry more.
+    Link,
+}
+
+/// What the loss of its machine would have cost a worker at worst, during its last period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryForecast {
+    /// The download and the replay.
+    pub time: Duration,
+    /// Why that is not shorter.
+    pub limit: PeriodLimit,
+}
+
+/// How the running workers of a space compare with its recovery target.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryTargetStatus {
+    /// The name of the space.
+    pub space: String,
+    /// Its recovery target.
+    pub target: Duration,
+    /// The longest forecast.
+    pub slowest: RecoveryForecast,
+    /// The number of streams whose forecast exceeds the target.
+    pub late_count: u64,
 }
 
 /// Says that the recovery of a process would exceed its replay budget or miss the deadline.

@@ -433,6 +433,7 @@ impl ControlService {
                 self.holders.list_warnings(state, now),
             ]
             .concat(),
+            recovery_targets: self.holders.summarize_recovery_targets(state),
             shards: self.servers.summarize_shards(cluster, &self.health, now),
             flushes: self.flush_monitor.build_status(state, &self.flushes, &self.holders, now),
             feed_version: state.feed_version(),

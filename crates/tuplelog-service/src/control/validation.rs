@@ -166,7 +166,13 @@ fn validate_space(name: &str, settings: &SpaceSettings) -> Result<(), Refusal> {
 }
 
 fn validate_limits(limits: &SpaceLimits) -> Result<(), Refusal> {
-    require_range("replay_budget", limits.replay_budget, Duration::from_millis(1)..=MAX_DURATION)?;
+    for (name, duration) in [
+        ("replay_budget", limits.replay_budget),
+        ("recovery_target", limits.schedule.recovery_target),
+        ("max_flush_age", limits.schedule.max_flush_age),
+    ] {
+        require_range(name, duration, Duration::from_millis(1)..=MAX_DURATION)?;
+    }
     require(limits.retention_limit_bytes > 0, || {
         "retention_limit_bytes is 0; it must be at least 1".to_owned()
     })

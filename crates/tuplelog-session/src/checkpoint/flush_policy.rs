@@ -81,12 +81,6 @@ impl Checkpointer {
         }
     }
 
-    /// Returns whether something waits for a checkpoint in `unsynced`, which an older flush would delay.
-    pub(super) fn is_awaiting_sync(&self) -> bool {
-        let oldest = self.unsynced.front().map(|(_, checkpoint)| checkpoint.label.id.counter);
-        oldest.is_some_and(|counter| self.is_finishing || counter <= self.urgent_counter)
-    }
-
     /// Returns when the process stops waiting for a holder, and flushes instead.
     pub(super) fn get_holder_timeout(&self) -> Option<Instant> {
         Some(self.sharing.as_ref()?.unreplicated_since()? + self.schedule.get_holder_timeout())

@@ -17,6 +17,7 @@ mod released;
 mod replay;
 pub(crate) mod schedule;
 pub(crate) mod start_time;
+mod unsynced;
 pub(crate) mod upload;
 
 use std::collections::VecDeque;
@@ -27,7 +28,7 @@ use tuplelog_protocol::call::{CheckpointMark, LastCall};
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
 use tuplelog_protocol::parts::CommitKind;
-use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy, CheckpointLabel};
+use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy, CheckpointLabel, OutputState};
 
 use crate::agent::AgentEvent;
 use crate::checkpoint::admission::FlushGoal;
@@ -39,11 +40,11 @@ use crate::checkpoint::recovery_monitor::RecoveryMonitor;
 use crate::checkpoint::released::ReleasedCheckpoint;
 use crate::checkpoint::replay::ReplayedCheckpoint;
 use crate::checkpoint::schedule::{CheckpointSchedule, Usage};
+use crate::checkpoint::unsynced::UnsyncedCheckpoint;
 use crate::context::{CheckpointRequest, Context};
 use crate::error::Error;
 use crate::event::Event;
 use crate::execution::step::Expectation;
-use crate::output_sync::SyncNumber;
 
 /// Whether the program waits for a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,8 +106,8 @@ pub(crate) struct Checkpointer {
     has_replay_waited: bool,
     /// The usage after each call of a standby, any of which may become the trim point.
     standby_usages: Vec<(Sequence, Usage)>,
-    /// At most two checkpoints that are newer than `newest`, each with the sync that it waits for (R32).
-    unsynced: VecDeque<(SyncNumber, SavedCheckpoint)>,
+    /// At most two checkpoints that are newer than `newest`, and wait for a sync (R32).
+    unsynced: VecDeque<UnsyncedCheckpoint>,
     /// The newest checkpoint that may leave the process.
     newest: Option<SavedCheckpoint>,
     /// The newest checkpoint, while it is unflushed and only other machines have its data.
@@ -192,6 +193,8 @@ impl Checkpointer {
     ) -> CheckpointId {
         assert!(self.restored.is_none(), "a live process has adopted its restored checkpoint");
         self.replayed = None;
+        // Data in the memory of the program is yet to be copied into a buffer.
+        self.release_newest(context);
         let is_urgent =
             std::mem::take(&mut self.is_due_for_suspension) || durability != Durability::Eventual;
         context.backpressure.record_checkpoint();
@@ -217,7 +220,7 @@ impl Checkpointer {
         usage: Usage,
     ) -> SavedCheckpoint {
         // It takes over the role of an unflushed checkpoint that it replaces.
-        let replaced = self.unsynced.back().map(|(_, checkpoint)| checkpoint);
+        let replaced = self.unsynced.back().map(|unsynced| &unsynced.checkpoint);
         let is_deferred = self.sharing.is_some()
             && replaced.or(self.get_unflushed()).is_none_or(|checkpoint| checkpoint.is_deferred);
         self.last_counter += 1;
@@ -236,6 +239,7 @@ impl Checkpointer {
             untrimmed_log: self.schedule.describe_untrimmed_log(usage),
             is_unchecked: !self.is_live(),
             previous_id: self.parts.as_ref().and_then(|parts| parts.get_previous_id(id)),
+            forecast: self.schedule.forecast_recovery(),
         };
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.record_checkpoint(label.id, usage);
@@ -251,25 +255,9 @@ impl Checkpointer {
         }
     }
 
-    /// Makes `checkpoint` the newest once the output of the program is synced (R32).
-    fn add_checkpoint(&mut self, context: &mut Context, checkpoint: SavedCheckpoint) {
-        let sync = context.request_output_sync();
-        self.unsynced.pop_back_if(|(other, _)| *other == sync);
-        self.unsynced.push_back((sync, checkpoint));
-        self.adopt_synced(context);
-    }
-
-    fn adopt_synced(&mut self, context: &Context) {
-        while let Some((_, checkpoint)) =
-            self.unsynced.pop_front_if(|(sync, _)| context.is_output_synced(*sync))
-        {
-            self.set_newest(context.now, checkpoint);
-        }
-    }
-
-    fn set_newest(&mut self, now: Instant, checkpoint: SavedCheckpoint) {
+    fn set_newest(&mut self, checkpoint: SavedCheckpoint) {
         if let Some(sharing) = &mut self.sharing {
-            sharing.record_checkpoint(now);
+            sharing.record_checkpoint(checkpoint.saved_at);
         }
         if let (Some(replaced), Some(parts)) = (self.newest.replace(checkpoint), &mut self.parts) {
             parts.keep_part(replaced);
@@ -303,7 +291,9 @@ impl Checkpointer {
     pub fn advance(&mut self, context: &mut Context) -> Result<(), Error> {
         self.adopt_synced(context);
         self.fetch_released_if_due(context);
-        self.offer_newest(context);
+        let newest = self.newest.take();
+        self.offer_checkpoint(context, newest.as_ref(), OutputState::Synced);
+        self.newest = newest;
         if self.parts.is_some() {
             self.advance_parts(context)?;
         }
@@ -341,21 +331,25 @@ impl Checkpointer {
         Ok(())
     }
 
-    /// Behind the replay barrier only the checkpoints of a replay are shared, which a failure voids (R8).
-    fn offer_newest(&mut self, context: &mut Context) {
-        let is_flushed = self.get_unflushed().is_none();
-        let newest = self.newest.as_ref().filter(|newest| {
-            (is_flushed || newest.durability == Durability::Eventual)
-                && (newest.label.is_unchecked || !context.is_barrier_closed)
+    /// Returns whether it has offered `checkpoint` to the agent. Behind the replay barrier only the
+    /// checkpoints of a replay are shared, which a failure voids (R8).
+    fn offer_checkpoint(
+        &mut self,
+        context: &mut Context,
+        checkpoint: Option<&SavedCheckpoint>,
+        output: OutputState,
+    ) -> bool {
+        let checkpoint = checkpoint.filter(|SavedCheckpoint { label, durability, .. }| {
+            (label.id.counter <= self.committed_counter || *durability == Durability::Eventual)
+                && (label.is_unchecked || !context.is_barrier_closed)
                 && !self.is_fetching
         });
         let deadline = match self.is_handing_over() {
             true => Duration::ZERO,
             false => self.schedule.get_transfer_deadline(),
         };
-        if let Some(sharing) = &mut self.sharing {
-            sharing.offer_checkpoint(context, newest, deadline);
-        }
+        (self.sharing.as_mut())
+            .is_some_and(|sharing| sharing.offer_checkpoint(context, checkpoint, deadline, output))
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -365,6 +359,7 @@ impl Checkpointer {
             check_time,
             self.parts.as_ref().map_or(self.flusher.poll_timeout(), |parts| parts.poll_timeout()),
             self.poll_sharing_timeout(),
+            self.get_agent_sync_timeout(),
             self.get_fetch_time(),
             self.poll_handover_timeout(),
         ]
@@ -386,7 +381,11 @@ impl Checkpointer {
         match event {
             AgentEvent::Held { id, .. } => self.held_counter = self.held_counter.max(id.counter),
             AgentEvent::CopyLost(id) if id.counter == self.held_counter => self.held_counter = 0,
+            AgentEvent::Saved(ref copy) => self.handle_agent_sync(&copy.header.label),
             _ => {}
+        }
+        if matches!(event, AgentEvent::CopyLost(_) | AgentEvent::HolderLost) {
+            self.schedule.record_holder_loss();
         }
         if let AgentEvent::Restored(Some(copy)) = &event {
             self.handle_fetched_copy(context, copy);

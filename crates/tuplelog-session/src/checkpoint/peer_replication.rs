@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::CheckpointId;
-use tuplelog_protocol::peer::TransferCost;
+use tuplelog_protocol::peer::{OutputState, TransferCost};
 
 use crate::agent::{AgentEvent, AgentRequest};
 use crate::checkpoint::SavedCheckpoint;
@@ -45,8 +45,8 @@ impl PeerReplication {
         self.reconnect_at
     }
 
-    pub fn record_checkpoint(&mut self, now: Instant) {
-        self.unreplicated_since.get_or_insert(now);
+    pub fn record_checkpoint(&mut self, saved_at: Instant) {
+        self.unreplicated_since.get_or_insert(saved_at);
     }
 
     /// Learns that a holder or the servers have the checkpoint `id`, and returns how long that took.
@@ -62,13 +62,14 @@ impl PeerReplication {
     }
 
     /// Offers `checkpoint` to the agent, unless that is busy or has had the offer. A holder should
-    /// have it within `deadline`.
+    /// have it within `deadline`. Returns whether it made the offer.
     pub fn offer_checkpoint(
         &mut self,
         context: &mut Context,
         checkpoint: Option<&SavedCheckpoint>,
         deadline: Duration,
-    ) {
+        output: OutputState,
+    ) -> bool {
         self.reconnect_at.take_if(|time| *time <= context.now);
         if let Some(SavedCheckpoint { label, data, .. }) = checkpoint
             && label.id > self.offered_id
@@ -76,9 +77,12 @@ impl PeerReplication {
             && self.reconnect_at.is_none()
         {
             (self.offered_id, self.is_awaiting_answer) = (label.id, true);
-            let request = AgentRequest::Save { label: *label, data: data.clone(), deadline };
+            let request =
+                AgentRequest::Save { label: *label, data: data.clone(), deadline, output };
             context.agent_requests.push_back(request);
+            return true;
         }
+        false
     }
 
     /// Returns the duration and the cost of a transfer, if `event` ends one.

@@ -1,7 +1,10 @@
-//! The period of peer checkpoints, from what the last ones cost (R30).
+//! The period of peer checkpoints (R30).
 //!
-//! The cost is the pause of the program, the processor time of the transfer on both machines, and the
-//! time for which calls have waited in the queue of the link.
+//! It is what the recovery target leaves beside the transfer and the download, or less for a hot standby
+//! if checkpoints are nearly free. Their measured cost and the link bound it from below, and the deadline from above.
+//!
+//! The program stalls during its pause, and while its calls wait in the queue of the link. The cost is that,
+//! plus the processor time of the transfer on both machines.
 //!
 //! A checkpoint ages while it waits for the link. So that wait postpones the next checkpoint,
 //! and the workers of a machine settle at different phases, each saving just before its turn.
@@ -14,11 +17,16 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::peer::TransferCost;
+use tuplelog_protocol::recovery_time::{PeriodLimit, RecoveryForecast};
 
 use crate::agent::PeerCheckpointConfig;
 
 /// The number of the shortest alignments in `min_period`.
-const MAX_ALIGNMENTS_PER_MIN_PERIOD: u32 = 16;
+const MAX_ALIGNMENTS_PER_MIN_PERIOD: u32 = 8;
+/// The rest of the recovery target is for the variation of steps and transfers.
+const TARGET_FRACTION: f64 = 0.9;
+/// The first checkpoint allocates its buffers, and so costs about this many times what later ones do.
+const FIRST_COST_FACTOR: u32 = 8;
 
 /// The last three samples.
 #[derive(Default)]
@@ -30,6 +38,10 @@ impl RecentSamples {
         self.0.push_front(sample);
     }
 
+    fn add_cost(&mut self, cost: Duration) {
+        self.add_sample(if self.0.is_empty() { cost / FIRST_COST_FACTOR } else { cost });
+    }
+
     /// It ignores one outlier.
     fn compute_median(&self) -> Duration {
         let mut sorted = Vec::from(self.0.clone());
@@ -38,11 +50,22 @@ impl RecentSamples {
     }
 }
 
+/// What the space and the job ask of the period.
+#[derive(Clone, Copy)]
+pub(crate) struct PeriodGoal {
+    pub recovery_target: Duration,
+    /// Whether a replacement replays before the lease has ended, so that the replay is most of a recovery.
+    pub has_hot_standby: bool,
+}
+
 pub(crate) struct CheckpointPeriod {
     config: PeerCheckpointConfig,
+    goal: PeriodGoal,
     /// The instant of `config.unix_time`.
     clock_origin: Instant,
     pauses: RecentSamples,
+    /// The same without the first.
+    later_pauses: RecentSamples,
     cpu_times: RecentSamples,
     call_delays: RecentSamples,
     transfer_times: RecentSamples,
@@ -54,18 +77,28 @@ pub(crate) struct CheckpointPeriod {
     /// The time for which the calls since the last checkpoint may have waited in that queue.
     call_delay: Duration,
     last_checkpoint_at: Instant,
+    /// How long after the end of the previous period that checkpoint was saved.
+    save_delay: Duration,
     /// How long that checkpoint has waited for its turn on the link, once a holder has it.
     wait_time: Option<Duration>,
     ends_at: Instant,
+    limit: PeriodLimit,
 }
 
 impl CheckpointPeriod {
-    pub fn new(config: PeerCheckpointConfig, clock_origin: Instant, now: Instant) -> Self {
+    pub fn new(
+        config: PeerCheckpointConfig,
+        goal: PeriodGoal,
+        clock_origin: Instant,
+        now: Instant,
+    ) -> Self {
         config.assert_valid();
         Self {
             config,
+            goal,
             clock_origin,
             pauses: RecentSamples::default(),
+            later_pauses: RecentSamples::default(),
             cpu_times: RecentSamples::default(),
             call_delays: RecentSamples::default(),
             transfer_times: RecentSamples::default(),
@@ -73,8 +106,10 @@ impl CheckpointPeriod {
             queue_delay: Duration::ZERO,
             call_delay: Duration::ZERO,
             last_checkpoint_at: now,
+            save_delay: Duration::ZERO,
             wait_time: None,
             ends_at: now + config.min_period,
+            limit: PeriodLimit::Program,
         }
     }
 
@@ -94,7 +129,7 @@ impl CheckpointPeriod {
     }
 
     pub fn get_replay_duration(&self) -> Duration {
-        (self.estimate_pause() * self.config.period_per_cost).max(self.config.min_period)
+        (self.estimate_pause() * self.config.max_period_per_cost).max(self.config.min_period)
     }
 
     /// Returns the longest recent delay until a holder had a checkpoint. The deadline must hold for each.
@@ -114,14 +149,18 @@ impl CheckpointPeriod {
     }
 
     pub fn record_checkpoint(&mut self, now: Instant, pause: Duration) {
+        self.save_delay = now.saturating_duration_since(self.ends_at);
         (self.last_checkpoint_at, self.wait_time) = (now, None);
-        self.pauses.add_sample(pause);
+        if !self.pauses.0.is_empty() {
+            self.later_pauses.add_sample(pause);
+        }
+        self.pauses.add_cost(pause);
         self.call_delays.add_sample(std::mem::take(&mut self.call_delay));
     }
 
     /// Starts the period of the last checkpoint again, at `now`.
     pub fn restart_at(&mut self, now: Instant) {
-        self.last_checkpoint_at = now;
+        (self.last_checkpoint_at, self.save_delay) = (now, Duration::ZERO);
     }
 
     /// Learns that a checkpoint has existed on this machine alone for `duration`.
@@ -129,7 +168,7 @@ impl CheckpointPeriod {
         let TransferCost { cpu_time, wait_time, mean_duration, queue_delay } = cost;
         (self.wait_time, self.queue_delay) = (Some(wait_time), queue_delay);
         self.transfer_times.add_sample(duration);
-        self.cpu_times.add_sample(cpu_time);
+        self.cpu_times.add_cost(cpu_time);
         self.mean_transfer_time = Some(mean_duration);
     }
 
@@ -141,26 +180,58 @@ impl CheckpointPeriod {
     /// Chooses the end that the samples call for, but no period above `max_duration`.
     /// `expected_transfer_time` stands for the samples until there is one.
     pub fn update_end(&mut self, max_duration: Duration, expected_transfer_time: Duration) {
-        let PeerCheckpointConfig { min_period, period_per_cost, period_per_transfer, .. } =
-            self.config;
-        let costs = [&self.pauses, &self.cpu_times, &self.call_delays];
-        let cost: Duration = costs.map(RecentSamples::compute_median).iter().sum();
+        let config = self.config;
+        let stall = self.pauses.compute_median() + self.call_delays.compute_median();
+        let cost = stall + self.cpu_times.compute_median();
         let transfer_time = self.mean_transfer_time.unwrap_or(expected_transfer_time);
-        let max_duration = max_duration.max(min_period);
-        let duration = (cost * period_per_cost)
-            .max(transfer_time * period_per_transfer)
-            .clamp(min_period, max_duration);
-        let latest_end = self.last_checkpoint_at + max_duration;
-        let end = self.last_checkpoint_at + self.wait_time.unwrap_or_default() + duration;
+        let cost_bound =
+            (stall * config.min_period_per_stall).max(cost * config.min_period_per_cost);
+        let link_bound = transfer_time * config.min_period_per_transfer;
+        let target_duration = self
+            .goal
+            .recovery_target
+            .mul_f64(TARGET_FRACTION)
+            .saturating_sub(self.estimate_fixed_time());
+        self.limit = match cost_bound.max(link_bound) {
+            bound if bound <= target_duration => PeriodLimit::Program,
+            bound if bound == link_bound => PeriodLimit::Link,
+            _ => PeriodLimit::Cost,
+        };
+        let max_duration = max_duration.max(config.min_period);
+        let min_duration = cost_bound.max(link_bound).clamp(config.min_period, max_duration);
+        let duration = match self.goal.has_hot_standby {
+            // Only a checkpoint shows what the next ones will cost.
+            _ if self.pauses.0.is_empty() => min_duration,
+            true => target_duration.min(cost * config.max_period_per_cost),
+            false => target_duration,
+        };
+        let duration = duration.clamp(min_duration, max_duration);
         let alignment = self.choose_alignment(duration);
-        self.ends_at = self.round_down((end + alignment / 2).min(latest_end), alignment);
+        // The program saves at the end of a step, and that delay must not lengthen every period.
+        let starts_at = self.last_checkpoint_at - self.save_delay.min(duration / 2);
+        let earliest_end =
+            starts_at + self.wait_time.unwrap_or_default() + min_duration + alignment / 2;
+        let end =
+            earliest_end.max(starts_at + duration).min(self.last_checkpoint_at + max_duration);
+        self.ends_at = self.round_down(end, alignment);
     }
 
-    /// Returns the pause without the allocation of a buffer, which the first always includes, and
-    /// without the wait for a core, which alignment itself may cause.
+    /// Returns what a recovery takes besides the replay of one period: that of the time until a holder has
+    /// the next checkpoint, and a download, which shares a link as the transfers do.
+    fn estimate_fixed_time(&self) -> Duration {
+        self.transfer_times.compute_median() + self.mean_transfer_time.unwrap_or_default()
+    }
+
+    /// Returns the forecast for a period whose replay takes `replay_time`, once a transfer has been measured.
+    pub fn forecast_recovery(&self, replay_time: Duration) -> Option<RecoveryForecast> {
+        let time = replay_time + self.estimate_fixed_time();
+        self.mean_transfer_time.map(|_| RecoveryForecast { time, limit: self.limit })
+    }
+
+    /// Returns the pause without the allocation of a buffer, and without the wait for a core, which
+    /// alignment itself may cause.
     fn estimate_pause(&self) -> Duration {
-        let pauses = &self.pauses.0;
-        pauses.iter().copied().min().filter(|_| pauses.len() > 1).unwrap_or_default()
+        self.later_pauses.0.iter().copied().min().unwrap_or_default()
     }
 
     fn choose_alignment(&self, duration: Duration) -> Duration {

@@ -70,6 +70,9 @@ impl Checkpointer {
         durability: Durability,
     ) {
         let is_shareable = self.is_replay_shareable(context, last_call.sequence);
+        if is_shareable {
+            self.release_newest(context);
+        }
         self.has_replay_waited |= durability != Durability::Eventual;
         let (part_counts, usage) = (self.part_counts, self.schedule.get_usage(context.now));
         self.replayed = Some(ReplayedCheckpoint {
@@ -158,7 +161,7 @@ impl Checkpointer {
             checkpoint.digest = Some(header.digest);
             checkpoint.label.part_counts = header.label.part_counts;
             // It had left the process of its author, whose output was therefore synced.
-            self.set_newest(context.now, checkpoint);
+            self.set_newest(checkpoint);
         }
         self.requested_counter = self.last_counter;
     }

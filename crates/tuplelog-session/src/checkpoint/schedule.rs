@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::peer::{CopyHeader, LogSize, TransferCost};
-use tuplelog_protocol::recovery_time::{RECOVERY_DEADLINE, RecoveryEstimate};
+use tuplelog_protocol::recovery_time::{RECOVERY_DEADLINE, RecoveryEstimate, RecoveryForecast};
 use tuplelog_protocol::space::SpaceLimits;
 
 use crate::agent::PeerCheckpointConfig;
-use crate::checkpoint::period::CheckpointPeriod;
+use crate::checkpoint::period::{CheckpointPeriod, PeriodGoal};
 use crate::checkpoint::start_time::StartTime;
 use crate::context::Context;
 use crate::fetch::fetch_rate::FetchRate;
@@ -39,7 +39,9 @@ const MAX_YIELD_PER_HEADROOM: f64 = 0.125;
 /// A process that mostly waits skips a period that is this many times its replay, which includes the
 /// download of its log.
 const MAX_PERIOD_PER_REPLAY: u32 = 8;
-/// However large a checkpoint is, one is flushed within this many replay budgets.
+/// A flush is worth its writes once it trims this many bytes for each.
+const TRIMMED_BYTES_PER_WRITTEN_BYTE: u64 = 4;
+/// A flush for the deadline comes within this many replay budgets, however large the checkpoint is.
 const MAX_BUDGETS_PER_FLUSH: f64 = 10.0;
 const HOLDER_TIMEOUTS_PER_BUDGET: u32 = 3;
 /// The share of one process in the rate of a machine on a congested network.
@@ -99,6 +101,8 @@ pub(crate) struct CheckpointSchedule {
     declined_bytes: Cell<u64>,
     /// The usage that the newest checkpoint covers, committed or not.
     started_usage: Usage,
+    /// The replay time between the checkpoint before that and it.
+    last_replay_time: Duration,
     /// The usage that the last committed checkpoint covers. Retention counts from here (R18).
     committed_usage: Usage,
     committed_at: Instant,
@@ -106,6 +110,8 @@ pub(crate) struct CheckpointSchedule {
     committed_bytes: u64,
     /// The replay time between that checkpoint and the restored peer checkpoint, if that is newer.
     restored_replay_time: Duration,
+    /// Whether a holder has been lost since that commit.
+    has_lost_holder: bool,
     /// How long the last flush took.
     flush_time: Duration,
     /// The length of the newest checkpoint.
@@ -113,13 +119,13 @@ pub(crate) struct CheckpointSchedule {
     due_fraction: f64,
     /// `None` without an agent.
     period: Option<CheckpointPeriod>,
+    goal: PeriodGoal,
     /// Whether a replay gives checkpoints to peers. That of several streams saves none.
     saves_in_replay: bool,
 }
 
 impl CheckpointSchedule {
     pub fn new(context: &mut Context, opened: &Opened) -> Self {
-        let Context { now, created_at, .. } = *context;
         let peer_config = context.options.peer_checkpoints;
         let is_supervised = context.options.assignment.is_some() || peer_config.is_some();
         let checkpoint_bytes = opened.checkpoint.map_or(0, |manifest| manifest.length);
@@ -135,16 +141,23 @@ impl CheckpointSchedule {
             due_answered_at: Cell::new(None),
             declined_bytes: Cell::new(0),
             started_usage: Usage::default(),
+            last_replay_time: Duration::ZERO,
             committed_usage: Usage::default(),
-            committed_at: now,
+            committed_at: context.now,
             committed_bytes: checkpoint_bytes,
             restored_replay_time: Duration::ZERO,
+            has_lost_holder: false,
             flush_time: Duration::ZERO,
             checkpoint_bytes,
             due_fraction: MAX_DUE_FRACTION,
             saves_in_replay: !context.has_other_streams(),
-            period: peer_config.map(|config| CheckpointPeriod::new(config, created_at, now)),
+            period: None,
+            goal: PeriodGoal {
+                recovery_target: opened.space.settings.limits.schedule.recovery_target,
+                has_hot_standby: opened.uses_standbys,
+            },
         };
+        schedule.set_period(context, peer_config);
         schedule.record_commit(
             context,
             Usage::default(),
@@ -248,6 +261,7 @@ impl CheckpointSchedule {
 
     /// Learns that the newest checkpoint covers `usage`, and has `length` bytes.
     pub fn record_adoption(&mut self, usage: Usage, length: u64) {
+        self.last_replay_time = (usage - self.started_usage).estimate_replay_time(&self.fetch_rate);
         (self.started_usage, self.checkpoint_bytes) = (usage, length);
     }
 
@@ -267,6 +281,10 @@ impl CheckpointSchedule {
         self.update_period();
     }
 
+    pub fn record_holder_loss(&mut self) {
+        self.has_lost_holder = true;
+    }
+
     pub fn record_commit(
         &mut self,
         context: &mut Context,
@@ -276,7 +294,7 @@ impl CheckpointSchedule {
     ) {
         (self.committed_bytes, self.restored_replay_time) = (length, Duration::ZERO);
         self.committed_usage = usage;
-        self.committed_at = context.now;
+        (self.committed_at, self.has_lost_holder) = (context.now, false);
         self.flush_time = flush_time;
         if let Some(period) = self.period.as_mut().filter(|period| period.is_in_transfer())
             && usage.call_count == self.started_usage.call_count
@@ -289,8 +307,9 @@ impl CheckpointSchedule {
 
     /// Starts a new period with `config`, or continues without one, as if there were no agent.
     pub fn set_period(&mut self, context: &Context, config: Option<PeerCheckpointConfig>) {
+        let Context { created_at, now, .. } = *context;
         self.period =
-            config.map(|config| CheckpointPeriod::new(config, context.created_at, context.now));
+            config.map(|config| CheckpointPeriod::new(config, self.goal, created_at, now));
         self.update_period();
     }
 
@@ -350,13 +369,40 @@ impl CheckpointSchedule {
         self.limits.retention_limit_bytes
     }
 
-    /// Returns when age alone makes the flush of a checkpoint that covers `usage` due: after one replay
-    /// budget, or as many as it writes bytes for each that it trims.
+    /// Returns when the flush of a checkpoint that covers `usage` is due although nothing waits for it:
+    /// at the maximum age, or one replay budget after the last commit if it is worth its writes or a holder
+    /// has been lost. That delay keeps holders that come and go from causing a flush in every period.
     pub fn get_idle_flush_time(&self, usage: Usage) -> Instant {
+        let untrimmed = usage - self.committed_usage;
         let written_bytes = self.checkpoint_bytes.saturating_sub(PRESSURE_RETAINED_BYTES);
-        let trimmed_bytes = self.measure_untrimmed_log(usage).retained_bytes.max(1);
-        let ratio = (written_bytes as f64 / trimmed_bytes as f64).clamp(1.0, MAX_BUDGETS_PER_FLUSH);
-        self.committed_at + self.limits.replay_budget.mul_f64(ratio * self.due_fraction)
+        let min_age = self.limits.replay_budget.mul_f64(self.due_fraction);
+        let max_age = self.limits.schedule.max_flush_age.mul_f64(self.due_fraction.midpoint(1.0));
+        let is_worthwhile =
+            untrimmed.retained_bytes >= TRIMMED_BYTES_PER_WRITTEN_BYTE * written_bytes;
+        let age = match is_worthwhile || self.has_lost_holder {
+            true => Some(min_age),
+            false => self.get_flush_age_for_deadline(untrimmed, written_bytes, min_age),
+        };
+        self.committed_at + age.map_or(max_age, |age| age.min(max_age))
+    }
+
+    /// Returns the age of a flush that lets a recovery without any holder meet the deadline. `None` if that
+    /// needs no flush yet, or would need one that writes too much for what it trims.
+    fn get_flush_age_for_deadline(
+        &self,
+        untrimmed: Usage,
+        written_bytes: u64,
+        min_age: Duration,
+    ) -> Option<Duration> {
+        let ratio = written_bytes as f64 / untrimmed.retained_bytes.max(1) as f64;
+        let age = min_age.mul_f64(ratio.clamp(1.0, MAX_BUDGETS_PER_FLUSH));
+        let estimate = self.estimate_recovery_without_replay();
+        let limit = estimate.get_max_single_replay_time(self.get_deadline())?;
+        let replay_time =
+            self.restored_replay_time + untrimmed.estimate_replay_time(&self.fetch_rate);
+        // Other threads may compute during calls, so only the age bounds the replay for certain.
+        let max_replay_time = age.max(replay_time + untrimmed.wait_time);
+        (max_replay_time <= limit || (limit / 2..=limit).contains(&replay_time)).then_some(age)
     }
 
     /// Returns how long a checkpoint may take to reach a holder before it is flushed. A large one
@@ -404,6 +450,16 @@ impl CheckpointSchedule {
         }
     }
 
+    /// Returns the forecast for the period that the newest checkpoint has ended.
+    pub fn forecast_recovery(&self) -> Option<RecoveryForecast> {
+        self.period.as_ref()?.forecast_recovery(self.last_replay_time)
+    }
+
+    /// A budget that the deadline cannot hold twice extends the deadline.
+    fn get_deadline(&self) -> Duration {
+        RECOVERY_DEADLINE.max(2 * self.limits.replay_budget)
+    }
+
     fn estimate_recovery_without_replay(&self) -> RecoveryEstimate {
         RecoveryEstimate {
             detection_time: self.detection_time,
@@ -418,8 +474,8 @@ impl CheckpointSchedule {
     /// Returns how long the download and the replay may take together: what the recovery deadline
     /// leaves for them, within the replay budget (R30).
     ///
-    /// A budget that the deadline cannot hold twice extends the deadline. If even a recovery without
-    /// a replay would miss it, frequent checkpoints would not help, and only the budget counts.
+    /// If even a recovery without a replay would miss the deadline, frequent checkpoints would not help,
+    /// and only the budget counts.
     pub fn get_replay_limit(&self) -> Duration {
         let (estimate, budget) =
             (self.estimate_recovery_without_replay(), self.limits.replay_budget);
@@ -427,7 +483,7 @@ impl CheckpointSchedule {
         let max_unreplicated_time = replay_period.map_or(Duration::MAX, |period| {
             period.get_replay_duration() + period.get_max_transfer_time()
         });
-        let deadline = RECOVERY_DEADLINE.max(2 * budget);
+        let deadline = self.get_deadline();
         estimate.get_max_replay_time(deadline, max_unreplicated_time).map_or(budget, |time| {
             time.max(MIN_REPLAY_LIMIT).saturating_add(estimate.download_time).min(budget)
         })

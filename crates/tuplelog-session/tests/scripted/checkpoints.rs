@@ -35,17 +35,17 @@ fn commit_checkpoint(script: &mut Script) -> (CheckpointManifest, Chunks) {
     (manifest, chunks)
 }
 
-fn start_take(script: &mut Script) {
+pub fn start_take(script: &mut Script) {
     script.start_call(create_take(template!["field", ANY], None));
 }
 
-fn complete_take(script: &mut Script, length: usize) {
+pub fn complete_take(script: &mut Script, length: usize) {
     let take = script.take_matching(|request| matches!(request, Request::Call(_)));
     script.reply_with_matches(&take[0], vec![inline(&tuple!["field", vec![0; length]])]);
     script.take_output();
 }
 
-pub fn run_take(script: &mut Script, length: usize) {
+fn run_take(script: &mut Script, length: usize) {
     start_take(script);
     complete_take(script, length);
 }

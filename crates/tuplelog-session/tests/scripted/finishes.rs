@@ -1,10 +1,15 @@
 //! What a `finish` and a checkpoint wait for: the last flush (R31) and the sync of the output (R32).
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
-use tuplelog_session::{Call, CallOutput, Durability, Error, Event, SessionOptions};
+use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, OutputState};
+use tuplelog_session::{
+    AgentEvent, AgentRequest, Call, CallOutput, Durability, Error, Event, SessionOptions,
+};
 
 use crate::payloads::accept_chunks;
 use crate::script::{Script, create_opened, create_options};
@@ -84,18 +89,63 @@ fn finish_drops_its_flush_only_if_no_room_can_come() {
     }
 }
 
+#[track_caller]
+fn take_save(script: &mut Script) -> (CheckpointCopy, OutputState) {
+    let Some(AgentRequest::Save { label, data, output, .. }) = script.session.poll_agent_request()
+    else {
+        panic!("expected a save")
+    };
+    (CheckpointCopy { header: CopyHeader::compute(label, &data), data }, output)
+}
+
 #[test]
-fn checkpoint_leaves_the_process_only_after_the_sync_and_calls_continue() {
+fn agent_syncs_for_a_checkpoint_and_calls_continue() {
     let mut script = open_with_sync(create_worker_options(0));
     save_checkpoint(&mut script, "state", Durability::Eventual);
-    assert_eq!(script.session.poll_agent_request(), None);
+    let (copy, output) = take_save(&mut script);
+    assert_eq!(output, OutputState::Unsynced);
     script.start_call(crate::replay::put(1));
     let put = script.take_request();
     script.reply(&put, Response::Done);
 
+    script.session.handle_agent_event(script.now, AgentEvent::Saved(copy));
+
+    script.advance_time(Duration::from_secs(10));
+    assert_eq!(commit_flush(&mut script), 5);
+    assert!(!script.take_events().contains(&Event::SyncOutput));
+}
+
+#[test]
+fn process_syncs_before_its_flush_if_its_agent_fails_or_hangs() {
+    let failures = [AgentEvent::Refused, AgentEvent::Disconnected, AgentEvent::StopSharing];
+    for event in failures.map(Some).into_iter().chain([None]) {
+        let mut script = open_with_sync(create_worker_options(0));
+        save_checkpoint(&mut script, "state", Durability::Eventual);
+        take_save(&mut script);
+        event.into_iter().for_each(|event| script.session.handle_agent_event(script.now, event));
+        script.advance_time(Duration::from_secs(10));
+        script.assert_no_request();
+        assert_eq!(script.session.poll_agent_request(), None);
+
+        answer_sync(&mut script);
+
+        assert_eq!(commit_flush(&mut script), 5);
+    }
+}
+
+#[test]
+fn sync_of_the_agent_does_not_cover_a_later_checkpoint() {
+    let mut script = open_with_sync(create_worker_options(0));
+    save_checkpoint(&mut script, "a", Durability::Eventual);
+    let (copy, _) = take_save(&mut script);
+    save_checkpoint(&mut script, "ab", Durability::Eventual);
+    script.session.handle_agent_event(script.now, AgentEvent::Saved(copy));
+    assert_eq!(script.session.poll_agent_request(), None);
+
     answer_sync(&mut script);
 
-    assert!(script.session.poll_agent_request().is_some());
+    let (copy, output) = take_save(&mut script);
+    assert_eq!((copy.header.length, output), (2, OutputState::Synced));
 }
 
 #[test]
@@ -118,6 +168,7 @@ fn finish_and_suspend_wait_for_a_sync_that_starts_after_them() {
     for is_finish in [true, false] {
         let mut script = open_with_sync(create_worker_options(0));
         save_checkpoint(&mut script, "a", Durability::Eventual);
+        script.session.handle_agent_event(script.now, AgentEvent::Refused);
         match is_finish {
             true => script.start_call(Call::Finish),
             false => save_checkpoint(&mut script, "ab", Durability::Final),

@@ -5,6 +5,7 @@ mod calls;
 mod checkpoints;
 mod faults;
 mod finishes;
+mod flush_schedule;
 mod handovers;
 mod parts;
 mod payloads;

@@ -7,6 +7,7 @@ use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, Digest, Incarnation};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_protocol::parts::CommitKind;
+use tuplelog_protocol::peer::OutputState;
 use tuplelog_protocol::peer::{CheckpointCopy, TransferCost};
 use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::{template, tuple};
@@ -75,9 +76,9 @@ fn checkpoint_is_complete_once_holders_have_every_part_and_none_is_due_before() 
 
 #[test]
 fn most_expensive_part_sets_the_period_within_a_deadline_that_allows_two_whole_replays() {
-    for (cpu_ms, expected_seconds) in [(160, 8), (1000, 18)] {
+    for (cpu_ms, expected_seconds) in [(660, 8), (4000, 18)] {
         let mut worker = Worker::open();
-        let seconds = [(); 3].map(|()| {
+        let seconds = [(); 5].map(|()| {
             let seconds = worker.wait_until_due();
             for (index, cpu_ms) in [0, cpu_ms, 0].into_iter().enumerate() {
                 let copy = worker.save_part(index, 10).unwrap();
@@ -91,8 +92,8 @@ fn most_expensive_part_sets_the_period_within_a_deadline_that_allows_two_whole_r
             seconds
         });
         assert!(
-            seconds[0] == 2
-                && seconds[1..].iter().all(|seconds| seconds.abs_diff(expected_seconds) <= 1),
+            seconds[0] == 1
+                && seconds[3..].iter().all(|seconds| seconds.abs_diff(expected_seconds) <= 1),
             "{seconds:?}"
         );
     }
@@ -380,12 +381,14 @@ fn no_checkpoint_is_due_before_the_barrier_opens_or_while_a_stream_replays() {
 }
 
 #[test]
-fn part_is_neither_shared_nor_flushed_before_the_output_of_its_stream_is_synced() {
+fn part_is_not_flushed_before_the_output_of_its_stream_is_synced() {
     let mut worker =
         Worker::open_with(|options, _| options.syncs_output = options.stream_index == 1);
     worker.wait_until_due();
     [0, 2].into_iter().for_each(|index| _ = worker.save_held_part(index, 10));
-    assert_eq!(worker.save_part(1, 10), None);
+    worker.try_save_part(1, 10, Durability::Eventual).unwrap();
+    let request = worker.streams[1].session.poll_agent_request();
+    assert!(matches!(request, Some(AgentRequest::Save { output: OutputState::Unsynced, .. })));
     worker.advance_time(40);
     assert!(worker.commits.is_empty() && worker.completions.is_empty());
 

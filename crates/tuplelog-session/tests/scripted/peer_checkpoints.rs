@@ -10,19 +10,20 @@ use tuplelog_protocol::ids::{CheckpointId, JobId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::parts::CommitKind;
-use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, TransferCost};
+use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyHeader, TransferCost};
+use tuplelog_protocol::recovery_time::{PeriodLimit, RecoveryForecast};
 use tuplelog_protocol::tuple;
 use tuplelog_session::{
     AgentEvent, AgentRequest, Call, Durability, Event, PeerCheckpointConfig, SessionOptions,
 };
 
-use crate::checkpoints::run_take;
+use crate::checkpoints::{complete_take, start_take};
 use crate::payloads::accept_chunks;
 use crate::script::{Script, create_opened, create_options};
 
 const STEP_TIME: Duration = Duration::from_millis(10);
 
-fn create_peer_options(unix_time: Duration) -> SessionOptions {
+pub fn create_peer_options(unix_time: Duration) -> SessionOptions {
     SessionOptions {
         has_agent: true,
         peer_checkpoints: Some(PeerCheckpointConfig::new(unix_time)),
@@ -43,12 +44,16 @@ fn start_checkpoint(script: &mut Script) -> CheckpointId {
 }
 
 pub fn accept_save(script: &mut Script) -> CheckpointId {
+    accept_label(script).id
+}
+
+fn accept_label(script: &mut Script) -> CheckpointLabel {
     let Some(AgentRequest::Save { label, data, .. }) = script.session.poll_agent_request() else {
         panic!()
     };
     let copy = CheckpointCopy { header: CopyHeader::compute(label, &data), data };
     script.session.handle_agent_event(script.now, AgentEvent::Saved(copy));
-    label.id
+    label
 }
 
 pub fn report_held(script: &mut Script, id: CheckpointId, cost: TransferCost) {
@@ -95,21 +100,28 @@ fn run_put(script: &mut Script, milliseconds: u64) {
     script.take_output();
 }
 
-/// Returns the Unix times in seconds at which the first six checkpoints are due.
-fn list_due_times(opened_at_ms: u64, costs: Costs) -> [f64; 6] {
+/// Returns the Unix times in seconds at which the first six checkpoints are due, and the last forecast.
+fn list_due_times(
+    opened: Opened,
+    opened_at_ms: u64,
+    costs: Costs,
+) -> ([f64; 6], Option<RecoveryForecast>) {
     let unix_time = Duration::from_millis(opened_at_ms);
-    let mut script = Script::open_with(create_peer_options(unix_time), create_opened(1));
+    let mut script = Script::open_with(create_peer_options(unix_time), opened);
     let opened_at = script.now;
     let [cpu_time, mean_duration, queue_delay] =
         [costs.cpu, costs.transfer, costs.queue_delay].map(Duration::from_millis);
-    [(); 6].map(|()| {
+    let mut forecast = None;
+    let due_times = [(); 6].map(|()| {
         while !script.is_checkpoint_due() {
             script.advance_time(STEP_TIME);
         }
         let due_time = unix_time + (script.now - opened_at);
         script.advance_time(Duration::from_millis(costs.pause));
         start_checkpoint(&mut script);
-        let id = accept_save(&mut script);
+        let label = accept_label(&mut script);
+        let id = label.id;
+        forecast = label.forecast;
         script.advance_time(mean_duration);
         report_held(
             &mut script,
@@ -118,13 +130,15 @@ fn list_due_times(opened_at_ms: u64, costs: Costs) -> [f64; 6] {
         );
         (0..10).for_each(|_| run_put(&mut script, costs.call));
         due_time.as_secs_f64()
-    })
+    });
+    (due_times, forecast)
 }
 
 #[test]
 fn processes_that_open_at_different_times_pause_together() {
     for opened_at_ms in [100, 700, 1300] {
-        let due_times = list_due_times(opened_at_ms, Costs { pause: 15, ..NO_COSTS });
+        let (due_times, _) =
+            list_due_times(create_opened(1), opened_at_ms, Costs { pause: 15, ..NO_COSTS });
         assert!(
             due_times[2..].iter().all(|time| time % 2.0 < STEP_TIME.as_secs_f64()),
             "{due_times:?}"
@@ -133,20 +147,45 @@ fn processes_that_open_at_different_times_pause_together() {
 }
 
 #[test]
-fn period_follows_the_whole_cost_and_the_transfer_within_the_deadline() {
-    for (costs, expected_seconds) in [
-        (NO_COSTS, 2.0),
-        (Costs { pause: 160, ..NO_COSTS }, 8.0),
-        (Costs { pause: 20, cpu: 140, ..NO_COSTS }, 8.0),
-        (Costs { queue_delay: 16, call: 40, ..NO_COSTS }, 8.0),
-        (Costs { queue_delay: 50, call: 10, ..NO_COSTS }, 5.0),
-        (Costs { call: 100, ..NO_COSTS }, 2.0),
-        (Costs { transfer: 1500, ..NO_COSTS }, 6.0),
-        (Costs { pause: 1000, ..NO_COSTS }, 16.0),
+fn period_follows_the_recovery_target_within_the_cost_the_link_and_the_deadline() {
+    use PeriodLimit::{Cost, Link, Program};
+    for (target_seconds, costs, expected_seconds, expected_limit) in [
+        (4, NO_COSTS, 3.6, Program),
+        (10, NO_COSTS, 9.0, Program),
+        (100, NO_COSTS, 23.4, Program),
+        (4, Costs { transfer: 500, ..NO_COSTS }, 2.6, Program),
+        (4, Costs { pause: 15, cpu: 150, transfer: 300, ..NO_COSTS }, 2.0, Program),
+        (4, Costs { call: 100, ..NO_COSTS }, 3.6, Program),
+        (4, Costs { pause: 200, ..NO_COSTS }, 8.0, Cost),
+        (4, Costs { cpu: 500, ..NO_COSTS }, 6.0, Cost),
+        (4, Costs { queue_delay: 20, call: 40, ..NO_COSTS }, 8.0, Cost),
+        (4, Costs { queue_delay: 50, call: 15, ..NO_COSTS }, 6.0, Cost),
+        (4, Costs { transfer: 1500, ..NO_COSTS }, 6.0, Link),
+        (4, Costs { pause: 1000, ..NO_COSTS }, 16.0, Cost),
     ] {
-        let [.., previous, last] = list_due_times(0, costs);
-        assert!((last - previous - expected_seconds).abs() < 0.02, "{previous} and {last}");
+        let (mut opened, target) = (create_opened(1), Duration::from_secs(target_seconds));
+        opened.space.settings.limits.schedule.recovery_target = target;
+        let ([.., previous, last], forecast) = list_due_times(opened, 0, costs);
+        assert!((last - previous - expected_seconds).abs() < 0.13, "{previous} and {last}");
+        let RecoveryForecast { time, limit } = forecast.unwrap();
+        assert_eq!((limit, time <= target), (expected_limit, limit == Program), "{time:?}");
     }
+}
+
+#[test]
+fn hot_standby_shortens_the_period_of_checkpoints_that_are_nearly_free() {
+    for (cpu, expected_seconds) in [(0, 1.0), (40, 2.0), (200, 3.6)] {
+        let opened = Opened { uses_standbys: true, ..create_opened(1) };
+        let ([.., previous, last], _) = list_due_times(opened, 0, Costs { cpu, ..NO_COSTS });
+        assert!((last - previous - expected_seconds).abs() < 0.13, "{previous} and {last}");
+    }
+}
+
+#[test]
+fn allocation_in_the_first_checkpoint_does_not_lengthen_its_period() {
+    let ([first, second, ..], _) =
+        list_due_times(create_opened(1), 0, Costs { pause: 300, cpu: 1000, ..NO_COSTS });
+    assert!(second - first <= 4.3, "{first} and {second}");
 }
 
 #[test]
@@ -155,12 +194,12 @@ fn period_is_skipped_while_the_replay_is_trivial_although_the_log_exceeds_the_ch
     let (id, _) = lend_checkpoint(&mut script);
     report_held(&mut script, id, TransferCost::default());
     for _ in 0..10 {
-        script.session.start_waiting(script.now);
+        start_take(&mut script);
         script.advance_time(Duration::from_secs(1));
-        run_take(&mut script, 1);
+        complete_take(&mut script, 1);
         assert!(!script.is_checkpoint_due());
     }
-    script.advance_time(Duration::from_millis(300));
+    script.advance_time(Duration::from_millis(600));
     assert!(script.is_checkpoint_due());
 }
 
@@ -209,23 +248,24 @@ fn workers_of_a_slow_link_save_just_before_their_turn() {
 #[test]
 fn one_slow_transfer_shortens_the_period_and_the_longer_period_has_the_earlier_deadline() {
     let mut script = open_with_agent();
-    let [_, _, deadlines_ms @ ..] = [100, 100, 100, 100, 9000, 100].map(|transfer_ms| {
-        while !script.is_checkpoint_due() {
-            script.advance_time(STEP_TIME);
-        }
-        script.advance_time(Duration::from_millis(400));
-        start_checkpoint(&mut script);
-        let Some(AgentRequest::Save { label, data, deadline }) =
-            script.session.poll_agent_request()
-        else {
-            panic!("the checkpoint was not offered")
-        };
-        let copy = CheckpointCopy { header: CopyHeader::compute(label, &data), data };
-        script.session.handle_agent_event(script.now, AgentEvent::Saved(copy));
-        script.advance_time(Duration::from_millis(transfer_ms));
-        report_held(&mut script, label.id, TransferCost::default());
-        deadline.as_millis()
-    });
+    let [_, _, _, _, deadlines_ms @ ..] =
+        [100, 100, 100, 100, 100, 100, 9000, 100].map(|transfer_ms| {
+            while !script.is_checkpoint_due() {
+                script.advance_time(STEP_TIME);
+            }
+            script.advance_time(Duration::from_millis(400));
+            start_checkpoint(&mut script);
+            let Some(AgentRequest::Save { label, data, deadline, .. }) =
+                script.session.poll_agent_request()
+            else {
+                panic!("the checkpoint was not offered")
+            };
+            let copy = CheckpointCopy { header: CopyHeader::compute(label, &data), data };
+            script.session.handle_agent_event(script.now, AgentEvent::Saved(copy));
+            script.advance_time(Duration::from_millis(transfer_ms));
+            report_held(&mut script, label.id, TransferCost::default());
+            deadline.as_millis()
+        });
     // The replay limit is 18.5 s, and the periods are 16 s less the pause, and then 6.2 s.
     assert_eq!(deadlines_ms, [362, 362, 362, 1537]);
 }

@@ -58,7 +58,7 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
             Err(error) if is_replaced(&error) => return Err(error),
             Err(error) => Event::Failed(format!("{error:#}")),
         };
-        let mut channel = Channel::open(&OpenOptions::new().sync_output(false)).await?;
+        let mut channel = Channel::open(&OpenOptions::new()).await?;
         channel.send_event(&event).await?;
         channel.close().await
     })
@@ -73,7 +73,7 @@ fn is_replaced(error: &anyhow::Error) -> bool {
 async fn run_workers(group: Group, rank: u32) -> Result<Summary> {
     let storm_checkpoint = (group.checkpoint_policy == CheckpointPolicy::Storm)
         .then(|| data::generate_bytes(group.seed ^ u64::from(rank), group.checkpoint_bytes).into());
-    let options = OpenOptions::new().sync_output(false).external(!group.has_process_per_worker());
+    let options = OpenOptions::new().external(!group.has_process_per_worker());
     let setup = Rc::new(Setup { group, options, storm_checkpoint });
     let workers = open_workers(&setup, rank).await?;
     let is_restarted = workers.iter().any(OpenWorker::is_restarted);

@@ -13,7 +13,7 @@ use tuplelog::{Bytes, OpenMode, OpenOptions, Tuple};
 
 use super::backlog::{put_backlog, take_backlog};
 use super::checkpoint::{State, decode_checkpoint, generate_checkpoint};
-use super::meter::{Call, CallPacer, Interval, Meter, Replay, Transfer};
+use super::meter::{CallPacer, Interval, Meter, Replay, Transfer};
 use super::timer::{Timer, consume_processor_time};
 use crate::channel::{Recovery, Scheduling};
 use crate::data::{self, Ledger, Selector, TAGS};
@@ -267,18 +267,10 @@ impl Worker {
         self.state.ledger.create_item(key, id, length)
     }
 
-    /// Waits for the turn of the next call. A replay does not, so that time is no computation.
-    async fn start_call(&mut self) -> Result<Call> {
-        if self.setup.group.rate.is_some() {
-            self.process.start_waiting()?;
-        }
-        Ok(self.meter.start_call(self.process.is_replaying()).await)
-    }
-
     async fn put_items(&mut self, key: i64, count: usize) -> Result<()> {
         let items: Vec<Tuple> = (0..count).map(|_| self.create_item(key)).collect();
         let byte_count = items.iter().map(data::get_payload_length).sum();
-        let call = self.start_call().await?;
+        let call = self.meter.start_call(self.process.is_replaying()).await;
         self.process.put_many(items).await?;
         self.meter.complete_call(call, Transfer::Sent(count, byte_count));
         Ok(())
@@ -286,7 +278,7 @@ impl Worker {
 
     async fn take_items(&mut self, selector: Selector, mut count: usize) -> Result<()> {
         while count > 0 {
-            let call = self.start_call().await?;
+            let call = self.meter.start_call(self.process.is_replaying()).await;
             let items = match count {
                 1 => vec![self.process.take(selector).await?],
                 _ => self.process.take_many(selector, count).await?,
@@ -301,14 +293,14 @@ impl Worker {
     }
 
     async fn read_item(&mut self, selector: Selector) -> Result<()> {
-        let call = self.start_call().await?;
+        let call = self.meter.start_call(self.process.is_replaying()).await;
         let item = self.process.read(selector).await?;
         self.meter.complete_call(call, Transfer::Received(1, data::get_payload_length(&item)));
         self.state.ledger.check_read(selector, &item)
     }
 
     async fn read_missing_item(&mut self, key: i64) -> Result<()> {
-        let call = self.start_call().await?;
+        let call = self.meter.start_call(self.process.is_replaying()).await;
         let item = self.process.try_read(Selector::Key(key)).await?;
         ensure!(item.is_none(), "a read of key {key}, which no item has, returned an item");
         self.meter.complete_call(call, Transfer::Received(1, 0));

@@ -115,7 +115,8 @@ impl Job {
         let checkpoint = restored_checkpoint
             .map(|bytes| describe_checkpoint(execution.program.call_count, &bytes));
         ensure!(
-            checkpoint.is_none_or(|own| process.synced_checkpoints.contains(&own.digest)),
+            checkpoint.is_none_or(|own| process.synced_checkpoints.contains(&own.digest)
+                || environment.agent_synced_checkpoints.contains(&own.digest)),
             "R32: process {process_index} restored a checkpoint whose earlier output was not synced"
         );
         let event = HistoryEvent::Open { incarnation: incarnation.0, checkpoint };

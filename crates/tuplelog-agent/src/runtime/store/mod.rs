@@ -9,7 +9,7 @@ mod link;
 mod workers;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -76,12 +76,26 @@ impl StoreRuntime {
         let worker_listener = worker_listener.map_err(AgentError::for_path(directory.path()))?;
         let (request_sender, requests) = unbounded_channel();
         let (results, result_receiver) = unbounded_channel();
+        let syncs = start_sync_thread().map_err(AgentError::Runtime)?;
         executor.spawn(async move {
             let tasks = StoreTasks::start(dialer, agent, worker_listener, watchdog, options).await;
-            tasks.execute_actions(request_sender, result_receiver).await;
+            tasks.execute_actions(request_sender, result_receiver, syncs).await;
         });
         Ok(Self { requests, results, _executor: executor })
     }
+}
+
+/// Returns the queue of a thread that syncs the machine for each store that it gets. Nothing joins it,
+/// because a sync may hang. Any descendant of a worker may have written to any file system (R32).
+fn start_sync_thread() -> std::io::Result<mpsc::Sender<SharedStore>> {
+    let (sender, stores) = mpsc::channel::<SharedStore>();
+    std::thread::Builder::new().name("output-sync".into()).spawn(move || {
+        for store in stores {
+            rustix::fs::sync();
+            store.update(CheckpointStore::handle_output_sync);
+        }
+    })?;
+    Ok(sender)
 }
 
 /// The store, as its tasks share it.
@@ -161,6 +175,7 @@ impl StoreTasks {
         self,
         requests: UnboundedSender<StoreRequest>,
         mut results: UnboundedReceiver<(StorePurpose, ControlResult)>,
+        syncs: mpsc::Sender<SharedStore>,
     ) {
         let (store, changes) = &*self.store.0;
         let mut sample_at = Instant::now();
@@ -175,6 +190,9 @@ impl StoreTasks {
                         }
                         StoreAction::Control { purpose, request } => {
                             let _ = requests.send((purpose, request));
+                        }
+                        StoreAction::SyncOutput => {
+                            syncs.send(self.store.clone()).expect("the thread outlives its queue");
                         }
                         action => drop(tokio::spawn(self.clone().contact_holder(action))),
                     }
@@ -199,7 +217,7 @@ impl StoreTasks {
     async fn contact_holder(self, action: StoreAction<SharedBytes>) {
         let Self { store, cache, client, .. } = self;
         match action {
-            StoreAction::Reply { .. } | StoreAction::Control { .. } => {
+            StoreAction::Reply { .. } | StoreAction::Control { .. } | StoreAction::SyncOutput => {
                 unreachable!("this action involves no holder")
             }
             StoreAction::Push { holder, copy, deadline } => {

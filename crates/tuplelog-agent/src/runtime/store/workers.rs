@@ -106,7 +106,7 @@ async fn serve_worker(
             }
         };
         match message {
-            WorkerMessage::Save { header, deadline } => {
+            WorkerMessage::Save { header, deadline, output } => {
                 let previous = store.update(|store, _| store.get_data(header.label.process));
                 // The kernel drops a descriptor for which the receiver has no room.
                 let data = descriptor.ok_or(Errno::MFILE.into()).and_then(|descriptor| {
@@ -118,7 +118,13 @@ async fn serve_worker(
                 });
                 match data {
                     Ok(data) => store.update(|store, now| {
-                        store.save_copy(now, worker, CheckpointCopy { header, data }, deadline);
+                        store.save_copy(
+                            now,
+                            worker,
+                            CheckpointCopy { header, data },
+                            deadline,
+                            output,
+                        );
                     }),
                     Err(cause) => {
                         store.report_problem(format!(

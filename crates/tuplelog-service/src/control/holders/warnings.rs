@@ -1,7 +1,10 @@
-//! Says for `status` why the checkpoints of a machine have no peer copies.
+//! Says for `status` why the checkpoints of a machine have no peer copies, or miss their recovery target.
+
+use std::collections::BTreeMap;
 
 use tuplelog_protocol::ids::ProcessId;
-use tuplelog_protocol::peer::CopyReport;
+use tuplelog_protocol::peer::{CopyHeader, CopyReport};
+use tuplelog_protocol::recovery_time::RecoveryTargetStatus;
 use tuplelog_state::control::{Agent, ControlState};
 
 use super::Holders;
@@ -17,6 +20,28 @@ impl Holders {
                 .then(|| format!("peer checkpoints on {name}: {problem}"))
         });
         warnings.collect()
+    }
+
+    /// Compares the forecast in the newest checkpoint of each running stream with the target of its space.
+    pub fn summarize_recovery_targets(&self, state: &ControlState) -> Vec<RecoveryTargetStatus> {
+        let mut forecasts = BTreeMap::<_, Vec<_>>::new();
+        for (&(process, agent), CopyHeader { label, .. }) in &self.copies {
+            if state.get_process(process).and_then(|row| row.agent()) == Some(agent) {
+                forecasts.entry(label.space).or_default().extend(label.forecast);
+            }
+        }
+        let statuses = state.list_spaces().into_iter().filter_map(|space| {
+            let (forecasts, target) =
+                (forecasts.get(&space.id)?, space.settings.limits.schedule.recovery_target);
+            Some(RecoveryTargetStatus {
+                space: space.name,
+                target,
+                slowest: *forecasts.iter().max_by_key(|forecast| forecast.time)?,
+                late_count: forecasts.iter().filter(|forecast| forecast.time > target).count()
+                    as u64,
+            })
+        });
+        statuses.collect()
     }
 
     /// Returns the problem of `agent`, whose `report` has been recorded and planned for.

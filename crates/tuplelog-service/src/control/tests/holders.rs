@@ -43,6 +43,7 @@ pub(super) fn build_header(process: ProcessId, counter: u64) -> CopyHeader {
             untrimmed_log,
             is_unchecked: false,
             previous_id: None,
+            forecast: None,
         },
         &[],
     )

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_migration::control as old;
 use tuplelog_protocol::codec;
+use tuplelog_protocol::format::with_format;
 use tuplelog_protocol::job::{AgentDescriptor, AgentEpoch};
 use tuplelog_protocol::space::{Space, SpaceVersion};
 
@@ -42,7 +43,8 @@ pub(super) fn convert_state(old_state: &old::ControlState) -> ControlState {
 
 /// Converts a value whose type has kept its encoding since format 7.
 fn transcode<T: DeserializeOwned>(old_value: &impl Serialize) -> T {
-    codec::decode(&codec::encode(old_value)).expect("the type has the encoding of format 7")
+    with_format(7, || codec::decode(&codec::encode(old_value)))
+        .expect("the type has the encoding of format 7")
 }
 
 fn convert_cluster(cluster: &old::Cluster) -> Cluster {

@@ -1,4 +1,4 @@
-//! The period of checkpoints follows from their cost and from the recovery deadline (R30).
+//! The period of checkpoints follows from the recovery target, their cost and the deadline (R30).
 
 use std::time::Duration;
 
@@ -44,30 +44,14 @@ impl Program {
 }
 
 #[test]
-fn r30_period_is_the_shortest_that_keeps_the_cost_near_two_percent() {
-    for (pause_ms, expected_seconds) in [(0, 2), (40, 2), (80, 4), (160, 8), (320, 16)] {
+fn r30_period_meets_the_recovery_target_unless_the_pauses_would_cost_too_much() {
+    for (pause_ms, expected_seconds) in [(0, 3.6), (20, 2.0), (100, 4.0), (200, 8.0), (400, 16.0)] {
         let program =
             Program { set_up_time: Duration::ZERO, pause: Duration::from_millis(pause_ms) };
         let replay_time = program.measure_longest_replay();
-        let error = replay_time.abs_diff(Duration::from_secs(expected_seconds));
+        let error = replay_time.abs_diff(Duration::from_secs_f64(expected_seconds));
         assert!(error <= 2 * STEP_TIME, "{replay_time:?} for a pause of {pause_ms} ms");
     }
-}
-
-#[test]
-fn process_that_only_waits_saves_once_its_log_is_larger_than_its_checkpoint() {
-    let mut cluster = Cluster::with_peer_checkpoints();
-    let worker = cluster.open_process("worker");
-    cluster.start_checkpoint(worker, &"x".repeat(2 * STEP_RETAINED_BYTES as usize));
-    let due_answers = [1, 2, 3].map(|step| {
-        cluster.start_call(worker, make_take(item_template()));
-        cluster.advance_time(Duration::from_secs(3));
-        let producer = cluster.open_process(&format!("producer-{step}"));
-        cluster.put_tuple(producer, &make_item(step));
-        while cluster.poll_event(worker).is_some() {}
-        cluster.is_checkpoint_due(worker)
-    });
-    assert_eq!(due_answers, [false, false, true]);
 }
 
 #[test]
