@@ -249,6 +249,12 @@ pub struct Fault {
     /// Those among them that no server may have heard, so that a standby may take over sooner.
     #[serde(default)]
     pub silent_machines: Vec<String>,
+    /// The machines that an operator drained. Any worker there may be replaced meanwhile.
+    #[serde(default)]
+    pub drained_machines: Vec<String>,
+    /// The start and the end of a time in which no server reached another.
+    #[serde(default)]
+    pub quorum_loss_ns: Option<(u64, u64)>,
     /// The lease of the cluster. With 0, any worker of a suspected machine may be replaced.
     #[serde(default)]
     pub lease_ms: u64,

@@ -8,6 +8,7 @@
 
 mod collectives;
 pub mod history;
+mod order;
 mod presence;
 mod process;
 mod reader;
@@ -85,6 +86,7 @@ fn check_processes(
     }
     let tuples = tuples::check_tuples(processes, &mut report);
     presence::check_omissions(processes, &tuples, &mut report);
+    order::check_order(processes, &tuples, &mut report);
     collectives::check_collectives(processes, &mut report);
     supervision::check_supervision(&workers, faults, options, &mut report);
     report.verified = report.violation_counts.is_empty();

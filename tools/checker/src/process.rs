@@ -112,6 +112,10 @@ impl<'a> CallReference<'a> {
         if let Some(Outcome::Tuples(tuples)) = &self.logical.outcome { tuples } else { &[] }
     }
 
+    pub fn is_read_all(self) -> bool {
+        matches!(self.logical.call, Call::ReadAll { .. })
+    }
+
     pub fn is_take(self) -> bool {
         matches!(
             self.logical.call,

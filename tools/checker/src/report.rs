@@ -26,6 +26,10 @@ pub enum Check {
     LinearizableNoMatch,
     /// A timeout has elapsed, and neither it nor `read_all` omits a match that lasted the whole call.
     NoOmission,
+    /// A take or a read with a tag and a key passes over no older match.
+    OldestMatch,
+    /// P5: no call begins and returns while no shard has a majority.
+    NoMinorityAnswer,
     /// Results match their templates and have a permitted length.
     ValidResult,
     /// A collective returns what the operands of its members yield, and only after they were passed.
@@ -38,7 +42,7 @@ pub enum Check {
     ConsistentCheckpoint,
     /// No stream completes a new call before every stream of its incarnation has repeated its log.
     ReplayBarrier,
-    /// P6: only a process that was killed, or whose machine was suspected, is restarted.
+    /// P6: only a process that was killed, or whose machine was suspected or drained, is restarted.
     NoSurvivorRestart,
     /// P6: a killed process catches up, and a call that waits for no tuple returns, in time.
     BoundedDelay,

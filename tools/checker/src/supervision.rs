@@ -53,6 +53,7 @@ pub(crate) fn check_supervision(
         for process in streams {
             check_restarts(process, streams, faults, report);
             check_call_delays(process, &limit, report);
+            check_quorum_losses(process, faults, report);
             for call in process.iterate_calls() {
                 if matches!(&call.logical.call, Call::Spawn(name) if !workers.contains_key(&**name))
                 {
@@ -81,6 +82,7 @@ fn check_restarts(
         if siblings.clone().count() < process.stream_count as usize
             || siblings.clone().any(|sibling| sibling.has_crashed)
             || was_stalled(streams, older, newer, faults)
+            || was_drained(older, newer, faults)
         {
             continue;
         }
@@ -97,6 +99,26 @@ fn check_restarts(
             report.add_violation(Check::NoSurvivorRestart, description);
         }
     }
+}
+
+fn check_quorum_losses(process: &Process, faults: &[HealedFault], report: &mut Report) {
+    for (start_ns, end_ns) in faults.iter().filter_map(|(fault, _)| fault.quorum_loss_ns) {
+        for call in process.iterate_calls() {
+            if start_ns < call.logical.invoke_ns && call.logical.return_ns < end_ns {
+                let description = format!("{call} returned while no shard had a majority");
+                report.add_violation(Check::NoMinorityAnswer, description);
+            }
+        }
+    }
+}
+
+fn was_drained(older: &Incarnation, newer: &Incarnation, faults: &[HealedFault]) -> bool {
+    faults.iter().any(|(fault, end_ns)| {
+        let last_call_ns = older.call_times.last().map_or(older.start_ns, |times| times.0);
+        fault.drained_machines.contains(&older.machine)
+            && fault.start_ns <= newer.get_takeover_time()
+            && last_call_ns <= end_ns.saturating_add(RENEWAL_ALLOWANCE_NS)
+    })
 }
 
 /// Returns whether `older` went without a new call of any stream for long enough, while its machine had a

@@ -44,7 +44,7 @@ pub(crate) fn check_tuples<'a>(processes: &'a [Process], report: &mut Report) ->
     lifetimes
 }
 
-fn get_templates(call: &Call) -> &[Template] {
+pub(crate) fn get_templates(call: &Call) -> &[Template] {
     match call {
         Call::Take { template, .. }
         | Call::Read { template, .. }

@@ -481,3 +481,46 @@ fn call_of_another_stream_makes_a_stalled_worker_a_survivor() {
     };
     assert_eq!((check(4_000), check(5_500)), (vec![], vec![Check::NoSurvivorRestart]));
 }
+
+#[test]
+fn keyed_take_must_not_pass_over_an_older_match() {
+    let take = |key| Call::Take { template: Template { key, ..match_tag() }, wait: Wait::Never };
+    let check = |put_times, key, id| {
+        let producer = Worker::open("b").add_put(put_times, 11).add_finish();
+        let taker = Worker::open("a").add_put([10, 20], 1).add_fetch([50, 60], take(key), &[id]);
+        find_failures(&[producer, taker.add_finish()])
+    };
+    assert_eq!(check([30, 40], Some(1), 1), []);
+    assert_eq!(check([15, 40], Some(1), 11), []);
+    assert_eq!(check([30, 40], None, 11), []);
+    assert_eq!(check([30, 40], Some(1), 11), [Check::OldestMatch]);
+}
+
+#[test]
+fn call_must_not_complete_without_a_majority() {
+    let check = |start_ms: u64, end_ms: u64| {
+        let quorum_loss_ns = Some((start_ms * 1_000_000, end_ms * 1_000_000));
+        let fault = Event::Fault(Fault { quorum_loss_ns, ..Fault::default() });
+        let worker = Worker::open("a").add_put([10, 20], 1).add_finish();
+        find_failures(&[worker, Worker::default().add_event(end_ms, fault)])
+    };
+    assert_eq!(check(15, 30), []);
+    assert_eq!(check(5, 15), []);
+    assert_eq!(check(5, 30), [Check::NoMinorityAnswer]);
+}
+
+#[test]
+fn drain_explains_only_a_restart_on_its_machine_and_at_its_time() {
+    let check = |machine: &str, start_ms: u64| {
+        let (start_ns, drained_machines) = (start_ms * 1_000_000, vec![machine.into()]);
+        let fault = Event::Fault(Fault { start_ns, drained_machines, ..Fault::default() });
+        find_failures(&[
+            Worker::open("a").add_put([10, 20], 1),
+            Worker::reopen("a", 2, 100, None).add_put([110, 120], 1).add_finish(),
+            Worker::default().add_event(300, fault),
+        ])
+    };
+    assert_eq!(check("machine", 50), []);
+    assert_eq!(check("other", 50), [Check::NoSurvivorRestart]);
+    assert_eq!(check("machine", 200), [Check::NoSurvivorRestart]);
+}

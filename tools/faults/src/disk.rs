@@ -1,4 +1,4 @@
-//! Damages the data directory of a stopped server.
+//! Damages the data directory of a server.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -17,9 +17,17 @@ pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Inverts one byte in each of a few files under `directory`, and describes which.
-pub fn corrupt_files(directory: &Path, random: &mut fastrand::Rng) -> Result<Vec<String>> {
+/// Inverts one byte in each of a few files under `directory` whose relative paths contain `pattern`,
+/// and describes which.
+pub fn corrupt_files(
+    directory: &Path,
+    pattern: &str,
+    random: &mut fastrand::Rng,
+) -> Result<Vec<String>> {
     let mut paths = list_files(directory)?;
+    paths.retain(|path| {
+        path.strip_prefix(directory).is_ok_and(|path| path.to_string_lossy().contains(pattern))
+    });
     paths.sort_unstable();
     let mut descriptions = Vec::new();
     for path in random.choose_multiple(paths, CORRUPTED_FILE_COUNT) {
@@ -38,7 +46,7 @@ pub fn corrupt_files(directory: &Path, random: &mut fastrand::Rng) -> Result<Vec
     Ok(descriptions)
 }
 
-fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+pub fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();

@@ -12,6 +12,7 @@ use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::cluster::ClusterSettings;
 
 use crate::clock::get_time_ns;
+use crate::disk::list_files;
 use crate::injector::Injector;
 use crate::job::{Job, Operator, WorkloadOptions, get_history_directory, list_job_directories};
 use crate::network::PrivateNetwork;
@@ -91,7 +92,11 @@ pub fn run_with_faults(options: &RunOptions) -> Result<()> {
         };
         let result = run_schedule(injector, options, output_directory);
         fs::rename(owner.directory().join("logs"), output_directory.join("nodes"))?;
-        result.and(check_node_logs(&output_directory.join("nodes")))
+        result.and(
+            ["nodes", "workers"]
+                .iter()
+                .try_for_each(|name| check_logs(&output_directory.join(name))),
+        )
     })
 }
 
@@ -154,9 +159,8 @@ fn run_rounds(
 }
 
 /// A server survives the panic of a replica, so only its log shows one.
-fn check_node_logs(log_directory: &Path) -> Result<()> {
-    fs::read_dir(log_directory)?.try_for_each(|entry| {
-        let path = entry?.path();
+fn check_logs(log_directory: &Path) -> Result<()> {
+    list_files(log_directory)?.into_iter().try_for_each(|path| {
         let has_panic = String::from_utf8_lossy(&fs::read(&path)?).contains("panicked");
         ensure!(!has_panic, "{path:?} reports a panic");
         Ok(())

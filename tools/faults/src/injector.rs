@@ -13,9 +13,10 @@ use tuplelog_local::{LocalCluster, LocalOptions, Node, NodeRole, Signal, Worker}
 
 use crate::clock::get_time_ns;
 use crate::disk;
-use crate::job::Operator;
+use crate::job::{Operator, wait_until};
 use crate::network::PrivateNetwork;
 use crate::schedule::{ExclusiveFault, Fault, Round};
+use crate::workload::idle_takers;
 
 /// Longer than `status` takes to notice that a server is gone.
 pub const STABLE_DURATION: Duration = Duration::from_secs(4);
@@ -42,6 +43,11 @@ struct Effects {
     /// The machines of `paused_workers`, which fall silent if their agents stop too.
     paused_machines: Vec<Node>,
     paused_nodes: Vec<String>,
+    /// The nodes to activate at the end of the round.
+    inactive_nodes: Vec<String>,
+    /// The server to restart at the end of the round, so that it finds its damage.
+    corrupt_server: Option<String>,
+    quorum_lost_ns: Option<u64>,
 }
 
 impl Effects {
@@ -67,6 +73,9 @@ impl Injector<'_> {
             paused_workers: Vec::new(),
             paused_machines: Vec::new(),
             paused_nodes: Vec::new(),
+            inactive_nodes: Vec::new(),
+            corrupt_server: None,
+            quorum_lost_ns: None,
         };
         let exclusive_fault = round.exclusive_fault.map(|fault| {
             // A cluster is also healthy while a drained server is still reconnecting.
@@ -91,6 +100,7 @@ impl Injector<'_> {
             self.inject_fault(fault, &mut effects)?;
         }
         sleep(round.fault_duration);
+        effects.record.quorum_loss_ns = effects.quorum_lost_ns.zip(Some(get_time_ns()));
         self.heal_faults(&effects)?;
         effects.record.is_outage |= effects.record.descriptions.len() > 1;
         for agent in &effects.paused_machines {
@@ -129,14 +139,24 @@ impl Injector<'_> {
         let target = match fault {
             Fault::KillWorkers => {
                 let count = effects.random.usize(1..=4);
-                let workers =
-                    effects.random.choose_multiple(self.cluster.list_all_workers()?, count);
+                // The idle takers outnumber the other workers, so each kind is drawn separately.
+                let (takers, others): (Vec<_>, Vec<_>) = (self.cluster.list_all_workers()?)
+                    .into_iter()
+                    .partition(|worker| worker.space == idle_takers::JOB_NAME);
+                let mut workers = effects.random.choose_multiple(others, count);
+                workers.extend(effects.random.choose_multiple(takers, count));
                 workers.iter().for_each(|worker| worker.handle.send_signal(Signal::KILL));
                 effects.add_killed_workers(&workers, now_ns);
                 join_names(workers.iter().map(|worker| &worker.name))
             }
             Fault::KillAgent => self.kill_node(agent, effects)?,
             Fault::KillServer => self.kill_node(server, effects)?,
+            Fault::KillControlLeader => {
+                let status = self.operator.run_command(&["status", "--timeout", "1s"])?;
+                let leader =
+                    servers.iter().find(|node| status["shards"][0]["leader"] == *node.name);
+                self.kill_node(leader.unwrap_or(server), effects)?
+            }
             Fault::KillAllServers => {
                 effects.record.is_outage = true;
                 servers.iter().try_for_each(|node| self.cluster.pause_node(&node.name))?;
@@ -178,6 +198,14 @@ impl Injector<'_> {
                 effects.record.is_outage |= count > 1;
                 self.partition_nodes(&server_addresses[..count], &server_addresses[count..])?;
                 join_names(servers[..count].iter().map(|node| &node.name))
+            }
+            Fault::IsolateAllServers => {
+                effects.record.is_outage = true;
+                for index in 1..servers.len() {
+                    self.partition_nodes(&server_addresses[..index], &[server_addresses[index]])?;
+                }
+                effects.quorum_lost_ns.get_or_insert(get_time_ns());
+                join_names(servers.iter().map(|node| &node.name))
             }
             Fault::CutServerLink => {
                 self.partition_nodes(&[server.ip], &[servers[1].ip])?;
@@ -248,8 +276,46 @@ impl Injector<'_> {
             }
             ExclusiveFault::CorruptBytes => {
                 self.cluster.kill_node(&server.name)?;
-                let locations = disk::corrupt_files(&server.data_dir, &mut effects.random)?;
+                let locations = disk::corrupt_files(&server.data_dir, "", &mut effects.random)?;
                 format!("{} {locations:?}", server.name)
+            }
+            ExclusiveFault::CorruptRunningServer => {
+                self.cluster.pause_node(&server.name)?;
+                sleep(PAUSE_SETTLE_DURATION);
+                let locations = disk::corrupt_files(&server.data_dir, "", &mut effects.random)?;
+                self.cluster.resume_node(&server.name)?;
+                effects.corrupt_server = Some(server.name.clone());
+                format!("{} {locations:?}", server.name)
+            }
+            ExclusiveFault::CorruptDifferentLogs => self.corrupt_different_logs(effects)?,
+            ExclusiveFault::DeclareServerLost => {
+                self.cluster.kill_node(&server.name)?;
+                // The command refuses a server that the leader still hears.
+                wait_until("the server is declared lost", || {
+                    Ok(self.operator.run_command(&["node", "declare-lost", store]).is_ok())
+                })?;
+                sleep(QUORUM_STEP_DURATION);
+                effects.inactive_nodes.push(store.into());
+                server.name.clone()
+            }
+            ExclusiveFault::RebootAllServers => {
+                effects.record.is_outage = true;
+                let servers = self.list_nodes(NodeRole::Server);
+                servers.iter().try_for_each(|node| self.cluster.pause_node(&node.name))?;
+                for node in &servers {
+                    self.kill_node(node, effects)?;
+                    self.cluster.remove_rollback_markers(&node.name)?;
+                }
+                join_names(servers.iter().map(|node| &node.name))
+            }
+            ExclusiveFault::DrainAgent => {
+                let mut agents = self.list_nodes(NodeRole::Agent);
+                agents.retain(|agent| self.has_workers(agent));
+                let agent = effects.random.choice(agents).context("no worker is running")?;
+                self.operator.run_command(&["node", "drain", &agent.name])?;
+                effects.record.drained_machines.push(agent.ip.to_string());
+                effects.inactive_nodes.push(agent.name.clone());
+                agent.name
             }
             ExclusiveFault::RestoreOldCopy => self.restore_old_copy(&server, effects)?,
             ExclusiveFault::RestoreQuorumDisk => self.restore_quorum_disk(status, effects)?,
@@ -262,6 +328,25 @@ impl Injector<'_> {
         self.cluster.spawn_node(&server.name)?;
         effects.describe_fault(format!("{fault:?} {detail}"));
         Ok(())
+    }
+
+    fn corrupt_different_logs(&mut self, effects: &mut Effects) -> Result<String> {
+        effects.record.is_outage = true;
+        let servers = effects.random.choose_multiple(self.list_nodes(NodeRole::Server), 3);
+        servers.iter().try_for_each(|server| self.cluster.kill_node(&server.name))?;
+        let mut descriptions = Vec::new();
+        for (server, pattern) in servers.iter().zip(["/control-", "/tuple-", "/chunk-"]) {
+            let locations = disk::corrupt_files(&server.data_dir, pattern, &mut effects.random)?;
+            descriptions.push(format!("{} {locations:?}", server.name));
+            self.cluster.spawn_node(&server.name)?;
+        }
+        Ok(join_names(&descriptions))
+    }
+
+    pub fn activate_node(&self, name: &str) -> Result<()> {
+        wait_until("the node is activated", || {
+            Ok(self.operator.run_command(&["node", "activate", name]).is_ok())
+        })
     }
 
     /// Leaves `server` stopped, with a directory that lacks what it acknowledged last.
@@ -337,6 +422,11 @@ impl Injector<'_> {
         effects.paused_workers.iter().for_each(|worker| worker.handle.send_signal(Signal::CONT));
         self.cluster.nodes().iter().try_for_each(|node| self.cluster.resume_node(&node.name))?;
         effects.stopped_nodes.iter().try_for_each(|name| self.cluster.spawn_node(name))?;
+        if let Some(name) = &effects.corrupt_server {
+            self.cluster.kill_node(name)?;
+            self.cluster.spawn_node(name)?;
+        }
+        effects.inactive_nodes.iter().try_for_each(|name| self.activate_node(name))?;
         eprintln!("{:.3} healed", get_time_ns() as f64 / 1e9);
         Ok(())
     }

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 
-use crate::workload;
 use crate::workload::coupled::{COUPLED_JOBS, RETENTION_LIMIT};
+use crate::workload::{self, idle_takers};
 
 /// The time that a cluster without faults gets to repair itself, or to finish the job.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -100,12 +100,15 @@ pub struct WorkloadOptions {
     /// The most steps per second of each process; a step is about two calls
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
     pub step_rate: u32,
+    /// The number of takers of a nearly empty bag; from 48 on, they park their attempts
+    #[arg(long = "idle-takers", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    pub idle_taker_count: u32,
     /// Run the job with standbys
     #[arg(long)]
     pub standby: bool,
 }
 
-/// `tuplelog run` of the random steps, and the coupled jobs beside it.
+/// `tuplelog run` of the random steps, and the other jobs beside it.
 pub struct Job {
     child: Child,
     history_directory: PathBuf,
@@ -129,17 +132,20 @@ impl Job {
             command.args((options.standby && stream_count == 1).then_some("--standby"));
             command
         };
-        for job in &COUPLED_JOBS {
-            let directory = job.get_directory(&history_directory);
+        let coupled_jobs =
+            COUPLED_JOBS.map(|job| (job.name, job.worker_count, job.stream_count, RETENTION_LIMIT));
+        let takers_job = (idle_takers::JOB_NAME, options.idle_taker_count + 1, 1, "64MiB");
+        for (name, count, stream_count, limit) in coupled_jobs.into_iter().chain([takers_job]) {
+            let directory = history_directory.join(name);
             fs::create_dir(&directory)?;
-            let status = build_run_command(job.worker_count, job.stream_count)
-                .args(["--detach", "--space", job.name, "--name", job.name])
-                .args(["--retention-limit", RETENTION_LIMIT, "--"])
+            let status = build_run_command(count, stream_count)
+                .args(["--detach", "--space", name, "--name", name])
+                .args(["--retention-limit", limit, "--"])
                 .args(workload::build_command(&directory, options.seed, options.step_rate)?)
                 .stdout(log.try_clone()?)
                 .status()
                 .with_context(|| format!("cannot start {:?}", operator.executable))?;
-            ensure!(status.success(), "cannot submit the job {:?} ({status})", job.name);
+            ensure!(status.success(), "cannot submit the job {name:?} ({status})");
         }
         let child = build_run_command(count, 1)
             .arg("--")
@@ -194,7 +200,10 @@ pub fn get_history_directory(output_directory: &Path) -> PathBuf {
 /// Lists the directory of the history of each job.
 pub fn list_job_directories(history_directory: &Path) -> Vec<PathBuf> {
     let coupled_directories = COUPLED_JOBS.iter().map(|job| job.get_directory(history_directory));
-    [history_directory.to_owned()].into_iter().chain(coupled_directories).collect()
+    [history_directory.to_owned(), history_directory.join(idle_takers::JOB_NAME)]
+        .into_iter()
+        .chain(coupled_directories)
+        .collect()
 }
 
 /// Polls `condition`, which `description` states, for as long as a healthy cluster may need.

@@ -18,6 +18,7 @@ mod program_change;
 mod recovery;
 mod schedule;
 mod slow_consumer;
+mod slow_disk;
 mod workload;
 mod zombies;
 

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::thread::sleep;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tuplelog_checker::history;
@@ -17,10 +17,12 @@ use crate::injector::{Injector, STABLE_DURATION, add_silent_machine};
 use crate::network::get_worker_address;
 use crate::schedule::{PersistentFault, PersistentRound};
 use crate::slow_consumer::run_slow_consumer;
+use crate::slow_disk::delay_syncs;
 use crate::workload::get_failure_path;
 
 /// With fewer, two bad worker machines are most of them, and the cluster rightly moves nothing.
 const MIN_AGENT_COUNT_FOR_PAIR: usize = 5;
+const SLOW_SYNC_DELAY: Duration = Duration::from_millis(300);
 
 impl Injector<'_> {
     /// Injects the fault of `round` into a healthy cluster, heals it, and returns its record. Only
@@ -92,6 +94,8 @@ impl Injector<'_> {
                 disk.unmount()?;
                 self.cluster.spawn_node(&server.name)?;
             }
+            PersistentFault::SlowDisk => delay_syncs(server.pid, SLOW_SYNC_DELAY, end)?,
+            PersistentFault::HangDisk => delay_syncs(server.pid, Duration::MAX, end)?,
             PersistentFault::FailCommandOnMachine => {
                 let path = get_failure_path(history_directory, agent.ip);
                 File::create(&path)?;

@@ -5,13 +5,14 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use tuplelog_checker::history;
+use anyhow::{Context, Result, ensure};
+use tuplelog_checker::{CheckOptions, history};
 use tuplelog_local::{NodeRole, Signal};
 
 use crate::clock::get_time_ns;
 use crate::corrupt_copies::corrupt_copies;
 use crate::injector::{Injector, STABLE_DURATION};
+use crate::job::wait_until;
 use crate::schedule::{RecoveryFault, RecoveryRound};
 use crate::workload::get_promotion_crash_path;
 
@@ -71,6 +72,12 @@ impl Injector<'_> {
                 eprintln!("holders have {copy_count} corrupt copies");
             }
             RecoveryFault::CrashDuringPromotion => drop(File::create(&crash_path)?),
+            RecoveryFault::DrainMachine => {
+                self.operator.run_command(&["node", "drain", &agent.name])?;
+                wait_until("the drained agent has no worker", || Ok(!self.has_workers(&agent)))?;
+                let duration = Duration::from_nanos(get_time_ns() - start_ns);
+                ensure!(duration <= CheckOptions::default().max_delay, "a drain took {duration:?}");
+            }
             RecoveryFault::ChangeProgram => unreachable!("it has its own round"),
         }
 
@@ -91,6 +98,7 @@ impl Injector<'_> {
                 }
             }
             RecoveryFault::CrashDuringPromotion => fs::remove_file(crash_path)?,
+            RecoveryFault::DrainMachine => self.activate_node(&agent.name)?,
             _ => {}
         }
         eprintln!("{:.3} healed", get_time_ns() as f64 / 1e9);
@@ -98,6 +106,9 @@ impl Injector<'_> {
             start_ns,
             descriptions: vec![description],
             killed_processes: workers.into_iter().map(|worker| (worker.name, kill_ns)).collect(),
+            drained_machines: Vec::from_iter(
+                (round.fault == RecoveryFault::DrainMachine).then(|| agent.ip.to_string()),
+            ),
             ..Default::default()
         })
     }

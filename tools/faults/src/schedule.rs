@@ -17,6 +17,16 @@ pub enum ExclusiveFault {
     /// Restores an old copy of one of the two servers that alone have the newest entries.
     RestoreQuorumDisk,
     CorruptBytes,
+    /// The server keeps running until the end of the round.
+    CorruptRunningServer,
+    /// Damages three servers, but only one replica of each shard.
+    CorruptDifferentLogs,
+    /// A killed server is declared lost, and returns after its replicas have been rebuilt.
+    DeclareServerLost,
+    /// Every server is killed, and loses its rollback markers.
+    RebootAllServers,
+    /// Drains an agent until the end of the round, so that other faults hit its handovers.
+    DrainAgent,
     AddServer,
     /// Drains a server, or activates the one that is drained.
     ToggleDrain,
@@ -28,6 +38,7 @@ pub enum Fault {
     KillWorkers,
     KillAgent,
     KillServer,
+    KillControlLeader,
     KillRack,
     KillAllServers,
     /// Drops the packets of a server and then kills it, so that no connection is reset.
@@ -39,6 +50,8 @@ pub enum Fault {
     PauseServer,
     /// Splits the servers in two. Clients reach both sides.
     PartitionServers,
+    /// No server reaches another, and clients reach all.
+    IsolateAllServers,
     /// Cuts one link between two servers.
     CutServerLink,
     /// Drops what one server sends, or what it receives.
@@ -70,6 +83,10 @@ pub enum PersistentFault {
     /// One server is stopped for 450 ms of every 500.
     StutterServer,
     FillServerDisk,
+    /// Each sync of one server takes 300 ms longer.
+    SlowDisk,
+    /// No sync of one server returns.
+    HangDisk,
     /// Every worker on one machine fails when it starts.
     FailCommandOnMachine,
     HangWorker,
@@ -98,6 +115,8 @@ pub enum RecoveryFault {
     CrashDuringPromotion,
     /// The coupled job is resumed with a changed program, and then with the original one.
     ChangeProgram,
+    /// The machine is drained first, which must end within the limit on delays.
+    DrainMachine,
 }
 
 /// The number of other rounds before each round with a recovery fault.
@@ -113,6 +132,11 @@ const EXCLUSIVE_FAULTS: &[ExclusiveFault] = {
         RestoreOldCopyWithoutRollbackMarker,
         RestoreQuorumDisk,
         CorruptBytes,
+        CorruptRunningServer,
+        CorruptDifferentLogs,
+        DeclareServerLost,
+        RebootAllServers,
+        DrainAgent,
         AddServer,
         ToggleDrain,
     ]
@@ -127,6 +151,7 @@ const FAULTS: &[Fault] = {
         KillAgent,
         KillServer,
         KillServer,
+        KillControlLeader,
         KillRack,
         KillAllServers,
         KillServerSilently,
@@ -135,6 +160,7 @@ const FAULTS: &[Fault] = {
         PauseAgent,
         PauseServer,
         PartitionServers,
+        IsolateAllServers,
         CutServerLink,
         CutServerOneWay,
         IsolateMachine,

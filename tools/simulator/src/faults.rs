@@ -72,6 +72,13 @@ define_fault_kinds! {
     DestroyServer: "server lost for good",
     AddServer: "server added",
     DrainServer: "server drained",
+    DrainAgent: "agent drained",
+    StallDisk: "disk stalled",
+}
+
+impl FaultKind {
+    /// These are enabled by draws of their own, so that a seed keeps the rest of its scenario.
+    pub const SEPARATELY_DRAWN: [Self; 2] = [Self::DrainAgent, Self::StallDisk];
 }
 
 /// What the faults so far have left to undo or to wait for.
@@ -227,6 +234,13 @@ impl World {
                     choose(&mut environment.random, [ServerChange::Drain, ServerChange::Activate]);
                 self.operator.change_server(environment.now, server.disk.store, change);
             }
+            FaultKind::DrainAgent => {
+                let index = environment.random.choice(0..self.machines.len())?;
+                let duration = environment.draw_duration(environment.scenario.settings.lease);
+                let agent = self.machines[index].agent_id;
+                self.operator.drain_agent(environment.now, agent, index, duration)?;
+            }
+            FaultKind::StallDisk => server.disk_stalled_until = end_time,
             FaultKind::RestoreDisk
                 if self
                     .faults

@@ -76,7 +76,9 @@ impl History {
         let faults = vec![Entry { time_ns: u64::MAX, event: Event::Fault(fault) }];
         let files = self.files.values().cloned().chain([faults]);
         let report = check_entries(files, CheckOptions::default()).expect("the history is valid");
-        let mut violations = report.violations.into_iter();
+        // The key of a label is not the field that selects its shard, so it implies no order.
+        let mut violations =
+            report.violations.into_iter().filter(|violation| violation.check != Check::OldestMatch);
         match violations.find(|violation| is_complete || violation.check != Check::Completion) {
             Some(found) => Err(Violation(format!("{:?}: {}", found.check, found.description))),
             None if is_complete => self.check_every_tuple_was_taken(),

@@ -29,6 +29,7 @@ pub(crate) enum LastingFaultKind {
     IsolatedServer,
     SlowNetwork,
     SlowDisk,
+    HungDisk,
     FullDisk,
     /// Between one server and the next, in one direction.
     BrokenPeerLink,
@@ -64,6 +65,7 @@ impl LastingFaultKind {
             Self::IsolatedServer => "lasting fault: server cut off",
             Self::SlowNetwork => "lasting fault: server with delay and loss",
             Self::SlowDisk => "lasting fault: slow disk",
+            Self::HungDisk => "lasting fault: hung disk",
             Self::FullDisk => "lasting fault: full disk",
             Self::BrokenPeerLink => "lasting fault: link between two servers",
             Self::UnreachableServer => "lasting fault: server unreachable for workers",
@@ -174,6 +176,9 @@ impl World {
                 _ => Duration::ZERO,
             };
             self.faults.paused_until.insert(fault.server, now + pause_duration);
+            if let (LastingFaultKind::HungDisk, Node::Server(index)) = (kind, fault.server) {
+                self.servers[index].disk_stalled_until = now + 2 * STUTTER_PERIOD;
+            }
             self.run_for(STUTTER_PERIOD)?;
         }
         self.environment.lasting_fault = None;

@@ -32,7 +32,7 @@ impl Record {
 
 pub(crate) struct Machine {
     index: usize,
-    agent_id: AgentId,
+    pub agent_id: AgentId,
     agent: Option<Agent>,
     /// Present while `agent` is.
     store: Option<StoreHost>,

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::Member;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, ServerChange};
-use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, StoreId};
+use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse, ServerChange};
+use tuplelog_protocol::ids::{AgentId, Incarnation, ProcessId, ShardId, StoreId};
 use tuplelog_protocol::inspect::{
     ClusterStatus, Inspection, Report, ServerState, ServerSummary, ShardStatistics,
 };
@@ -16,12 +16,21 @@ use crate::environment::{Address, Environment, Event, Node};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The drain of an agent, until `status` shows its end.
+struct AgentDrain {
+    machine_index: usize,
+    /// The planned end, or the answer to the last request if that is later.
+    end_at: Instant,
+    pending_request: Option<RequestId>,
+}
+
 pub(crate) struct Operator {
     router: Router,
     known_store_count: usize,
     next_poll_at: Instant,
     /// The shard of each unanswered request, and when it was sent.
     pending_requests: BTreeMap<RequestId, (ShardId, Instant)>,
+    drain: Option<AgentDrain>,
     /// The last status, and when it was asked for.
     pub status: Option<(ClusterStatus, Instant)>,
     /// The last statistics of each shard. They are collected only once this is `Some`.
@@ -36,6 +45,7 @@ impl Operator {
             known_store_count: 0,
             next_poll_at: environment.now,
             pending_requests: BTreeMap::new(),
+            drain: None,
             status: None,
             statistics: None,
         }
@@ -47,6 +57,43 @@ impl Operator {
             ShardId::CONTROL,
             ControlRequest::ChangeServer { store, change }.into(),
         );
+    }
+
+    /// Drains `agent` for `duration`. Returns `None` during another drain.
+    pub fn drain_agent(
+        &mut self,
+        now: Instant,
+        agent: AgentId,
+        machine_index: usize,
+        duration: Duration,
+    ) -> Option<()> {
+        self.drain.is_none().then_some(())?;
+        let request = ControlRequest::ChangeAgent { agent, change: AgentChange::Drain };
+        let pending_request = Some(self.router.send(now, ShardId::CONTROL, request.into()));
+        self.drain = Some(AgentDrain { machine_index, end_at: now + duration, pending_request });
+        Some(())
+    }
+
+    pub fn get_drained_machine(&self) -> Option<usize> {
+        self.drain.as_ref().map(|drain| drain.machine_index)
+    }
+
+    /// Ends the drain when that is due. A new agent on the machine has inherited it, so this activates
+    /// every agent that `status` shows as draining, until a later one shows none.
+    fn end_drain(&mut self, now: Instant) {
+        let (Some(drain), Some((status, sent_at))) = (&mut self.drain, &self.status) else {
+            return;
+        };
+        if drain.pending_request.is_some() || *sent_at <= drain.end_at {
+            return;
+        }
+        let Some(agent) = status.agents.iter().find(|agent| agent.is_draining) else {
+            self.drain = None;
+            return;
+        };
+        let (agent, change) = (agent.descriptor.id, AgentChange::Activate);
+        let request = ControlRequest::ChangeAgent { agent, change };
+        drain.pending_request = Some(self.router.send(now, ShardId::CONTROL, request.into()));
     }
 
     /// Returns whether a status that was asked for after `since` shows every shard settled at its
@@ -145,8 +192,9 @@ impl Operator {
         }
         environment.advance_endpoint(&mut self.router);
         while let Some(completion) = self.router.poll_completion() {
-            self.handle_completion(completion);
+            self.handle_completion(now, completion);
         }
+        self.end_drain(now);
         if self.next_poll_at <= now {
             self.next_poll_at = now + POLL_INTERVAL;
             self.send_request(now, ShardId::CONTROL, ControlRequest::GetStatus.into());
@@ -167,7 +215,10 @@ impl Operator {
         }
     }
 
-    fn handle_completion(&mut self, Completion { id, result }: Completion) {
+    fn handle_completion(&mut self, now: Instant, Completion { id, result }: Completion) {
+        if let Some(drain) = self.drain.as_mut().filter(|drain| drain.pending_request == Some(id)) {
+            (drain.pending_request, drain.end_at) = (None, drain.end_at.max(now));
+        }
         let Some((shard, sent_at)) = self.pending_requests.remove(&id) else { return };
         match result {
             Ok(Response::Control(response)) => {

@@ -243,6 +243,8 @@ impl Scenario {
         let usable_agent_count = agent_count.max(1) as u32 - u32::from(loses_machine);
         // A lasting fault needs a job that the earlier phase has not finished.
         let fault_phase_seconds = if lasting_fault.is_some() { [0, 4, 10] } else { [10, 30, 60] };
+        let separate_random = &mut Rng::with_seed(seed);
+        let has_hung_disk = replica_count > 1 && separate_random.u8(..8) == 0;
         Self {
             seed,
             settings: ClusterSettings {
@@ -292,9 +294,13 @@ impl Scenario {
             delay_probability: choose(random, [0.0, 0.002, 0.02]),
             fault_kinds: FaultKind::ALL
                 .into_iter()
-                .filter(|_| random.f64() < fault_density)
+                .filter(|kind| match FaultKind::SEPARATELY_DRAWN.contains(kind) {
+                    true => separate_random.f64() < fault_density,
+                    false => random.f64() < fault_density,
+                })
                 .collect(),
-            lasting_fault,
+            lasting_fault: lasting_fault
+                .map(|kind| if has_hung_disk { LastingFaultKind::HungDisk } else { kind }),
             fault_interval: Duration::from_millis(choose(random, [150, 600, 2000])),
             fault_phase_duration: Duration::from_secs(choose(random, fault_phase_seconds)),
             quota_bytes_per_log: choose(random, [None, None, Some(512 << 10), Some(1 << 20)])

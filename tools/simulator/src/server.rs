@@ -5,7 +5,7 @@ mod superseded;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_datagram::ServerPath;
@@ -71,6 +71,8 @@ pub(crate) struct Server {
     boot_count: u32,
     process: Option<Process>,
     pub loses_lock_in_next_job: bool,
+    /// No disk job starts before this time.
+    pub disk_stalled_until: Instant,
     superseded: Vec<SupersededProcess>,
 }
 
@@ -95,6 +97,7 @@ impl Server {
             boot_count: 0,
             process: None,
             loses_lock_in_next_job: false,
+            disk_stalled_until: environment.now,
             superseded: Vec::new(),
         };
         server.schedule_start(environment, Duration::from_millis(50));
@@ -354,6 +357,9 @@ impl Server {
             }
             ServerEvent::PeerUnreachable(store) => {
                 self.broadcast_input(environment, || EngineInput::PeerUnreachable(store))
+            }
+            event @ ServerEvent::RunJob { .. } if environment.now < self.disk_stalled_until => {
+                environment.schedule(self.disk_stalled_until, node, Event::Server(event))
             }
             ServerEvent::RunJob { boot_count, engine_index, job } if is_current(boot_count) => {
                 let log = &self.disk.logs[engine_index];

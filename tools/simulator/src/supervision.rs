@@ -1,8 +1,8 @@
 //! Checks that each assignment epoch starts at most once, and that no survivor restarts (P6).
 //!
 //! The cluster may end the assignment of a worker only if the operator has just stopped its job, or if a
-//! successor has a slot and, until just before, its lease may have expired or a lost link has stopped the
-//! calls of all its streams. With standbys, a much shorter silence of the whole machine suffices, and a
+//! successor has a slot and, until just before, its agent was drained, its lease may have expired or a lost
+//! link has stopped the calls of all its streams. With standbys, a much shorter silence of the whole machine suffices, and a
 //! standby may end at any time before its promotion. At the replay barrier of a job, a worker may have to
 //! yield its slot to a process that has yet to check its log, which returns it when the barrier opens (R26).
 //!
@@ -231,6 +231,13 @@ impl SupervisionHistory {
 
     pub fn record_lost_record(&mut self, assignment: AssignmentId) {
         self.unrecorded_epochs.insert((assignment.process, assignment.epoch));
+    }
+
+    /// A drain is a cause to move each worker of its machine to another slot.
+    pub fn record_drain(&mut self, machine_index: usize, now: Instant) {
+        for worker in self.workers.values_mut().filter(|own| own.machine_index == machine_index) {
+            worker.lost_at = Some(now);
+        }
     }
 
     pub fn record_job_stop(&mut self) {

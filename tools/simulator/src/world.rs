@@ -155,6 +155,9 @@ impl World {
             self.faults.paused_until.get(&node).is_some_and(|time| *time > self.environment.now)
                 || matches!(node, Node::Agent(index) if !self.machines[index].has_registered_agent())
         });
+        if let Some(machine_index) = self.operator.get_drained_machine() {
+            self.job.supervision.record_drain(machine_index, self.environment.now);
+        }
         let Some(state) = self.environment.replica_states.new_control_state.take() else {
             return Ok(());
         };

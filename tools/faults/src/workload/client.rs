@@ -33,6 +33,8 @@ pub struct State {
     pub archived_count: u32,
     /// The rounds that a process of the coupled job has begun.
     pub round: u64,
+    /// The tasks that a process of the job of idle takers has put or taken.
+    pub task_count: u64,
     last_publication: Option<Publication>,
 }
 

@@ -2,12 +2,14 @@
 //!
 //! Rank 0 is the auditor, the next [`RESPONDER_COUNT`] ranks answer requests, and the others run
 //! random steps until the stop file exists. No process can wait forever in a correct system; each
-//! step says why. Two more jobs are [`coupled`], one of them with [`streams`].
+//! step says why. Two more jobs are [`coupled`], one of them with [`streams`], and one has
+//! [`idle_takers`].
 
 mod checkpoint_format;
 mod client;
 mod collectives;
 pub mod coupled;
+pub mod idle_takers;
 mod publications;
 mod steps;
 mod streams;
@@ -90,6 +92,7 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
     let change_path = coupled::get_change_path(&options.history_directory);
     let is_changed = change_path.exists();
     let is_coupled = COUPLED_JOBS.iter().any(|job| job.has_worker(&process));
+    let is_taker = process.starts_with(idle_takers::JOB_NAME);
     // The checker reads no subdirectory.
     let directory = options.history_directory.join(if is_changed { "changed-program" } else { "" });
     fs::create_dir_all(&directory)?;
@@ -105,6 +108,7 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
         }
         match is_coupled {
             true => coupled::run_rounds(&mut client, options, is_changed)?,
+            false if is_taker => idle_takers::run_role(&mut client, options)?,
             false => run_role(&mut client, options)?,
         }
         client.run_call(Call::Finish)?;
