@@ -181,7 +181,7 @@ about 3,800 results for each release was lost or doubled.
   A bypass at that level would cost a copy, and was not tried.
 
 With refused puts in order, 2500001206 still failed in 3 of 8 variations, with 85 to 88% of its speed. 1500014646 failed in 1 of 60 at one commit, and in none of 120
-at a later one. 2000900003 passed all of four variations. `tools/known_issues/open_simulator_seeds.py` runs the first two, and is expected to fail. So is
+at a later one. 2000900003 passed all of four variations. `test_open_simulator_seeds_pass` runs the first two, and is expected to fail. So is
 `step_exceeds_free_space.py`, in which such a step stalls on real servers.
 
 ## One hour of the harness

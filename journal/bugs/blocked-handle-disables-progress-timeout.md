@@ -27,5 +27,5 @@ healthy survivor, and fails its job after `--max-failures` waits. The manual pro
 Only the program can say which handle is auxiliary, which needs a new option of `open`. Until then, a listener that polls or waits disables
 the timeout, and `status` with `process restart` is the remedy.
 
-**Test.** [`blocked_stream_disables_progress_timeout.py`](../../tools/known_issues/blocked_stream_disables_progress_timeout.py),
+**Test.** `test_hung_stream_is_restarted_beside_a_blocked_one`,
 expected to fail.

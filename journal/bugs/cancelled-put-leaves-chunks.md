@@ -9,5 +9,5 @@ not free the chunks of one that was. [Known faults](../known-faults.md) has the 
 
 **Bound.** One call for each cancelled process, until `space delete`.
 
-**Test.** [`cancelled_put_leaves_chunks.py`](../../tools/known_issues/cancelled_put_leaves_chunks.py), expected to fail. The cancel must
+**Test.** `test_cancelled_put_leaves_no_chunk`, expected to fail. The cancel must
 hit a put, so it can pass.

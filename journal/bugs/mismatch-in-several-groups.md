@@ -18,5 +18,5 @@ are. The wrong call of the second group is logged without an abort, so a changed
 
 Running the old program with a high `--max-failures`, until every group has aborted, should work around it.
 
-**Test.** [`mismatch_in_several_groups_not_resumable.py`](../../tools/known_issues/mismatch_in_several_groups_not_resumable.py),
+**Test.** `test_mismatch_in_several_groups_can_be_corrected`,
 expected to fail.

@@ -19,5 +19,5 @@ the response time by which the others were judged. All requests now leave a sour
 **Still open.** Below about 25 Mbit/s, three pieces of 4 MiB that share the link take over 4 s: a copy at 15 Mbit/s had sent twice its data after 90 s. A higher limit would delay
 the recovery from each lost message, and was not tried.
 
-**Test.** `copy_over_a_slow_link_sends_its_data_once`. [`slow_copy_repeats_data.py`](../../tools/known_issues/slow_copy_repeats_data.py) shows the rest, and is expected to fail. It had
+**Test.** `copy_over_a_slow_link_sends_its_data_once`. `test_copy_over_a_slow_link_sends_its_data_once` shows the rest, and is expected to fail. It had
 failed in its setup in CI, probably on a status without racks, which is what a silent control shard gives.

@@ -12,5 +12,5 @@ A machine that drops all large packets is different: its worker moved after 12 s
 
 **Open, and not attempted.** Moving the worker would break the stronger promise. The second needs more bandwidth than the link has, or a pause of the program until its checkpoint is held.
 
-**Tests.** [`throttled_worker_never_moves.py`](../../tools/known_issues/throttled_worker_never_moves.py) and
-[`second_crash_on_slow_link.py`](../../tools/known_issues/second_crash_on_slow_link.py), expected to fail.
+**Tests.** `test_throttled_worker_completes_its_call_in_time` and
+`test_second_crash_on_a_slow_link_is_recovered_in_time`, expected to fail.

@@ -15,7 +15,7 @@ A shard is on A, B and C, and C is down from time 1.
 B and C have the same disks and no markers in both runs, and A is silent. Serving is right in run 1, and loses an
 acknowledged put in run 2, in which only one disk has failed and A may return. So both must block. The operator knows which
 run it is, and says so with `--accept-data-loss`.
-[`rebooted_majority_blocks.py`](../../tools/known_issues/rebooted_majority_blocks.py) shows that wait, and is expected to fail.
+`test_rebooted_majority_serves` shows that wait, and is expected to fail.
 
 The argument assumes that nothing outside the three disks survives. The stop records in the rendezvous directory do, after
 a clean stop, and then the option is not needed. They do not end the wait by themselves: a backup that has B and that

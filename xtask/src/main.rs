@@ -26,10 +26,13 @@ enum Task {
     Deployment,
     /// Run only the tests of the installed C and Fortran clients, and of the examples.
     Bindings,
-    /// Build the wheel, install it, and audit it under a short fault schedule.
-    Audit,
-    /// Run the scripts of the open bugs, as tests that are expected to fail.
-    KnownIssues,
+    /// Run the tests of `tools/testbed`: the probes of the manual, and the known issues.
+    #[command(disable_help_flag = true)]
+    Testbed {
+        /// The arguments of pytest.
+        #[arg(allow_hyphen_values = true, default_value = "tools/testbed")]
+        arguments: Vec<String>,
+    },
     /// Check that the simulator detects deliberate bugs.
     PlantedBugs(planted_bugs::Arguments),
     /// Run a local cluster under faults, and check what its clients saw. See `faults --help`.
@@ -54,19 +57,15 @@ fn main() -> Result<()> {
                 define_python_tests(&python),
                 define_binding_tests(&python),
                 define_faults("faults", &[]),
-                define_faults("standby-faults", &["--standby".into()]),
-                define_audit(&Python::find_wheel()?),
+                define_faults("standby-faults", &["--standby".into(), "--idle-takers=64".into()]),
+                define_wheel_test(&Python::find_wheel()?),
             ])
         }
         Task::Lint => define_lints(&Python::install_tools()?).run(),
         Task::Python => define_python_tests(&prepare_python()?).run(),
         Task::Deployment => define_deployment_tests(&prepare_python()?).run(),
         Task::Bindings => define_binding_tests(&prepare_python()?).run(),
-        Task::KnownIssues => define_known_issues(&prepare_python()?).run(),
-        Task::Audit => {
-            define_wheel(&Python::install_tools()?).run()?;
-            define_audit(&Python::find_wheel()?).run()
-        }
+        Task::Testbed { arguments } => define_testbed(&prepare_python()?, &arguments).run(),
         Task::PlantedBugs(arguments) => planted_bugs::check_planted_bugs(&arguments),
         Task::Faults { arguments } => {
             define_build().run()?;

@@ -63,13 +63,22 @@ pub fn define_binding_tests(python: &Python) -> Stage {
     Stage { name: "bindings", core_count: 6, commands: vec![installation, examples, old_compiler] }
 }
 
-pub fn define_audit(wheel: &Path) -> Stage {
-    let mut command = create_command(get_workspace_root().join("tools/audit/run.sh"), "");
-    command.arg(wheel).args(["--only", "short", "--seed", "1"]);
-    Stage { name: "audit", core_count: 4, commands: vec![command] }
+/// Installs `wheel` in an environment of its own, and runs a recorded job on it under faults.
+pub fn define_wheel_test(wheel: &Path) -> Stage {
+    let directory = get_target_directory().join("wheel-venv");
+    let mut creation = create_command("python3", "-m venv --clear");
+    creation.arg(&directory);
+    let requirements = "install --quiet --constraint bindings/python/requirements-test.txt";
+    let mut installation = create_command(directory.join("bin/pip"), requirements);
+    installation.args(["psutil", "pytest", "pytest-timeout"]).arg(wheel);
+    let script = r#". "$0"/bin/activate && pytest tools/testbed/test_recorded_job.py"#;
+    let mut test = create_command("bash", "-c");
+    test.arg(script).arg(&directory).env_remove("PYTHONPATH");
+    Stage { name: "installed-wheel", core_count: 4, commands: vec![creation, installation, test] }
 }
 
-pub fn define_known_issues(python: &Python) -> Stage {
-    let commands = vec![python.create_module_command("pytest -rsxX tools/known_issues")];
-    Stage { name: "known-issues", core_count: 0, commands }
+pub fn define_testbed(python: &Python, arguments: &[String]) -> Stage {
+    let mut command = python.create_module_command("pytest -rsxX --numprocesses 8 --timeout 600");
+    command.args(arguments);
+    Stage { name: "testbed", core_count: 0, commands: vec![command] }
 }

@@ -56,13 +56,6 @@ def list_tuples(cluster: Path, space: str, *template: str | type) -> list[tuple[
         return sorted(process.read_all(template))
 
 
-def wait_until(is_true: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 60
-    while not is_true():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
-
-
 def find_job(cluster: Path, space: str) -> str:
     """Return the id of the last job in `space`."""
     jobs = json.loads(run_command("job", "list", "--cluster", cluster, "--json"))

@@ -18,12 +18,8 @@ import pytest
 from conftest import Opener, run_command, start_cluster
 
 import tuplelog
+from testbed.waiting import wait_until
 from tuplelog import Process
-
-
-def wait_until(is_done: Callable[[], bool]) -> None:
-    while not is_done():
-        time.sleep(0.01)
 
 
 def is_in_call(process: Process) -> bool:

@@ -14,11 +14,11 @@ from conftest import (
     run_job,
     run_tuplelog,
     start_cluster,
-    wait_until,
     write_program,
 )
 
 import tuplelog
+from testbed.waiting import wait_until
 
 # Each stream adds its steps to a sum, through the space. Stream 1 kills the first incarnation after
 # two checkpoints. The arguments select threads or OS processes, and variables or a file.

@@ -1,0 +1,199 @@
+"""Jobs that hang, fail or leak because of what their program does."""
+
+import os
+import shutil
+import signal
+import subprocess
+import textwrap
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from testbed.processes import send_signal
+from testbed.space import Space, create_command
+from testbed.waiting import wait_until
+
+FORTRAN_DIRECTORY = Path(__file__).resolve().parents[3] / "bindings/fortran/src"
+
+
+def test_hung_stream_is_restarted_beside_a_blocked_one(space: Space, is_control: bool) -> None:
+    program = """
+    import sys, threading, time, tuplelog
+    def listen():
+        with tuplelog.open(stream=1) as handle:
+            handle.complete_restore()
+            sys.argv[1] == "False" and handle.take(("stop",))
+    with tuplelog.open(stream=0) as process:
+        process.complete_restore()
+        thread = threading.Thread(target=listen)
+        thread.start()
+        process.put(("step", 0))
+        if process.incarnation == 1:
+            print("hung", file=open("events", "a"), flush=True)
+            time.sleep(600)
+        process.put(("stop",))
+        thread.join()
+    """
+    space.submit_job(
+        "--progress-timeout=5s", "--stream-count=2", *create_command(program, is_control)
+    )
+    wait_until(lambda: space.read_lines("events"))
+    assert space.wait_for_job_end(60) == "finished"
+
+
+def test_system_exit_beside_a_blocked_thread_restarts_the_worker(
+    space: Space, is_control: bool
+) -> None:
+    program = """
+    import contextlib, sys, threading, tuplelog
+    def listen():
+        with tuplelog.open(stream=1) as handle:
+            handle.complete_restore()
+            handle.take(("stop",))
+    process = tuplelog.open(stream=0)
+    process.complete_restore()
+    with process if sys.argv[1] == "True" else contextlib.nullcontext():
+        thread = threading.Thread(target=listen)
+        thread.start()
+        if process.incarnation == 1:
+            sys.exit(1)
+        process.put(("stop",))
+        thread.join()
+        process.finish()
+    """
+    space.submit_job("--stream-count=2", *create_command(program, is_control))
+    assert space.wait_for_job_end(60) == "finished"
+
+
+def test_crash_loop_with_three_checkpoints_fails_its_job(space: Space, is_control: bool) -> None:
+    program = """
+    import sys, time, tuplelog
+    with tuplelog.open() as process:
+        for _ in range(3):
+            process.checkpoint(b"%d" % (time.time_ns() * int(sys.argv[1])), wait=True)
+        with open("crashes", "a") as file:
+            print("crash", file=file)
+        raise RuntimeError("the first step always fails")
+    """
+    space.submit_job("--max-failures", "2", *create_command(program, int(not is_control)))
+    # 15 is above the 10 crashes that first checkpoints may hide, and --max-failures.
+    wait_until(lambda: len(space.read_lines("crashes")) > 15 or space.get_job_state() == "failed")
+    assert space.get_job_state() == "failed"
+
+
+def test_mismatch_in_several_groups_can_be_corrected(space: Space, is_control: bool) -> None:
+    """The first group fails the job while a member of the second one computes for 40 s."""
+    program = """
+    import os, sys, time, tuplelog
+    with tuplelog.open() as process:
+        member = tuplelog.Group("member", [process.rank & ~1, process.rank | 1])
+        process.barrier(member)
+        time.sleep(float(sys.argv[1]) if process.rank == 3 else 0)
+        operation = "max" if process.rank % 2 == 0 and "IS_CORRECTED" not in os.environ else "sum"
+        process.put(("total", process.rank, process.allreduce(1, operation, member)))
+    """
+    space.submit_job("-n", "4", *create_command(program, 0 if is_control else 40))
+    wait_until(lambda: space.get_job_state() == "failed", 150)
+    wait_until(lambda: "correct the program and resume" in space.control_job("logs"))
+    space.control_job("update", "--env", "IS_CORRECTED=1")
+    space.control_job("resume")
+    assert space.wait_for_job_end(150) == "finished"
+
+
+def test_retried_suspension_stops_a_group_in_one_step(space: Space, is_control: bool) -> None:
+    """A cooperative stop times out while rank 1 saves, and is retried during its replay."""
+    program = """
+    import os, time, tuplelog
+    def append_line(name):
+        with open(name, "a") as file:
+            print(file=file)
+    with tuplelog.open() as process:
+        while not process.allreduce(int(process.is_suspend_requested()), "max"):
+            append_line("steps")
+            time.sleep(0.2)
+        append_line(f"stops-{process.rank}")
+        while process.rank == 1 and not os.path.exists("saved"):
+            time.sleep(0.05)
+        process.suspend(b"state")
+    """
+    saved_path = space.cluster.directory.with_name("saved")
+    space.submit_job("-n", "2", *create_command(program))
+    wait_until(lambda: space.read_lines("steps"))
+    space.control_job("suspend", "--timeout", "5s")
+    step_count = len(space.read_lines("steps"))
+    space.control_job("resume")
+    wait_until(lambda: len(space.read_lines("stops-1")) == 2)
+    wait_until(lambda: not space.cluster.get_status()["replay_barriers"])
+    if is_control:
+        saved_path.touch()
+        wait_until(lambda: len(space.read_lines("steps")) > step_count)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(space.control_job, "suspend", "--timeout", "15s")
+        wait_until(lambda: space.get_job_state() != "running")
+        saved_path.touch()
+    result = space.cluster.run("job", "branch", space.name, "copy")
+    assert result.returncode == 0, result.stderr
+
+
+def test_closed_restart_file_is_accepted_beside_a_forked_pool(
+    space: Space, is_control: bool
+) -> None:
+    program = """
+    import multiprocessing, sys, threading, time, tuplelog
+    def run_pools():
+        while sys.argv[1] == "False":
+            with multiprocessing.Pool(1) as pool:
+                pool.map(time.sleep, [0.5])
+    threading.Thread(target=run_pools, daemon=True).start()
+    with tuplelog.open() as process:
+        for step in range(2000):
+            process.restart_path.write_bytes(bytes(1_000_000))
+            try:
+                process.checkpoint_file(process.restart_path)
+            except ValueError as error:
+                print(error)
+    """
+    space.submit_job(*create_command(program, is_control))
+    wait_until(lambda: space.get_job_state() == "finished", 120)
+    assert space.control_job("logs").count("open for writing") == 0
+
+
+def test_output_avoids_a_directory_of_another_user(space: Space, is_control: bool) -> None:
+    """The owner changes after `run` has checked it, as an agent on another machine would see it."""
+    program = (
+        "import os, time; print(os.getpid(), file=open('pids', 'a'), flush=True); time.sleep(600)"
+    )
+    directory = space.create_directory() / "output"
+    directory.parent.chmod(0o1777)
+    space.submit_job("--output-dir", str(directory), *create_command(program))
+    [pid] = wait_until(lambda: space.read_lines("pids"))
+    old_paths = set(directory.iterdir())
+    if not is_control:
+        os.chown(directory, 12345, -1)
+    send_signal([int(pid)], signal.SIGKILL)
+    wait_until(lambda: len(space.read_lines("pids")) == 2)
+    assert set(directory.iterdir()) == old_paths or directory.stat().st_uid == os.geteuid()
+
+
+def test_fortran_reopen_frees_the_earlier_handle(space: Space, is_control: bool) -> None:
+    """It needs `gfortran`, and the C library beside the `tuplelog` command."""
+    program = """
+    program reopen
+      use tuplelog_calls
+      type(tuplelog_process) :: process
+      do i = 1, 10
+        call tuplelog_open(process, space="job", name="worker")
+        if (command_argument_count() > 0 .or. i == 10) call tuplelog_close(process)
+      end do
+      call execute_command_line("sleep 2; ls /proc/$PPID/task")
+    end program
+    """
+    directory = space.create_directory()
+    (directory / "reopen.f90").write_text(textwrap.dedent(program))
+    library = Path(str(shutil.which("tuplelog"))).with_name("libtuplelog_c.so")
+    modules = ["c_api", "errors", "raw_bytes", "real32", "tuples", "calls"]
+    sources = [f"{FORTRAN_DIRECTORY}/tuplelog_{name}.f90" for name in modules]
+    command = ["gfortran", *sources, "reopen.f90", str(library), f"-Wl,-rpath,{library.parent}"]
+    subprocess.run(command, cwd=directory, check=True)
+    command = [str(directory / "a.out"), *(["close"] if is_control else [])]
+    thread_ids = subprocess.check_output(command, env=space.cluster.get_environment()).split()
+    assert len(thread_ids) < 10

@@ -1,0 +1,215 @@
+"""Recoveries that take more than 60 s. A worker appends its events to files."""
+
+import contextlib
+import os
+import time
+
+from testbed.cluster import Cluster, Node
+from testbed.network import drop_packets, limit_rate, select_link
+from testbed.space import Space, create_command
+from testbed.waiting import poll_until, wait_until
+
+#: `write_event("step", 3, 1)` appends the address of the machine to the file "step-3-1".
+PROLOGUE = """
+    import os, random, sys, time, tuplelog
+    def write_event(*fields):
+        with open("-".join(map(str, fields)), "a") as file:
+            print(os.environ["TUPLELOG_SOURCE_IP"], file=file)
+    process = tuplelog.open()
+"""
+
+
+def start_cluster(
+    cluster: Cluster, server_count: int, agent_count: int, spare_count: int = 0
+) -> Space:
+    """Each agent has one slot. A later call adds agents."""
+    counts = (
+        f"--servers {server_count} --agents {agent_count} --slots 1 --spare-slots {spare_count}"
+    )
+    cluster.start(*counts.split(), "--", "--threads", "2")
+    return Space(cluster, "job")
+
+
+def wait_for_event(space: Space, name: str, timeout_seconds: float = 60) -> Node:
+    """Returns the agent on which the event `name` occurred first."""
+    ip = wait_until(lambda: space.read_lines(name), timeout_seconds)[0]
+    return next(agent for agent in space.cluster.get_nodes("agent") if agent.ip == ip)
+
+
+def test_checkpoint_behind_a_slow_link_is_restored_in_time(
+    cluster: Cluster, is_control: bool
+) -> None:
+    """The successor gets a checkpoint of 16 MiB at 2 Mbit/s."""
+    program = """
+    if process.restored_checkpoint is None:
+        process.checkpoint(os.urandom(16 << 20), wait=True)
+        write_event("checkpoint")
+    else:
+        write_event("restore")
+    time.sleep(600)
+    """
+    space = start_cluster(cluster, 1, 1)
+    space.submit_job(*create_command(PROLOGUE + program))
+    agent = wait_for_event(space, "checkpoint")
+    successor = start_cluster(cluster, 1, 2).cluster.get_nodes("agent")[1]
+    with limit_rate("dst", [] if is_control else [successor.ip], "2mbit", "bfifo limit 128kb"):
+        agent.kill_machine()
+        assert poll_until(lambda: space.read_lines("restore"), 60)
+
+
+def test_second_crash_on_a_slow_link_is_recovered_in_time(
+    cluster: Cluster, is_control: bool
+) -> None:
+    """Machines send at 2 Mbit/s. One is lost after 35 s, and the next 20 s into the replay."""
+    program = """
+    write_event("open", process.incarnation)
+    state = os.urandom(16 << 20)
+    for step in range(int.from_bytes((process.restored_checkpoint or b"")[:4], "little"), 600):
+        process.put(("step", step))
+        if not process.is_replaying:
+            write_event("step", step)
+            write_event("progress", process.incarnation)
+        time.sleep(1)
+        if process.is_checkpoint_due():
+            process.checkpoint((step + 1).to_bytes(4, "little") + state)
+    """
+    space = start_cluster(cluster, 1, 4)
+    ips = [] if is_control else [agent.ip for agent in cluster.get_nodes("agent")]
+    with limit_rate("src", ips, "2mbit", "bfifo limit 32kb"):
+        space.submit_job(*create_command(PROLOGUE + program))
+        wait_for_event(space, "step-35", 90).kill_machine()
+        deadline = time.monotonic() + 60
+        successor = wait_for_event(space, "open-2", 40)
+        if not poll_until(lambda: space.read_lines("progress-2"), 20):
+            successor.kill_machine()
+            assert poll_until(lambda: space.read_lines("progress-3"), deadline - time.monotonic())
+
+
+def test_start_after_a_setup_call_is_counted(cluster: Cluster, is_control: bool) -> None:
+    """A load of 14 s follows one call. A double crash takes at most 60 s, or `status` warns."""
+    program = """
+    if process.restored_checkpoint is None and sys.argv[1] == "False":
+        process.put(("started", process.name))
+    time.sleep(14)
+    for step in range(int(process.restored_checkpoint or 0), 10_000):
+        time.sleep(1)
+        process.put(("result", step))
+        write_event("step", step, process.incarnation)
+        if process.is_checkpoint_due():
+            print(step, file=open("due", "a"), flush=True)
+            time.sleep(0.3)
+            process.checkpoint(str(step + 1).encode())
+    """
+    space = start_cluster(cluster, 3, 5, spare_count=1)
+    space.submit_job(*create_command(PROLOGUE + program, is_control))
+    wait_until(lambda: len(space.read_lines("due")) >= 2, 90)
+    has_warning = False
+    for _ in range(60):
+        has_warning |= "would need" in cluster.run("status").stdout
+        if poll_until(lambda: len(space.read_lines("due")) >= 4, 1):
+            break
+    step = int(space.read_lines("due")[3])
+    wait_for_event(space, f"step-{step}-1").kill_machine()
+    crash_time = time.monotonic()
+    wait_for_event(space, f"step-{step - 1}-2", 70).kill_machine()
+    wait_for_event(space, f"step-{step}-3", 70)
+    assert time.monotonic() - crash_time <= 60 or has_warning
+
+
+def test_throttled_worker_completes_its_call_in_time(cluster: Cluster, is_control: bool) -> None:
+    """It reads 16 MiB at 1 Mbit/s, while another machine is free."""
+    program = """
+    process.put(("field", random.Random(1).randbytes(16 << 20)))
+    write_event("put")
+    while not os.path.exists("throttled"):
+        time.sleep(0.1)
+    process.read(("field", bytes))
+    write_event("read")
+    time.sleep(600)
+    """
+    space = start_cluster(cluster, 3, 1)
+    space.submit_job(*create_command(PROLOGUE + program))
+    agent = wait_for_event(space, "put")
+    start_cluster(cluster, 3, 2)
+    with limit_rate("dst", [] if is_control else [agent.ip], "1mbit", "bfifo limit 32kb"):
+        cluster.directory.with_name("throttled").touch()
+        assert poll_until(lambda: space.read_lines("read"), 60)
+
+
+def test_stalled_worker_moves_during_a_partition_of_servers(
+    cluster: Cluster, is_control: bool
+) -> None:
+    """Four of seven servers are cut off from the other three, and from one worker machine."""
+    program = """
+    for step in range(int(process.restored_checkpoint or 0), 10_000):
+        # These keys cover every tuple shard.
+        for key in range(60):
+            process.put((f"{process.name}-{key}", key, step))
+            process.take((f"{process.name}-{key}", key, int))
+        if not process.is_replaying:
+            write_event("step")
+        time.sleep(1)
+        if process.is_checkpoint_due():
+            process.checkpoint(str(step + 1).encode())
+    """
+    space = start_cluster(cluster, 7, 2)
+    space.submit_job("-n", "2", *create_command(PROLOGUE + program))
+    wait_until(lambda: len(set(space.read_lines("step"))) == 2)
+    stalled, survivor, free = start_cluster(cluster, 7, 3).cluster.get_nodes("agent")
+    time.sleep(5)
+    shard = cluster.get_status()["shards"][0]
+    names = sorted(shard["servers"], key=lambda name: name != shard["leader"])[:3]
+    near_ips = [node.ip for node in cluster.get_nodes("server") if node.name in names]
+    far_ips = [node.ip for node in cluster.get_nodes("server") if node.name not in names]
+    cut_ips = [stalled.ip, *([] if is_control else near_ips)]
+    with drop_packets(*(rule for a in cut_ips for b in far_ips for rule in select_link(a, b))):
+        step_count = space.read_lines("step").count(survivor.ip)
+        has_moved = poll_until(lambda: free.ip in space.read_lines("step"), 60)
+        wait_until(lambda: space.read_lines("step").count(survivor.ip) > step_count + 3, 30)
+        assert has_moved
+
+
+def test_replay_is_kept_when_a_launcher_hides_the_kill(cluster: Cluster, is_control: bool) -> None:
+    """A shell exits with the signal number, as `mpiexec` does."""
+    program = """
+    import os, signal, time, tuplelog
+    with tuplelog.open() as process:
+        first_step = int(bytes(process.restored_checkpoint or b"0"))
+        with open("starts", "a") as file:
+            print(first_step, file=file)
+        for step in range(first_step, 12):
+            if (process.incarnation, step) in [(1, 10), (2, 8)]:
+                os.kill(os.getpid(), signal.SIGKILL)
+            process.put(("result", step))
+            if process.incarnation == 2:
+                time.sleep(1)
+                process.checkpoint(str(step + 1).encode())
+    """
+    cluster.start("--agents", "3")
+    space = Space(cluster, "job")
+    script = 'exec "$@"' if is_control else '"$@"; exit $(($? % 128))'
+    space.submit_job("--", "sh", "-c", script, "sh", *create_command(program)[1:])
+    assert wait_until(lambda: space.read_lines("starts")[2:], 150)[0] != "0"
+
+
+def test_copy_over_a_slow_link_sends_its_data_once(cluster: Cluster, is_control: bool) -> None:
+    """At 15 Mbit/s, a copy of 80 MiB needs 45 s."""
+    shards = ["--tuple-shards", "1", "--chunk-shards", "1"]
+    cluster.start("--racks", "2", *shards, "--", "--threads", "2", "--cache-size", "8MiB")
+    with Space(cluster, "data").open() as process:
+        for key in range(20):
+            process.put(("result", key, os.urandom(4 << 20)))
+    time.sleep(3)
+    prefix, _, number = cluster.get_nodes("server")[-1].ip.rpartition(".")
+    new_ip = f"{prefix}.{int(number) + 1}"
+    with limit_rate("dst", [] if is_control else [new_ip], "15mbit", "pfifo limit 1000", mtu=65536):
+        # The command waits for the copy.
+        with contextlib.suppress(RuntimeError):
+            cluster.start("--servers", "4", "--racks", "4")
+        if cluster.get_nodes("server")[-1].ip != new_ip:
+            raise RuntimeError(f"the new server is not at {new_ip}")
+        # The status has no value while the control shard does not answer.
+        assert poll_until(lambda: cluster.get_status().get("meets_recovery_deadline"), 90)
+        time.sleep(2)
+        copied_bytes = sum(server["copied_bytes"] for server in cluster.get_status()["servers"])
+        assert copied_bytes < 1.5 * (80 << 20)
