@@ -520,10 +520,10 @@ bool tuplelog_is_checkpoint_due(tuplelog_process *process);
 // may be unaligned, and are valid until `tuplelog_close`.
 const void *tuplelog_restored_checkpoint(const tuplelog_process *process, size_t *length);
 
-// Returns the index of the process in its group, from `TUPLELOG_RANK`, or -1.
+// Returns the index of the process in its group, or -1 outside a group.
 int64_t tuplelog_rank(const tuplelog_process *process);
 
-// Returns the number of processes in the group, from `TUPLELOG_SIZE`, or -1.
+// Returns the number of processes in the group, or -1 outside a group.
 int64_t tuplelog_size(const tuplelog_process *process);
 
 // Returns the index of the stream among those of its worker, or -1 if `process` is null.

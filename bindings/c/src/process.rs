@@ -300,13 +300,13 @@ pub extern "C" fn tuplelog_restored_checkpoint(
     checkpoint.map_or(ptr::null(), |bytes| bytes.as_ptr().cast())
 }
 
-/// Returns the index of the process in its group, from `TUPLELOG_RANK`, or -1.
+/// Returns the index of the process in its group, or -1 outside a group.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_rank(process: Option<&Handle>) -> i64 {
     process.and_then(|handle| handle.process.rank()).map_or(-1, i64::from)
 }
 
-/// Returns the number of processes in the group, from `TUPLELOG_SIZE`, or -1.
+/// Returns the number of processes in the group, or -1 outside a group.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_size(process: Option<&Handle>) -> i64 {
     process.and_then(|handle| handle.process.size()).map_or(-1, i64::from)

@@ -12,7 +12,7 @@ mod symbols {
 /// Makes `stdout` line-buffered if an agent started this program.
 pub(crate) fn enable_line_buffering() {
     static ONCE: Once = Once::new();
-    if std::env::var_os(tuplelog_protocol::job::environment::ASSIGNMENT).is_none() {
+    if !tuplelog_protocol::job::environment::is_started_by_agent() {
         return;
     }
     ONCE.call_once(|| {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
-use tuplelog_protocol::job::{AgentEpoch, AssignmentId, Launch};
+use tuplelog_protocol::job::{AgentEpoch, AssignmentId, Launch, StandbyMode, environment};
 use tuplelog_transport::DirectoryLock;
 
 use crate::error::AgentError;
@@ -28,6 +28,7 @@ const ORIGIN_FILE: &str = "origin";
 /// Counts the agents that have started in the directory, or in the one that it was copied from.
 const START_COUNT_FILE: &str = "start-count";
 const SOCKET_FILE: &str = "checkpoints";
+const SPARE_FILE_PREFIX: &str = "spare-";
 /// Names the boot of the last holder of the lock.
 const BOOT_FILE: &str = "boot";
 /// Names the cluster to which the id and the records belong.
@@ -37,8 +38,9 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Far below the age at which any cleaner of temporary files deletes one.
 const TOUCH_INTERVAL: Duration = Duration::from_mins(1);
 
-/// What an agent records about a worker, so that its successor can adopt it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What an agent records about a worker, so that its successor can adopt it. A spare has the default values
+/// for what depends on the assignment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerMetadata {
     /// The logical process.
     pub process: ProcessId,
@@ -56,15 +58,15 @@ pub struct WorkerMetadata {
     /// What the shim starts. Records of release 0.1.0 lack it.
     #[serde(default)]
     pub launch: Launch,
-    /// For a standby, the file that exists until it is promoted. Its output is withheld meanwhile.
+    /// The index of the process in its group, and the size of that.
     #[serde(default)]
-    pub standby_path: Option<PathBuf>,
+    pub group_position: (u32, u32),
+    /// Present if the worker was started as a standby.
+    #[serde(default)]
+    pub standby_mode: Option<StandbyMode>,
     /// The agent that started the worker. Records up to release 0.3.0 lack it.
     #[serde(default)]
     pub agent: Option<AgentId>,
-    /// Whether the job of the process uses standbys.
-    #[serde(default)]
-    pub uses_standbys: bool,
     /// The number of streams of the worker.
     #[serde(default)]
     pub stream_count: u32,
@@ -74,6 +76,16 @@ pub struct WorkerMetadata {
 }
 
 impl WorkerMetadata {
+    /// Returns whether it has yet to get an assignment, whose epochs start at 1.
+    pub(crate) fn is_spare(&self) -> bool {
+        self.epoch == AssignmentEpoch(0)
+    }
+
+    /// Returns the path of the socket of its shim.
+    pub(crate) fn get_shim_socket_path(&self) -> &Path {
+        self.get_variable(environment::SHIM_SOCKET).unwrap_or_default().as_ref()
+    }
+
     pub(crate) fn get_assignment_id(&self) -> AssignmentId {
         AssignmentId { process: self.process, epoch: self.epoch }
     }
@@ -91,7 +103,7 @@ pub struct DataDirectory {
     root: HeldDirectory,
     /// The records.
     pub(crate) workers: HeldDirectory,
-    /// The FIFOs, the standby files, and the sockets of the agent and the shims.
+    /// The FIFOs, the records of spares, and the sockets of the agent and the shims.
     pub(crate) fifos: HeldDirectory,
     /// A worker that reaches no server creates a file here, named by its assignment.
     pub(crate) isolation: HeldDirectory,
@@ -168,9 +180,8 @@ impl DataDirectory {
         let records = list_workers(self.path())?;
         let is_own_worker = |record: &ProcessRecord<WorkerMetadata>| {
             let mut variables = record.metadata.launch.environment.iter();
-            variables.all(|(name, value)| {
-                name != tuplelog_protocol::job::environment::AGENT_CLUSTER_ID || value == cluster_id
-            })
+            variables
+                .all(|(name, value)| name != environment::AGENT_CLUSTER_ID || value == cluster_id)
         };
         // A directory from before 0.7.0 names its cluster only in its records.
         if stored_id.as_ref().is_some_and(|id| !id.is_empty() && id != cluster_id)
@@ -261,9 +272,44 @@ impl DataDirectory {
         self.fifos.descriptor_path().join(process.to_string())
     }
 
-    /// Returns the path, for this process, of the [`WorkerMetadata::standby_path`] of that worker.
-    pub(crate) fn get_standby_path(&self, process: ProcessId) -> PathBuf {
-        self.get_fifo_path(process).with_extension("standby")
+    /// Returns the paths, for this process, of the record and the FIFO of a worker or a spare.
+    pub(crate) fn get_shim_paths(&self, metadata: &WorkerMetadata) -> [PathBuf; 2] {
+        if !metadata.is_spare() {
+            return [self.get_record_path(metadata.process), self.get_fifo_path(metadata.process)];
+        }
+        let socket_path = self.import_path(metadata.get_shim_socket_path());
+        ["record", "fifo"].map(|extension| socket_path.with_extension(extension))
+    }
+
+    /// Returns a new path, for this process, for the socket of a shim in a group with spares. It cannot depend
+    /// on the process, and no program that an earlier shim has left behind has it.
+    pub(crate) fn generate_spare_socket_path(&self) -> PathBuf {
+        let name = format!("{SPARE_FILE_PREFIX}{:016x}.socket", fastrand::u64(..));
+        self.fifos.descriptor_path().join(name)
+    }
+
+    /// Removes those files of a shim that has exited which no later worker of its process replaces.
+    pub(crate) fn remove_spare_files(&self, metadata: &WorkerMetadata) {
+        let _ = fs::remove_file(self.import_path(metadata.get_shim_socket_path()));
+        if metadata.is_spare() {
+            self.get_shim_paths(metadata).into_iter().for_each(|path| _ = fs::remove_file(path));
+        }
+    }
+
+    /// Removes the files of the spares of earlier agents, except the sockets of `workers`.
+    pub(crate) fn remove_orphaned_spare_files<'a>(
+        &self,
+        workers: impl Iterator<Item = &'a WorkerMetadata>,
+    ) {
+        let used_paths =
+            Vec::from_iter(workers.map(|worker| self.import_path(worker.get_shim_socket_path())));
+        for entry in fs::read_dir(self.fifos.descriptor_path()).into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with(SPARE_FILE_PREFIX)
+                && !used_paths.contains(&entry.path())
+            {
+                let _ = fs::remove_file(entry.path());
+            }
+        }
     }
 
     /// Returns the path, for this process, of the socket of the shim of that worker.
@@ -282,9 +328,12 @@ impl DataDirectory {
         self.fifos.path().join(own_path.file_name().unwrap_or_default())
     }
 
+    fn import_path(&self, exported_path: &Path) -> PathBuf {
+        self.fifos.descriptor_path().join(exported_path.file_name().unwrap_or_default())
+    }
+
     pub(crate) fn remove_record(&self, process: ProcessId) {
         let _ = fs::remove_file(self.get_fifo_path(process));
-        let _ = fs::remove_file(self.get_standby_path(process));
         let _ = fs::remove_file(self.get_shim_socket_path(process));
         let _ = fs::remove_file(self.get_record_path(process));
     }

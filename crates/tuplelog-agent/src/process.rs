@@ -3,7 +3,8 @@
 //!
 //! A record file starts with three lines: the boot id, the caller's metadata as JSON,
 //! and the `/proc/self/stat` of the recorded process. The child writes the last one itself, before
-//! `exec`, so no program runs unrecorded, even if its parent is killed during the spawn.
+//! `exec`, so no program runs unrecorded, even if its parent is killed during the spawn. A later line
+//! may replace the metadata.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -26,6 +27,8 @@ use crate::procfs::{
     read_if_present,
 };
 
+/// The prefix of a line that replaces the metadata of a record.
+const METADATA_KEY: &str = "metadata=";
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// One process, identified by its pid and its start time.
@@ -166,7 +169,9 @@ impl<T: DeserializeOwned> ProcessRecord<T> {
     }
 
     pub(crate) fn parse(record: &str) -> io::Result<Option<Self>> {
-        let metadata = record.lines().nth(1).and_then(|line| serde_json::from_str(line).ok());
+        let updates = record.lines().rev().filter_map(|line| line.strip_prefix(METADATA_KEY));
+        let metadata =
+            updates.chain(record.lines().nth(1)).find_map(|line| serde_json::from_str(line).ok());
         let Some(metadata) = metadata else { return Ok(None) };
         let handle = match ProcessHandle::parse_record(record)? {
             Some(handle) if handle.read_stat()?.is_some() => Some(handle),
@@ -179,11 +184,23 @@ impl<T: DeserializeOwned> ProcessRecord<T> {
 /// Writes the first two lines of a record, and returns the file, positioned at its end.
 pub(crate) fn create_record(path: &Path, metadata: &impl Serialize) -> io::Result<File> {
     let mut options = File::options();
-    let mut record =
-        options.read(true).write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    // `append` refuses to be combined with `truncate`.
+    options.read(true).write(true).create(true).truncate(true).custom_flags(libc::O_APPEND);
+    let mut record = options.mode(0o600).open(path)?;
     let header = format!("{}\n{}\n", read_boot_id()?, serde_json::to_string(metadata)?);
     record.write_all(header.as_bytes())?;
     Ok(record)
+}
+
+/// Replaces the metadata of the record at `path`. It fails unless the recorded process is running.
+pub(crate) fn update_record(path: &Path, metadata: &impl Serialize) -> io::Result<()> {
+    let mut record = File::options().read(true).append(true).open(path)?;
+    if !ProcessHandle::parse_record(&io::read_to_string(&record)?)?
+        .is_some_and(|handle| handle.is_running())
+    {
+        return Err(io::Error::other("the recorded process is not running"));
+    }
+    record.write_all(format!("\n{METADATA_KEY}{}\n", serde_json::to_string(metadata)?).as_bytes())
 }
 
 /// Runs in the child, between `fork` and `exec`.

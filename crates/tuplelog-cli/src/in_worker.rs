@@ -9,7 +9,7 @@ use crate::GlobalOptions;
 
 /// Returns whether a worker, or its replay by `process replay`, has started this command.
 pub fn is_in_worker() -> bool {
-    std::env::var_os(environment::ASSIGNMENT).is_some() || is_in_replay()
+    environment::is_started_by_agent() || is_in_replay()
 }
 
 fn is_in_replay() -> bool {

@@ -77,8 +77,13 @@ pub fn list_kept_job_settings(stored: &JobSpec, requested: &JobSpec) -> BTreeSet
     if stored.max_failure_count != requested.max_failure_count {
         settings.insert("max_failure_count".into());
     }
-    if stored.uses_standbys != requested.uses_standbys {
+    if stored.standby_mode != requested.standby_mode {
         settings.insert("standby".into());
+    }
+    if pair_groups(stored, requested)
+        .any(|(stored, requested)| stored.spare_count != requested.spare_count)
+    {
+        settings.insert("spare_count".into());
     }
     if stored.evacuates_slow_machines != requested.evacuates_slow_machines {
         settings.insert("evacuate_slow_machines".into());

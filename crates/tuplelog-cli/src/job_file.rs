@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use serde::Deserialize;
-use tuplelog_protocol::job::{Launch, ProcessGroup};
+use serde::{Deserialize, Deserializer, de};
+use tuplelog_protocol::job::{Launch, ProcessGroup, StandbyMode};
 use tuplelog_protocol::space::KeyDeclaration;
 use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::{self, deserialize_path, expand_home};
@@ -29,8 +29,8 @@ pub struct JobFile {
     #[serde(default, deserialize_with = "deserialize_path")]
     pub input: Option<PathBuf>,
     pub max_failure_count: Option<NonZeroU32>,
-    #[serde(default)]
-    pub standby: bool,
+    #[serde(default, deserialize_with = "deserialize_standby")]
+    pub standby: Option<StandbyMode>,
     #[serde(default)]
     pub evacuate_slow_machines: bool,
     #[serde(default, with = "config_value::duration")]
@@ -63,6 +63,22 @@ pub struct Group {
     pub stream_count: Option<u32>,
     #[serde(default)]
     pub program_files: Vec<PathBuf>,
+    #[serde(default)]
+    pub spare_count: u32,
+}
+
+/// Reads the name of a mode, or `true` for the highest one.
+fn deserialize_standby<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<StandbyMode>, D::Error> {
+    match toml::Value::deserialize(deserializer)? {
+        toml::Value::Boolean(is_hot) => Ok(is_hot.then_some(StandbyMode::Hot)),
+        toml::Value::String(name) => name.parse().map(Some).map_err(de::Error::custom),
+        other => Err(de::Error::custom(format!(
+            "standby has the type {}; it must be a string or a boolean",
+            other.type_str()
+        ))),
+    }
 }
 
 impl JobFile {
@@ -129,6 +145,7 @@ impl JobFile {
                 launch,
                 program_files: convert_program_files(&group.program_files)?,
                 stream_count: group.stream_count.unwrap_or(1),
+                spare_count: group.spare_count,
             });
         }
         Ok(groups)

@@ -9,7 +9,7 @@ use anyhow::ensure;
 use tuplelog_admin::Admin;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::inspect::JobSummary;
-use tuplelog_protocol::job::{JobSpec, Launch};
+use tuplelog_protocol::job::{JobSpec, Launch, StandbyMode};
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::job_file::{
@@ -26,7 +26,7 @@ pub struct JobUpdate {
     /// PYTHONPATH from here
     #[arg(last = true)]
     command: Vec<String>,
-    /// Change the command, variables, directory, streams and program files of only this group; needed for a command if the job
+    /// Change the command, variables, directory, streams, spares and program files of only this group; needed for a command if the job
     /// has several
     #[arg(long, value_name = "NAME")]
     group: Option<String>,
@@ -69,10 +69,13 @@ pub struct JobUpdate {
     /// Remove the progress timeout
     #[arg(long, conflicts_with = "progress_timeout")]
     no_progress_timeout: bool,
-    /// Start standbys, as `run --standby` does
-    #[arg(long)]
-    standby: bool,
-    /// Start no standbys
+    /// Set the mode of the standbys, as `run --standby` does
+    #[arg(long, value_name = "MODE", num_args = 0..=1, require_equals = true, default_missing_value = "hot")]
+    standby: Option<StandbyMode>,
+    /// Set the number of spares on each agent, as `run --spares` does
+    #[arg(long = "spares", value_name = "COUNT", num_args = 0..=1, require_equals = true, default_missing_value = "1")]
+    spare_count: Option<u32>,
+    /// The same as --standby=cold
     #[arg(long, conflicts_with = "standby")]
     no_standby: bool,
     /// Move workers off slow machines, as `run --evacuate-slow-machines` does
@@ -119,6 +122,7 @@ impl JobUpdate {
             if self.group.as_ref().is_none_or(|name| *name == group.name) {
                 self.change_launch(&mut group.launch)?;
                 group.stream_count = self.stream_count.unwrap_or(group.stream_count);
+                group.spare_count = self.spare_count.unwrap_or(group.spare_count);
                 if self.no_program_files || !self.program_files.is_empty() {
                     group.program_files = convert_program_files(&self.program_files)?;
                 }
@@ -128,7 +132,8 @@ impl JobUpdate {
         spec.max_failure_count = self.max_failures.map_or(spec.max_failure_count, NonZeroU32::get);
         spec.progress_timeout =
             self.progress_timeout.or(spec.progress_timeout).filter(|_| !self.no_progress_timeout);
-        spec.uses_standbys = (spec.uses_standbys || self.standby) && !self.no_standby;
+        let standby = self.standby.or(self.no_standby.then_some(StandbyMode::Cold));
+        spec.standby_mode = standby.unwrap_or(spec.standby_mode);
         spec.evacuates_slow_machines = (spec.evacuates_slow_machines
             || self.evacuate_slow_machines)
             && !self.no_evacuate_slow_machines;

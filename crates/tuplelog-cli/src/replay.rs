@@ -45,7 +45,8 @@ pub async fn replay_process(
         .env(environment::STREAM_COUNT, process.stream.count.to_string())
         .env(environment::READ_ONLY_REPLAY, "1")
         .env(environment::REPLAY_RESULT_FILE, result_file.path())
-        .env_remove(environment::ASSIGNMENT);
+        .env_remove(environment::ASSIGNMENT)
+        .env_remove(environment::EARLY_START);
     if !input.is_empty() {
         command.stdin(create_input(&input)?);
     }

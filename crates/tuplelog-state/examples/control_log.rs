@@ -97,6 +97,7 @@ fn build_submission(count: u32) -> ControlCommand {
         launch,
         stream_count: 1,
         program_files: vec![],
+        spare_count: 0,
     };
     let spec = JobSpec {
         space: "ocean".into(),
@@ -105,7 +106,7 @@ fn build_submission(count: u32) -> ControlCommand {
         output_directory: None,
         max_failure_count: 5,
         progress_timeout: None,
-        uses_standbys: false,
+        standby_mode: Default::default(),
         evacuates_slow_machines: false,
         context: Default::default(),
     };

@@ -50,13 +50,6 @@ pub(crate) fn check_agent_user(user_id: u32) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
 }
 
-/// Returns whether the standby with the file `standby_path` has been promoted. A file whose directory
-/// is not visible does not count as removed.
-pub(crate) fn is_promoted(standby_path: &Path) -> bool {
-    matches!(standby_path.try_exists(), Ok(false))
-        && standby_path.parent().is_some_and(Path::exists)
-}
-
 /// Returns the directory that the agent shares with its workers, or `None` outside a worker.
 pub(crate) fn get_agent_directory() -> Option<PathBuf> {
     Path::new(&env::var_os(environment::SHIM_SOCKET)?).parent().map(Path::to_owned)

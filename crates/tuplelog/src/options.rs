@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{env, fmt};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -14,15 +14,16 @@ use tuplelog_protocol::cluster::WorkerLocation;
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::job::{AssignmentId, environment};
 use tuplelog_protocol::program::Program;
+use tuplelog_protocol::shim::WorkerIdentity;
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_session::{CopyTarget, OpenMode, PeerCheckpointConfig, SessionOptions};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
-use crate::agent_directory::{check_agent_directory, get_agent_directory, is_promoted};
+use crate::agent_directory::{check_agent_directory, get_agent_directory};
 use crate::fork::ProcessLocal;
-use crate::program::{Script, identify_program};
+use crate::program::{FileVersions, Script, identify_program};
 use crate::replay_result::ReplayReporter;
-use crate::shim_connection::{end_standby, report_refused_open};
+use crate::shim_connection::{await_start, end_outdated_program, end_standby, report_refused_open};
 use crate::{AsyncProcess, Error, Process, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,9 +164,7 @@ impl OpenOptions {
     /// Returns whether the open is that of a stream, so that an interpreter must give its [`Self::script`].
     #[doc(hidden)]
     pub fn is_worker_stream(&self) -> bool {
-        !self.is_external
-            && self.mode == OpenMode::Recover
-            && env::var_os(environment::ASSIGNMENT).is_some()
+        !self.is_external && self.mode == OpenMode::Recover && environment::is_started_by_agent()
     }
 
     /// Makes the job pin `script` as the main file, instead of the executable.
@@ -195,26 +194,47 @@ impl OpenOptions {
     ///
     /// If called from async code, which must use [`open_async`](Self::open_async).
     pub fn open(&self) -> Result<Process> {
-        self.open_blocking().inspect_err(|error| self.report_refusal(error))
-    }
-
-    fn open_blocking(&self) -> Result<Process> {
-        let (options, worker) = self.resolve_session(&read_environment)?;
-        // A blocking handle is idle at times, so it must not hold the lock of a shared dialer.
-        let dialer = self.create_dialer(self.get_shared_dialer()?.cluster().clone())?;
-        Process::open(
-            AsyncProcess::open(dialer, options, worker, false),
-            self.interrupt_hook.clone(),
-        )
+        let opening = async {
+            let (options, worker) = self.prepare_session().await?;
+            // A blocking handle is idle at times, so it must not hold the lock of a shared dialer.
+            let dialer = self.create_dialer(self.get_shared_dialer()?.cluster().clone())?;
+            AsyncProcess::open(dialer, options, worker, false).await
+        };
+        Process::open(opening, self.interrupt_hook.clone())
+            .inspect_err(|error| self.report_refusal(error))
     }
 
     /// Opens the process on the current tokio runtime. This fences its earlier incarnations.
     pub async fn open_async(&self) -> Result<AsyncProcess> {
         let opening = async {
-            let (options, worker) = self.resolve_session(&read_environment)?;
+            let (options, worker) = self.prepare_session().await?;
             AsyncProcess::open(self.get_shared_dialer()?, options, worker, true).await
         };
         opening.await.inspect_err(|error| self.report_refusal(error))
+    }
+
+    /// In a program that was started early, this does everything that needs no assignment, and waits for that.
+    async fn prepare_session(&self) -> Result<(SessionOptions, WorkerEnvironment)> {
+        if env::var_os(environment::EARLY_START).is_none() {
+            return self.resolve_session(&read_environment, false);
+        }
+        let versions = self.is_worker_stream().then(|| {
+            let versions =
+                FileVersions::read(self.script.as_ref(), list_declared_paths(&read_environment));
+            // Both keep their results, and repeat their errors after the wait.
+            let _ = (self.identify_program(&read_environment), self.get_shared_dialer());
+            versions
+        });
+        let wait_start = Instant::now();
+        let identity = await_start().await?;
+        let wait_time = wait_start.elapsed();
+        if let Some(path) = versions.as_ref().and_then(FileVersions::find_changed_path) {
+            end_outdated_program(path);
+        }
+        let variables = |variable: &str| read_identity_variable(&identity, variable);
+        let (mut options, worker) = self.resolve_session(&variables, identity.is_standby)?;
+        options.time_since_launch = options.time_since_launch.saturating_sub(wait_time);
+        Ok((options, worker))
     }
 
     fn report_refusal(&self, error: &Error) {
@@ -277,7 +297,7 @@ impl OpenOptions {
     }
 
     /// A replay and a standby run beside the live worker, whose external processes they must not change.
-    fn check_external_write(variables: &Variables<'_>) -> Result<()> {
+    fn check_external_write(variables: &Variables<'_>, is_standby: bool) -> Result<()> {
         if variables(environment::READ_ONLY_REPLAY).is_some() {
             return Err(Error::Configuration(format!(
                 "`process replay` changes nothing, so an external process can only be opened \
@@ -285,7 +305,7 @@ impl OpenOptions {
                 environment::READ_ONLY_REPLAY
             )));
         }
-        if find_standby_file(variables).is_some() {
+        if is_standby {
             end_standby("it cannot open an external process");
         }
         Ok(())
@@ -317,8 +337,7 @@ impl OpenOptions {
     }
 
     fn identify_program(&self, variables: &Variables<'_>) -> Result<Arc<Program>> {
-        let declared_paths = variables(environment::PROGRAM_FILES).unwrap_or_default();
-        let declared_paths: Vec<_> = declared_paths.lines().map(PathBuf::from).collect();
+        let declared_paths = list_declared_paths(variables);
         let cache_directory = get_agent_directory().map(|path| path.join(DIGEST_DIRECTORY));
         let program =
             identify_program(self.script.as_ref(), &declared_paths, cache_directory.as_deref());
@@ -330,6 +349,7 @@ impl OpenOptions {
     fn resolve_session(
         &self,
         variables: &Variables<'_>,
+        is_standby: bool,
     ) -> Result<(SessionOptions, WorkerEnvironment)> {
         let is_in_worker = [environment::ASSIGNMENT, environment::REPLAY_RESULT_FILE]
             .into_iter()
@@ -344,7 +364,7 @@ impl OpenOptions {
         let name = name.ok_or_else(|| describe_missing("process name", environment::PROCESS))?;
         match (self.is_external, self.mode) {
             (false, _) if is_in_worker => self.check_own_process(&space, &name, variables)?,
-            (true, OpenMode::Recover) => Self::check_external_write(variables)?,
+            (true, OpenMode::Recover) => Self::check_external_write(variables, is_standby)?,
             _ => {}
         }
         let is_default_process = variables(environment::SPACE).as_ref() == Some(&space)
@@ -376,7 +396,7 @@ impl OpenOptions {
             assignment,
             stream_index: stream.index,
             program: assignment.map(|_| self.identify_program(variables)).transpose()?,
-            standby: assignment.filter(|_| find_standby_file(variables).is_some()),
+            standby: assignment.filter(|_| is_standby),
             mode: if is_replay && self.mode == OpenMode::Recover {
                 OpenMode::ReadOnlyReplay
             } else {
@@ -400,9 +420,21 @@ impl OpenOptions {
     }
 }
 
-/// Returns the file of a standby that has yet to be promoted.
-fn find_standby_file(variables: &Variables<'_>) -> Option<PathBuf> {
-    variables(environment::STANDBY_FILE).map(PathBuf::from).filter(|path| !is_promoted(path))
+fn list_declared_paths(variables: &Variables<'_>) -> Vec<PathBuf> {
+    variables(environment::PROGRAM_FILES).unwrap_or_default().lines().map(PathBuf::from).collect()
+}
+
+/// Returns what the environment would have, if the program had been started for `identity`.
+fn read_identity_variable(identity: &WorkerIdentity, variable: &str) -> Option<String> {
+    match variable {
+        environment::ASSIGNMENT => Some(identity.assignment.to_string()),
+        environment::WORKER_NAME => Some(identity.name.clone()),
+        environment::RANK => Some(identity.rank.to_string()),
+        environment::SIZE => Some(identity.size.to_string()),
+        // The program may have named another process, which the open then refuses.
+        environment::PROCESS => read_environment(variable).or(Some(identity.name.clone())),
+        _ => read_environment(variable),
+    }
 }
 
 /// In the directory of the agent, for the digests of large files.
@@ -464,7 +496,7 @@ mod tests {
     #[test]
     fn assignment_and_rank_apply_only_to_the_process_that_the_environment_names() {
         for options in [OpenOptions::new(), OpenOptions::new().space("ocean").name("worker-7")] {
-            let (session, worker) = options.resolve_session(&read_worker_variable).unwrap();
+            let (session, worker) = options.resolve_session(&read_worker_variable, false).unwrap();
             assert_eq!((&*session.space, &*session.name), ("ocean", "worker-7"));
             assert_eq!(session.assignment.map(|id| (id.process.0, id.epoch.0)), Some((7, 3)));
             assert_eq!(worker.group_position, Some(GroupPosition { rank: 7, size: 8 }));
@@ -472,7 +504,7 @@ mod tests {
         for options in
             [OpenOptions::new().name("observer").external(true), OpenOptions::new().read_only(true)]
         {
-            let (session, _) = options.resolve_session(&read_worker_variable).unwrap();
+            let (session, _) = options.resolve_session(&read_worker_variable, false).unwrap();
             assert_eq!(session.assignment, None);
         }
     }
@@ -480,12 +512,13 @@ mod tests {
     #[test]
     fn worker_is_refused_another_name_or_space_unless_it_is_external() {
         for options in [OpenOptions::new().name("other"), OpenOptions::new().space("other")] {
-            let error = options.resolve_session(&read_worker_variable).unwrap_err().to_string();
+            let error =
+                options.resolve_session(&read_worker_variable, false).unwrap_err().to_string();
             assert!(
                 ["\"other\"", "`stream`", "`external`"].iter().all(|word| error.contains(word))
             );
             let options = options.name("other").external(true);
-            let (_, worker) = options.resolve_session(&read_worker_variable).unwrap();
+            let (_, worker) = options.resolve_session(&read_worker_variable, false).unwrap();
             assert_eq!(worker.group_position, None);
         }
     }
@@ -496,24 +529,8 @@ mod tests {
             environment::PROCESS => Some("other".to_owned()),
             _ => read_worker_variable(variable),
         };
-        let error = OpenOptions::new().resolve_session(&variables).unwrap_err();
+        let error = OpenOptions::new().resolve_session(&variables, false).unwrap_err();
         assert!(error.to_string().contains("cannot open process \"other\""), "{error}");
-    }
-
-    #[test]
-    fn worker_is_a_standby_until_the_standby_file_is_removed() {
-        for (file_name, is_standby) in
-            [("Cargo.toml", true), ("hidden/file", true), ("removed", false)]
-        {
-            let variables = |variable: &str| match variable {
-                environment::STANDBY_FILE => {
-                    Some(format!("{}/{file_name}", env!("CARGO_MANIFEST_DIR")))
-                }
-                _ => read_worker_variable(variable),
-            };
-            let (session, _) = OpenOptions::new().resolve_session(&variables).unwrap();
-            assert_eq!(session.standby.is_some(), is_standby, "{file_name}");
-        }
     }
 
     #[test]
@@ -523,7 +540,13 @@ mod tests {
             _ => read_worker_variable(variable),
         };
         let get_deadline = |options: OpenOptions, variables: &Variables| {
-            options.resolve_session(variables).unwrap().0.deadline.as_ref().map(Duration::as_secs)
+            options
+                .resolve_session(variables, false)
+                .unwrap()
+                .0
+                .deadline
+                .as_ref()
+                .map(Duration::as_secs)
         };
         assert_eq!(get_deadline(OpenOptions::new(), &variables), Some(60));
         let options = OpenOptions::new().deadline(Duration::from_secs(5));
@@ -539,15 +562,16 @@ mod tests {
             _ => read_worker_variable(variable),
         };
         let start_time = read_clock();
-        let (session, _) = OpenOptions::new().resolve_session(&variables).unwrap();
+        let (session, _) = OpenOptions::new().resolve_session(&variables, false).unwrap();
         assert!((start_time..=read_clock()).contains(&session.time_since_launch));
     }
 
     #[test]
     fn missing_or_malformed_variable_is_named_in_the_error() {
-        let error = OpenOptions::new().space("ocean").resolve_session(&|_| None).unwrap_err();
+        let error =
+            OpenOptions::new().space("ocean").resolve_session(&|_| None, false).unwrap_err();
         assert!(error.to_string().contains(environment::PROCESS), "{error}");
-        let error = OpenOptions::new().resolve_session(&|_| Some("x".into())).unwrap_err();
+        let error = OpenOptions::new().resolve_session(&|_| Some("x".into()), false).unwrap_err();
         assert!(error.to_string().contains("TUPLELOG_RANK is \"x\""), "{error}");
     }
 }

@@ -102,9 +102,11 @@ impl State {
             Err(cause) => session.fail(Error::Configuration(cause.to_string())),
         }
         if session.poll_isolation()
-            && let Some(path) = std::env::var_os(environment::ISOLATION_FILE)
+            && let Some(assignment) = session.options().assignment
+            && let Some(directory) = std::env::var_os(environment::ISOLATION_DIRECTORY)
         {
-            let _ = std::fs::File::create_new(path);
+            let _ =
+                std::fs::File::create_new(PathBuf::from(directory).join(assignment.to_string()));
         }
         if let Some(warning) = session.poll_warning() {
             report_warning(&warning);

@@ -6,10 +6,13 @@
 
 use std::env;
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tuplelog_protocol::job::environment;
-use tuplelog_protocol::shim::{MAX_REASON_BYTES, ShimReply, ShimRequest};
+use tuplelog_protocol::shim::{MAX_REASON_BYTES, ShimReply, ShimRequest, WorkerIdentity};
 use tuplelog_session::{OpenMode, Session, SessionOptions};
 use tuplelog_transport::ShimSocket;
 
@@ -44,11 +47,7 @@ impl ShimConnection {
         };
         let (name, stream_index) = (&options.name, options.stream_index);
         let request = ShimRequest::Open { assignment, stream_index };
-        let describe = |cause| {
-            Error::Configuration(format!(
-                "cannot reach the shim of this worker at {path:?}: {cause}; {BIND_ADVICE}"
-            ))
-        };
+        let describe = |cause| describe_unreachable_shim(path.as_ref(), &cause);
         let (socket, reply) = send_first_request(path.as_ref(), &request).map_err(describe)?;
         match reply {
             ShimReply::Done => {
@@ -62,7 +61,7 @@ impl ShimConnection {
                  own, or open with `read_only` or `external`"
             ))),
             ShimReply::Finished => Err(Error::AlreadyFinished { process: name.into() }),
-            ShimReply::Fenced => {
+            ShimReply::Fenced | ShimReply::Started(_) => {
                 Err(Error::Fenced { process: name.into(), current: Default::default() })
             }
         }
@@ -118,6 +117,30 @@ impl Drop for ShimConnection {
     }
 }
 
+fn describe_unreachable_shim(path: &Path, cause: &io::Error) -> Error {
+    Error::Configuration(format!(
+        "cannot reach the shim of this worker at {path:?}: {cause}; {BIND_ADVICE}"
+    ))
+}
+
+/// Waits until the shim lets this program open its process, and returns which worker it is.
+pub(crate) async fn await_start() -> Result<WorkerIdentity> {
+    let path = env::var_os(environment::SHIM_SOCKET).unwrap_or_default();
+    let request_identity = async {
+        let socket = connect_to_shim(path.as_ref())?;
+        socket.send(&ShimRequest::AwaitStart)?;
+        // SAFETY: the borrow keeps the descriptor open.
+        let readiness =
+            unsafe { AsyncFd::register_with_interest(socket.as_fd(), Interest::READABLE) }?;
+        readiness.readable().await?.retain_ready();
+        match socket.receive()? {
+            ShimReply::Started(identity) => Ok(identity),
+            reply => Err(io::Error::other(format!("unexpected reply {reply:?}"))),
+        }
+    };
+    request_identity.await.map_err(|cause| describe_unreachable_shim(path.as_ref(), &cause))
+}
+
 fn format_reason(error: &Error) -> String {
     let reason = error.to_string();
     reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into()
@@ -126,22 +149,27 @@ fn format_reason(error: &Error) -> String {
 /// Keeps exit code 0 from finishing the worker, if `error` is a refusal that no retry of the open overcomes.
 pub(crate) fn report_refused_open(stream_index: u32, error: &Error) {
     if matches!(error, Error::Configuration(_) | Error::AlreadyFinished { .. })
-        && let Ok(Ok(assignment)) = env::var(environment::ASSIGNMENT).map(|text| text.parse())
         && let Some(path) = env::var_os(environment::SHIM_SOCKET)
     {
+        let assignment = env::var(environment::ASSIGNMENT).ok().and_then(|text| text.parse().ok());
         let reason = format_reason(error);
         let request = ShimRequest::RefusedOpen { assignment, stream_index, reason };
         let _ = send_first_request(path.as_ref(), &request);
     }
 }
 
-fn send_first_request(path: &Path, request: &ShimRequest) -> io::Result<(ShimSocket, ShimReply)> {
+fn connect_to_shim(path: &Path) -> io::Result<ShimSocket> {
     let socket = ShimSocket::connect(path)?;
     let user_id = socket.read_peer_credentials()?.uid();
     if !is_trusted_user(user_id) {
         let message = format!("the socket belongs to user id {user_id}");
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     }
+    Ok(socket)
+}
+
+fn send_first_request(path: &Path, request: &ShimRequest) -> io::Result<(ShimSocket, ShimReply)> {
+    let socket = connect_to_shim(path)?;
     socket.send(request)?;
     let reply = socket.receive()?;
     Ok((socket, reply))
@@ -151,8 +179,20 @@ fn send_first_request(path: &Path, request: &ShimRequest) -> io::Result<(ShimSoc
 /// could be promoted without its work. Returns only if the standby has been promoted meanwhile.
 pub(crate) fn end_standby(cause: &str) {
     print_warning(&format!("this standby ends before its promotion, because {cause}"));
+    request_kill(&ShimRequest::EndStandby);
+}
+
+/// Makes the shim kill the whole worker, which then starts again without a failure.
+pub(crate) fn end_outdated_program(changed_path: &Path) {
+    print_warning(&format!(
+        "this worker starts again, because {changed_path:?} changed while it waited in `open`"
+    ));
+    request_kill(&ShimRequest::EndOutdatedProgram);
+}
+
+fn request_kill(request: &ShimRequest) {
     let path = env::var_os(environment::SHIM_SOCKET).unwrap_or_default();
-    if send_first_request(path.as_ref(), &ShimRequest::EndStandby).is_err() {
+    if send_first_request(path.as_ref(), request).is_err() {
         // SAFETY: `_exit` runs no code of the program, which could finish its process.
         unsafe { libc::_exit(libc::EXIT_FAILURE) }
     }

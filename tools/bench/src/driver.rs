@@ -36,7 +36,7 @@ pub struct Bench {
     pub(crate) options: CommonOptions,
     /// Whether the generators run as a job.
     pub(crate) uses_agents: bool,
-    pub(crate) uses_standbys: bool,
+    pub(crate) standby_mode: tuplelog_protocol::job::StandbyMode,
 }
 
 impl Bench {
@@ -249,7 +249,8 @@ async fn receive_events(
 async fn drain_items(bench: &Bench, ledger: &mut Ledger) -> Result<u64> {
     let history_directory = bench.options.history_dir.as_deref();
     let mut process =
-        RecordedProcess::open(&bench.target.open_options(), "drain", history_directory).await?;
+        RecordedProcess::open(&bench.target.open_options(), Some("drain"), history_directory)
+            .await?;
     let mut item_count = 0;
     for selector in (0..TAGS.len() as i64).map(Selector::TagOf) {
         while process.try_read(selector).await?.is_some() {

@@ -33,13 +33,26 @@ impl Deref for RecordedProcess {
 }
 
 impl RecordedProcess {
-    /// Opens the process `name`, and records it in `directory` if there is one.
-    pub async fn open(options: &OpenOptions, name: &str, directory: Option<&Path>) -> Result<Self> {
-        let mut file = directory.map(|directory| create_file(directory, name)).transpose()?;
-        if let Some(file) = &mut file {
-            file.append_event(Event::Start { process: name.into(), machine: String::new() })?;
-        }
-        let process = options.clone().name(name).open_async().await?;
+    /// Opens the process `name`, or else that of the worker, and records it in `directory` if there is one.
+    pub async fn open(
+        options: &OpenOptions,
+        name: Option<&str>,
+        directory: Option<&Path>,
+    ) -> Result<Self> {
+        let record_start = |name: &str| -> Result<_> {
+            let mut file = directory.map(|directory| create_file(directory, name)).transpose()?;
+            if let Some(file) = &mut file {
+                file.append_event(Event::Start { process: name.into(), machine: String::new() })?;
+            }
+            Ok(file)
+        };
+        let (file, process) = match name {
+            Some(name) => (record_start(name)?, options.clone().name(name).open_async().await?),
+            None => {
+                let process = options.open_async().await?;
+                (record_start(process.name())?, process)
+            }
+        };
         let mut this = Self { is_standby: process.is_standby(), process, file };
         if this.is_standby {
             this.record_event(|_| Ok(Event::Standby))?;

@@ -29,7 +29,7 @@ impl Generators {
         let target = &bench.target;
         if bench.uses_agents {
             let groups = groups.iter().map(|group| create_process_group(target, group));
-            target.submit_job(groups.collect::<Result<_>>()?, bench.uses_standbys).await?;
+            target.submit_job(groups.collect::<Result<_>>()?, bench.standby_mode).await?;
             return Ok(Self::Job);
         }
         let ranks = groups.iter().flat_map(|g| (0..g.generator_count).map(move |rank| (g, rank)));
@@ -95,6 +95,7 @@ fn create_process_group(target: &Target, group: &Group) -> Result<ProcessGroup> 
             ..Launch::default()
         },
         program_files: Vec::new(),
+        spare_count: group.spare_count,
         // The workers of a generator that has several are external processes.
         stream_count: group.has_process_per_worker().into(),
     })

@@ -126,6 +126,8 @@ impl CommonOptions {
             compute_time: Duration::ZERO,
             uses_processor: false,
             second_crash: None,
+            start_time: Duration::ZERO,
+            spare_count: 0,
             storm_lead: None,
             checkpoint_bytes: self.checkpoint_bytes,
             checkpoint_policy: CheckpointPolicy::WhenDue,

@@ -96,6 +96,10 @@ pub struct Group {
     /// Every worker also saves its state this long before the fault.
     pub storm_lead: Option<Duration>,
     pub second_crash: Option<SecondCrash>,
+    /// How long each generator sleeps before it opens.
+    pub start_time: Duration,
+    /// The spares on each agent.
+    pub spare_count: u32,
     /// Where each worker records its calls, on its own machine.
     pub history_directory: Option<PathBuf>,
 }

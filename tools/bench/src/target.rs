@@ -11,7 +11,7 @@ use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::inspect::{ClusterStatus, ProcessFilter, ProcessSummary};
-use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup};
+use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup, StandbyMode};
 use tuplelog_protocol::space::{Space, SpaceSettings};
 
 /// Longer than any failover. A benchmark fails instead of waiting for a cluster that is down.
@@ -70,7 +70,11 @@ impl Target {
     }
 
     /// Submits the job of the space.
-    pub async fn submit_job(&self, groups: Vec<ProcessGroup>, uses_standbys: bool) -> Result<()> {
+    pub async fn submit_job(
+        &self,
+        groups: Vec<ProcessGroup>,
+        standby_mode: StandbyMode,
+    ) -> Result<()> {
         let spec = JobSpec {
             space: self.space.name.clone(),
             space_settings: self.space.settings.clone(),
@@ -78,7 +82,7 @@ impl Target {
             output_directory: None,
             max_failure_count: MAX_FAILURE_COUNT,
             progress_timeout: None,
-            uses_standbys,
+            standby_mode,
             evacuates_slow_machines: false,
             context: Default::default(),
         };

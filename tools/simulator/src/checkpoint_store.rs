@@ -12,7 +12,7 @@ use tuplelog_agent::checkpoint_store::{
 };
 use tuplelog_agent::core::{Agent, ControlResult};
 use tuplelog_protocol::ids::AgentId;
-use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyHeader, Holder};
+use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyHeader, CopyQuery, Holder};
 use tuplelog_session::{AgentEvent, AgentRequest};
 
 use crate::environment::{Environment, Event, Node};
@@ -98,6 +98,10 @@ impl StoreHost {
 
     pub fn has_copies(&self) -> bool {
         !self.store.list_headers().is_empty()
+    }
+
+    pub fn start_prefetch(&mut self, now: Instant, query: CopyQuery) {
+        self.store.start_prefetch(now, query);
     }
 
     pub fn handle_worker_exit(&mut self, now: Instant, execution: usize) {

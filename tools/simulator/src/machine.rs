@@ -4,21 +4,27 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
-use tuplelog_agent::core::{Action, Agent, StopSignal};
+use tuplelog_agent::core::{Action, Agent, SpareId, StopSignal};
 use tuplelog_protocol::ids::{AgentId, ProcessId};
-use tuplelog_protocol::job::{AgentDescriptor, Assignment, AssignmentId, ExitCause};
+use tuplelog_protocol::job::{
+    AgentDescriptor, Assignment, AssignmentId, ExitCause, SpareGroup, StandbyMode,
+};
 
 use crate::checkpoint_store::{StoreHost, refuse_connection};
 use crate::environment::{Address, Environment, Event, Node};
 use crate::worker::{Job, SIGKILL, SIGTERM};
 use crate::{Violation, ensure};
 
+const SPARE_CRASH_PROBABILITY: f64 = 0.2;
+
 /// What the data directory says about the last worker of a process.
 struct Record {
     worker: AssignmentId,
     placement_token: u64,
-    /// Its id and those of its other streams. It is empty if the worker could not start.
+    /// Its id and those of its other streams. It is empty if the worker could not start, or waits.
     executions: Range<usize>,
+    /// A cold or warm standby, which does nothing that the cluster sees until its activation.
+    waiting_standby: Option<Assignment>,
     exit: Option<ExitCause>,
     /// Whether the running agent has been told of `exit`.
     is_exit_delivered: bool,
@@ -27,6 +33,12 @@ struct Record {
 impl Record {
     fn get_worker_id(&self) -> Option<usize> {
         self.executions.clone().next()
+    }
+
+    fn end_waiting_standby(&mut self, cause: ExitCause) {
+        if self.waiting_standby.take().is_some() {
+            self.exit = Some(cause);
+        }
     }
 }
 
@@ -43,6 +55,8 @@ pub(crate) struct Machine {
     /// No worker can start before this time.
     pub broken_until: Instant,
     records: BTreeMap<ProcessId, Record>,
+    /// They end with the agent.
+    spares: BTreeMap<SpareId, SpareGroup>,
 }
 
 impl Machine {
@@ -58,6 +72,7 @@ impl Machine {
             start_at: environment.now,
             broken_until: environment.now,
             records: BTreeMap::new(),
+            spares: BTreeMap::new(),
         }
     }
 
@@ -115,6 +130,7 @@ impl Machine {
         for worker_id in self.records.values().filter_map(Record::get_worker_id) {
             job.end_worker(environment, worker_id, ExitCause::Unknown);
         }
+        self.records.values_mut().for_each(|record| record.end_waiting_standby(ExitCause::Unknown));
         for (_, record) in self.records.extract_if(.., |_, _| environment.random.u8(..4) == 0) {
             job.supervision.record_lost_record(record.worker);
         }
@@ -194,6 +210,7 @@ impl Machine {
         let (config, seed) = (scenario.agent.clone(), environment.random.u64(..));
         self.agent = Some(Agent::new(environment.now, config, descriptor, workers, seed));
         self.boot_count += 1;
+        self.spares.clear();
         self.store = Some(StoreHost::start(environment, self.index, self.agent_id));
         self.known_store_count = 0;
     }
@@ -218,12 +235,47 @@ impl Machine {
         action: Action,
     ) -> Result<(), Violation> {
         match action {
-            Action::Spawn(assignment, _) => self.spawn_worker(environment, job, &assignment)?,
+            Action::Spawn(assignment, _, spare) => {
+                if let Some(spare) = spare {
+                    environment.increment_count("spare used");
+                    let is_match = self
+                        .spares
+                        .remove(&spare)
+                        .is_some_and(|group| group.can_serve(&assignment));
+                    ensure!(is_match, "{spare:?} cannot be the worker of {assignment:?}");
+                }
+                let store = self.store.as_mut().expect("an agent has a store");
+                assignment
+                    .prefetch_queries
+                    .iter()
+                    .for_each(|&query| store.start_prefetch(environment.now, query));
+                self.remove_record(assignment.process)?;
+                self.spawn_worker(environment, job, assignment)?;
+            }
+            Action::Activate(worker) => {
+                let record = self.records.get_mut(&worker.process).expect("a worker has a record");
+                ensure!(record.worker == worker, "worker {worker} was activated after its exit");
+                if let Some(standby) = record.waiting_standby.take() {
+                    environment.increment_count("standby activated");
+                    self.spawn_worker(
+                        environment,
+                        job,
+                        Assignment { standby_mode: None, ..standby },
+                    )?;
+                }
+            }
+            Action::StartSpare(spare, ..) if environment.draw_fault(SPARE_CRASH_PROBABILITY) => {
+                let agent = self.agent.as_mut().expect("an agent has sent the action");
+                agent.handle_spare_exit(environment.now, spare, ExitCause::Code(1).into());
+            }
+            Action::StartSpare(spare, group, _) => _ = self.spares.insert(spare, group),
+            Action::KillSpare(spare) => _ = self.spares.remove(&spare),
             // Some workers ignore SIGTERM.
             Action::Signal(_, StopSignal::Terminate) if environment.random.u8(..4) == 0 => {}
             Action::Signal(worker, signal) => {
-                let record = &self.records[&worker.process];
+                let record = self.records.get_mut(&worker.process).expect("a worker has a record");
                 ensure!(record.worker == worker, "worker {worker} was signaled after its exit");
+                record.end_waiting_standby(ExitCause::Stopped);
                 if let Some(worker_id) = record.get_worker_id() {
                     if !self.agent.as_ref().is_some_and(Agent::is_stopping) {
                         job.supervision.check_replacement(environment, worker_id)?;
@@ -237,7 +289,6 @@ impl Machine {
                 let store = self.store.as_mut().expect("an agent has a store");
                 store.handle_control_result(environment.now, purpose, *result);
             }
-            Action::ReleaseOutput(_) => {}
             Action::ExitFenced => unreachable!("no agent shares the id of another"),
             Action::Exit(result) => {
                 ensure!(result.is_ok(), "agent {} failed: {result:?}", self.index);
@@ -251,29 +302,32 @@ impl Machine {
         &mut self,
         environment: &mut Environment,
         job: &mut Job,
-        assignment: &Assignment,
+        assignment: Assignment,
     ) -> Result<(), Violation> {
-        let worker = assignment.get_id();
-        self.remove_record(worker.process)?;
-        let is_broken = environment.is_faulty && environment.now < self.broken_until;
-        let executions = if is_broken {
-            0..0
-        } else {
-            let worker_id =
-                job.start_worker(environment, assignment.name.clone(), Some(assignment));
-            worker_id..job.execution_count + 1
-        };
-        environment.worker_machines.extend(executions.clone().map(|index| (index, self.index)));
-        job.supervision.record_start(assignment, self.index, executions.clone())?;
-        let exit = is_broken.then(|| ExitCause::MachineFault("stale file handle".into()));
-        let record = Record {
-            worker,
+        let mut record = Record {
+            worker: assignment.get_id(),
             placement_token: assignment.placement_token,
-            executions,
-            exit,
+            executions: 0..0,
+            waiting_standby: None,
+            exit: None,
             is_exit_delivered: false,
         };
-        self.records.insert(worker.process, record);
+        if assignment.standby_mode.is_some_and(|mode| mode < StandbyMode::Hot) {
+            record.waiting_standby = Some(assignment);
+        } else {
+            if environment.is_faulty && environment.now < self.broken_until {
+                record.exit = Some(ExitCause::MachineFault("stale file handle".into()));
+            } else {
+                let worker_id =
+                    job.start_worker(environment, assignment.name.clone(), Some(&assignment));
+                record.executions = worker_id..job.execution_count + 1;
+            }
+            environment
+                .worker_machines
+                .extend(record.executions.clone().map(|index| (index, self.index)));
+            job.supervision.record_start(&assignment, self.index, record.executions.clone())?;
+        }
+        self.records.insert(record.worker.process, record);
         Ok(())
     }
 

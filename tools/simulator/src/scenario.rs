@@ -8,6 +8,7 @@ use fastrand::Rng;
 use tuplelog_agent::core::AgentConfig;
 use tuplelog_datagram::{MAX_DATAGRAM_BYTES, PathConfig};
 use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_protocol::job::StandbyMode;
 use tuplelog_protocol::space::SpaceLimits;
 use tuplelog_replication::HostConfig;
 use tuplelog_server::engine::{ControlConfig, TupleLimits};
@@ -145,6 +146,16 @@ impl Scenario {
                 .add_features(random)
                 .add_streams(random),
         }
+    }
+
+    pub(crate) fn get_standby_mode(&self) -> StandbyMode {
+        let waiting_mode =
+            if self.seed.is_multiple_of(2) { StandbyMode::Cold } else { StandbyMode::Warm };
+        if self.uses_standbys { StandbyMode::Hot } else { waiting_mode }
+    }
+
+    pub(crate) fn get_spare_count(&self) -> u32 {
+        (self.seed % 7).saturating_sub(4) as u32
     }
 
     fn add_streams(mut self, random: &mut Rng) -> Self {

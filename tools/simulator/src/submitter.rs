@@ -238,6 +238,7 @@ fn build_spec(scenario: &Scenario) -> JobSpec {
         launch: launch.clone(),
         stream_count,
         program_files: Vec::new(),
+        spare_count: if stream_count > 0 { scenario.get_spare_count() } else { 0 },
     };
     let groups = [
         create_group(GROUP_NAME, scenario.worker_count, scenario.stream_count),
@@ -251,7 +252,7 @@ fn build_spec(scenario: &Scenario) -> JobSpec {
         // Faults are so frequent that a process can be killed many times without progress.
         max_failure_count: 1000,
         progress_timeout: None,
-        uses_standbys: scenario.uses_standbys,
+        standby_mode: scenario.get_standby_mode(),
         evacuates_slow_machines: false,
         context: Default::default(),
     }

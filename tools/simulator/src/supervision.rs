@@ -147,7 +147,11 @@ impl SupervisionHistory {
         machine_index: usize,
         executions: Range<usize>,
     ) -> Result<(), Violation> {
-        let phase = if assignment.is_standby { WorkerPhase::Standby } else { WorkerPhase::Opening };
+        let phase = if assignment.standby_mode.is_some() {
+            WorkerPhase::Standby
+        } else {
+            WorkerPhase::Opening
+        };
         let assignment = assignment.get_id();
         let epoch = (assignment.process, assignment.epoch);
         let is_repeated = !self.started_epochs.insert(epoch);

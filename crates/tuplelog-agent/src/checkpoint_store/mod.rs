@@ -43,7 +43,7 @@ pub struct CheckpointStore<D> {
     memory: MemoryBudget,
     output_sync: OutputSync<D>,
     /// The searches that wait for the sync of a checkpoint of their process, each until a timeout.
-    deferred_searches: Vec<(Instant, WorkerId, CopyQuery)>,
+    deferred_searches: Vec<(Instant, Option<WorkerId>, CopyQuery)>,
     searches: BTreeMap<SearchId, Search>,
     last_search: SearchId,
     /// When the report that is in flight was sent.
@@ -125,8 +125,17 @@ impl<D: Clone> CheckpointStore<D> {
 
     /// Starts to look for the newest match of `query`. A [`StoreAction::Reply`] follows.
     pub fn start_search(&mut self, now: Instant, worker: WorkerId, query: CopyQuery) {
-        let timeout_at = now + self.context.config.absent_holder_timeout;
-        self.deferred_searches.push((timeout_at, worker, query));
+        if !self.searches.values_mut().any(|search| search.adopt_prefetch(worker, &query)) {
+            let timeout_at = now + self.context.config.absent_holder_timeout;
+            self.deferred_searches.push((timeout_at, Some(worker), query));
+        }
+        self.advance_state(now);
+    }
+
+    /// Starts to download the newest match of `query` for a standby, unless this store has it. The standby
+    /// checks it in its own search, so an outdated copy costs only time.
+    pub fn start_prefetch(&mut self, now: Instant, query: CopyQuery) {
+        self.deferred_searches.push((now, None, query));
         self.advance_state(now);
     }
 

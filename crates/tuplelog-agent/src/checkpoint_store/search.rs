@@ -16,7 +16,7 @@ use tuplelog_protocol::peer::{
 };
 
 use super::context::Context;
-use super::copies::Origin;
+use super::copies::{Entry, Origin};
 use super::{SearchId, StoreAction, StorePurpose, WorkerId};
 
 /// A download that the holder interrupts is repeated once. A corrupt copy fails every time.
@@ -31,7 +31,8 @@ enum Phase {
 
 pub(super) struct Search {
     id: SearchId,
-    worker: WorkerId,
+    /// `None` for a prefetch, which leaves its copy in the store.
+    worker: Option<WorkerId>,
     query: CopyQuery,
     phase: Phase,
     /// When the search stops waiting for the leader and for reported copies. A download postpones it.
@@ -55,7 +56,7 @@ impl Search {
     pub fn start<D>(
         context: &mut Context<D>,
         id: SearchId,
-        worker: WorkerId,
+        worker: Option<WorkerId>,
         query: CopyQuery,
     ) -> Self {
         // If the last incarnation ran here, no holder can have a newer copy. A part has no newer match.
@@ -81,6 +82,14 @@ impl Search {
             slow_candidate: None,
             is_durable_faster: false,
         }
+    }
+
+    /// Gives its result to `worker`, and returns true, if it is a prefetch that is downloading for `query`.
+    pub fn adopt_prefetch(&mut self, worker: WorkerId, query: &CopyQuery) -> bool {
+        let is_fetching = matches!(self.phase, Phase::Fetching { .. });
+        let is_adopted = is_fetching && self.worker.is_none() && self.query == *query;
+        self.worker = self.worker.or(is_adopted.then_some(worker));
+        is_adopted
     }
 
     pub fn handle_holders<D>(
@@ -218,7 +227,9 @@ impl Search {
         }
         if self.phase != Phase::Ended && self.notify_at <= now {
             self.notify_at = now + context.config.search_notification_interval;
-            context.notify_worker(self.worker, AgentMessage::Searching);
+            if let Some(worker) = self.worker {
+                context.notify_worker(worker, AgentMessage::Searching);
+            }
         }
         self.phase != Phase::Ended
     }
@@ -241,9 +252,26 @@ impl Search {
         if self.locate_at.is_none() {
             context.cancel_control(StorePurpose::Locate(self.id));
         }
-        let (header, data) = copy.map(|copy| (copy.header, copy.data)).unzip();
-        let (worker, message) = (self.worker, AgentMessage::Restored(header));
-        context.actions.push_back(StoreAction::Reply { worker, message, data });
+        match (self.worker, copy) {
+            (Some(worker), copy) => {
+                let (header, data) = copy.map(|copy| (copy.header, copy.data)).unzip();
+                let message = AgentMessage::Restored(header);
+                context.actions.push_back(StoreAction::Reply { worker, message, data });
+            }
+            (None, Some(copy)) => keep_copy(context, copy),
+            (None, None) => {}
+        }
         self.phase = Phase::Ended;
+    }
+}
+
+/// Stores a prefetched `copy`, if the quota allows it.
+fn keep_copy<D>(context: &mut Context<D>, copy: CheckpointCopy<D>) {
+    let (Context { now, config, copies, .. }, header) = (context, copy.header);
+    if !copies.contains_copy(header.label.process, header.label.id)
+        && copies.reserve_room(*now, config.stale_copy_age, &header)
+    {
+        copies.release_room(header.length);
+        copies.insert_entry(Entry { copy, origin: Origin::Peer, stored_at: *now });
     }
 }

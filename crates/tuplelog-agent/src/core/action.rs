@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::ProcessId;
-use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, SpareGroup};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlResult;
@@ -15,12 +15,18 @@ use crate::checkpoint_store::StorePurpose;
 pub enum Action {
     /// Record the assignment for the next agent, start its worker, and call
     /// [`handle_worker_exit`](super::Agent::handle_worker_exit) when it has ended or cannot start.
-    /// No other worker of the process is running.
-    Spawn(Assignment, Arc<SubmitterContext>),
+    /// No other worker of the process is running. The spare, if there is one, becomes that worker, and its
+    /// own exit is not reported. One that has ended meanwhile is replaced by a new start.
+    Spawn(Assignment, Arc<SubmitterContext>, Option<SpareId>),
     /// Signal a worker and its descendants.
     Signal(AssignmentId, StopSignal),
-    /// Remove the standby file of this process, whose standby has been promoted.
-    ReleaseOutput(ProcessId),
+    /// Tell this worker that it is no longer a standby, if it has been one.
+    Activate(AssignmentId),
+    /// Start a spare, and call [`handle_spare_exit`](super::Agent::handle_spare_exit) when it has ended or
+    /// cannot start. It must end with the agent.
+    StartSpare(SpareId, SpareGroup, Arc<SubmitterContext>),
+    /// Kill a spare and its descendants.
+    KillSpare(SpareId),
     /// Delete the record of a process that is no longer assigned, and whose exit was reported.
     RemoveRecord(ProcessId),
     /// Pass both to
@@ -31,6 +37,10 @@ pub enum Action {
     /// End the agent, whose workers have ended: another one has registered with its id and a higher epoch.
     ExitFenced,
 }
+
+/// One spare of one execution of an agent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SpareId(pub(super) u64);
 
 /// How to stop a worker, in order of increasing force.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -23,20 +23,28 @@ pub struct AgentConfig {
     pub min_restart_delay: Duration,
     /// The limit of that doubling.
     pub max_restart_delay: Duration,
+    /// The delay before a spare that has been used or has exited is replaced. The recovery that has used it
+    /// has the processors meanwhile.
+    pub spare_delay: Duration,
+    /// How often each spare may exit. None then starts until a worker of its group has started here.
+    pub max_spare_start_count: u32,
 }
 
 impl Default for AgentConfig {
     fn default() -> Self {
+        let quick_failure_duration = Duration::from_secs(2);
         Self {
             poll_retry_delay: Duration::from_millis(500),
             stale_assignment_timeout: Duration::from_secs(10),
             report_retry_delay: Duration::from_secs(5),
             withdrawal_timeout: Duration::from_secs(1),
             termination_timeout: Duration::from_secs(5),
-            quick_failure_duration: Duration::from_secs(2),
+            quick_failure_duration,
             immediate_restart_count: 3,
             min_restart_delay: Duration::from_millis(100),
             max_restart_delay: Duration::from_secs(5),
+            spare_delay: quick_failure_duration,
+            max_spare_start_count: 3,
         }
     }
 }

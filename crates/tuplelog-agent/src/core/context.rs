@@ -7,10 +7,11 @@ use std::time::Instant;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{JobId, ProcessId, ShardId};
-use tuplelog_protocol::job::{AgentEpoch, Assignment};
+use tuplelog_protocol::job::{AgentEpoch, Assignment, SpareGroup};
 use tuplelog_protocol::message::{Refusal, RequestId, Response};
 use tuplelog_router::{Completion, Router};
 
+use super::spares::SparePools;
 use super::{Action, AgentConfig};
 use crate::checkpoint_store::StorePurpose;
 
@@ -34,6 +35,7 @@ pub(super) struct Context {
     pub actions: VecDeque<Action>,
     /// Those of the latest list. That of a job changes only while the job has no assignment.
     pub submitter_contexts: BTreeMap<JobId, Arc<SubmitterContext>>,
+    pub spares: SparePools,
     purposes: BTreeMap<RequestId, Purpose>,
 }
 
@@ -48,6 +50,7 @@ impl Context {
             router,
             actions: VecDeque::new(),
             submitter_contexts: BTreeMap::new(),
+            spares: SparePools::default(),
             purposes: BTreeMap::new(),
         }
     }
@@ -61,7 +64,12 @@ impl Context {
 
     pub fn spawn_worker(&mut self, assignment: Assignment) {
         let context = self.submitter_contexts.get(&assignment.job).cloned().unwrap_or_default();
-        self.actions.push_back(Action::Spawn(assignment, context));
+        let spare = self.spares.take_spare(self.now, &self.config, &assignment);
+        self.actions.push_back(Action::Spawn(assignment, context, spare));
+    }
+
+    pub fn set_spare_groups(&mut self, groups: Vec<SpareGroup>) {
+        self.spares.set_groups(self.now, groups, &self.submitter_contexts, &mut self.actions);
     }
 
     pub fn cancel_request(&mut self, id: RequestId) {

@@ -8,6 +8,7 @@ mod config;
 mod context;
 mod isolation;
 mod registration;
+mod spares;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, AssignmentList};
 use tuplelog_protocol::message::{Channel, RequestId, ServerMessage};
 use tuplelog_router::{Endpoint, Transmit};
 
-pub use self::action::{Action, StopSignal, WorkerExit};
+pub use self::action::{Action, SpareId, StopSignal, WorkerExit};
 pub use self::config::AgentConfig;
 pub use self::context::ControlResult;
 use self::context::{Context, Purpose};
@@ -97,6 +98,12 @@ impl Agent {
         self.advance_state(now);
     }
 
+    /// Learns that `spare` has ended, or could not start.
+    pub fn handle_spare_exit(&mut self, now: Instant, spare: SpareId, exit: WorkerExit) {
+        self.context.spares.handle_exit(now, &self.context.config, spare, exit);
+        self.advance_state(now);
+    }
+
     /// Learns that `worker` reaches no server during a call, and tells the control shard.
     pub fn handle_isolated_worker(&mut self, now: Instant, worker: AssignmentId) {
         self.registration.isolated_workers.record_signal(now, worker);
@@ -133,6 +140,7 @@ impl Agent {
         self.context.now = now;
         self.phase = Phase::Withdrawing { deadline: now + self.context.config.withdrawal_timeout };
         self.registration.withdraw_slots(&mut self.context);
+        self.context.set_spare_groups(Vec::new());
         let kill_at = now + self.context.config.termination_timeout;
         for supervisor in self.supervisors.values_mut() {
             supervisor.target = Target::Shutdown { kill_at };
@@ -163,6 +171,7 @@ impl Agent {
             }
             !supervisor.is_done()
         });
+        context.spares.start_due_spares(now, &mut context.actions);
         if matches!(self.phase, Phase::Withdrawing { deadline } if deadline <= now) {
             self.phase = Phase::Stopping;
         }
@@ -183,6 +192,7 @@ impl Agent {
             self.phase = Phase::Fenced;
         }
         self.registration.stop_polling(&mut self.context);
+        self.context.set_spare_groups(Vec::new());
         for supervisor in self.supervisors.values_mut() {
             supervisor.target = Target::Shutdown { kill_at: self.context.now };
         }
@@ -225,6 +235,7 @@ impl Agent {
             ListUpdate::First(_) | ListUpdate::Next(_) | ListUpdate::Rollback => {
                 tracing::warn!("the servers were restored from a backup; restarting the workers");
                 self.supervisors.values_mut().for_each(|own| own.target = Target::Obsolete);
+                self.context.set_spare_groups(Vec::new());
                 self.registration.forget_version(&self.context);
             }
         }
@@ -254,13 +265,7 @@ impl Agent {
     fn apply_list(&mut self, list: AssignmentList) {
         let contexts = list.contexts.into_iter().map(|(job, context)| (job, context.into()));
         self.context.submitter_contexts = contexts.collect();
-        for promoted in list.assignments.iter().filter(|assignment| !assignment.is_standby) {
-            let target = self.supervisors.get(&promoted.process).map(|own| &own.target);
-            if matches!(target, Some(Target::Assigned(old)) if old.is_standby && old.epoch == promoted.epoch)
-            {
-                self.context.actions.push_back(Action::ReleaseOutput(promoted.process));
-            }
-        }
+        self.context.set_spare_groups(list.spare_groups);
         for supervisor in self.supervisors.values_mut() {
             supervisor.target = Target::Unassigned;
         }
@@ -309,6 +314,7 @@ impl Endpoint for Agent {
         (self.supervisors.values().filter_map(Supervisor::poll_timeout))
             .chain([self.registration.poll_timeout()])
             .chain(withdrawal_deadline)
+            .chain(self.context.spares.poll_timeout())
             .chain(self.context.router.poll_timeout())
             .min()
     }

@@ -65,6 +65,8 @@ pub(super) struct Supervisor {
     worker: AssignmentId,
     placement_token: u64,
     state: WorkerState,
+    /// Whether that worker may still take itself for a standby.
+    needs_activation: bool,
     quick_failure_count: u32,
 }
 
@@ -72,7 +74,14 @@ impl Supervisor {
     /// Supervises a worker that an earlier agent started.
     pub fn adopt_worker(now: Instant, worker: AssignmentId, placement_token: u64) -> Self {
         let state = WorkerState::Running { started_at: now, sent_signal: None };
-        Self { target: Target::Unknown, worker, placement_token, state, quick_failure_count: 0 }
+        Self {
+            target: Target::Unknown,
+            worker,
+            placement_token,
+            state,
+            needs_activation: true,
+            quick_failure_count: 0,
+        }
     }
 
     /// Starts the first worker of a newly assigned process.
@@ -154,6 +163,12 @@ impl Supervisor {
                         if listed.epoch <= self.worker.epoch
                             && listed.placement_token == self.placement_token =>
                     {
+                        if listed.epoch == self.worker.epoch
+                            && listed.standby_mode.is_none()
+                            && std::mem::take(&mut self.needs_activation)
+                        {
+                            context.actions.push_back(Action::Activate(self.worker));
+                        }
                         return;
                     }
                     Target::Shutdown { kill_at } if now < *kill_at => StopSignal::Terminate,
@@ -229,6 +244,7 @@ impl Supervisor {
             self.state = WorkerState::build_unknown_exit(assignment.get_id(), context.now);
         } else {
             self.state = WorkerState::Running { started_at: context.now, sent_signal: None };
+            self.needs_activation = assignment.standby_mode.is_some();
             context.spawn_worker(assignment);
         }
     }

@@ -23,8 +23,9 @@ fn build_assignment(epoch: u64) -> Assignment {
         output_directory: None,
         is_opened: false,
         is_spawned: false,
-        is_standby: false,
-        uses_standbys: false,
+        standby_mode: None,
+        has_spares: false,
+        prefetch_queries: Vec::new(),
         program_files: Vec::new(),
         stream_count: 1,
     }
@@ -61,7 +62,9 @@ impl Fixture {
         let context = Context::new(Instant::now(), AgentConfig::default(), Default::default(), 0);
         let mut supervisor = Supervisor::adopt_worker(context.now, build_assignment(1).get_id(), 1);
         supervisor.target = Target::Assigned(build_assignment(1));
-        Self { context, supervisor }
+        let mut fixture = Self { context, supervisor };
+        assert_eq!(fixture.take_actions(), [Action::Activate(build_assignment(1).get_id())]);
+        fixture
     }
 
     fn take_actions(&mut self) -> Vec<Action> {
@@ -94,7 +97,7 @@ fn epoch_in_both_a_list_and_a_reply_starts_once() {
     assert_eq!(fixture.set_target(Target::Assigned(build_assignment(2))), []);
     assert_eq!(
         fixture.reply_with_restart(2),
-        [Action::Spawn(build_assignment(2), Default::default())]
+        [Action::Spawn(build_assignment(2), Default::default(), None)]
     );
     assert_eq!(fixture.set_target(Target::Assigned(build_assignment(2))), []);
 }
@@ -107,7 +110,7 @@ fn opened_epoch_without_a_record_is_reported_and_not_started_again() {
     fixture.supervisor = Supervisor::start_worker(&mut fixture.context, opened);
 
     assert_eq!(fixture.take_actions(), []);
-    let expected = Action::Spawn(build_assignment(2), Default::default());
+    let expected = Action::Spawn(build_assignment(2), Default::default(), None);
     assert_eq!(fixture.reply_with_restart(2), [expected]);
 }
 
@@ -117,7 +120,7 @@ fn list_that_predates_a_restart_leaves_the_new_worker_running() {
     fixture.exit_worker(1);
     assert_eq!(
         fixture.reply_with_restart(2),
-        [Action::Spawn(build_assignment(2), Default::default())]
+        [Action::Spawn(build_assignment(2), Default::default(), None)]
     );
     assert_eq!(fixture.set_target(Target::Assigned(build_assignment(1))), []);
 }
@@ -163,12 +166,17 @@ fn list_of_restored_servers_kills_the_workers_even_if_its_version_has_caught_up(
             let assignments = vec![assignment];
             apply_list(
                 &mut agent,
-                AssignmentList { version, assignments, contexts: Default::default() },
+                AssignmentList {
+                    spare_groups: Vec::new(),
+                    version,
+                    assignments,
+                    contexts: Default::default(),
+                },
             )
         };
         assert_eq!(
             deliver_list(5, build_assignment(2)),
-            [Action::Spawn(build_assignment(2), Default::default())]
+            [Action::Spawn(build_assignment(2), Default::default(), None)]
         );
         assert_eq!(deliver_list(5, build_assignment(2)), []);
 
@@ -183,12 +191,17 @@ fn exit_in_a_record_of_another_history_is_not_reported() {
     let (assignment, worker) = (build_assignment(1), build_assignment(1).get_id());
     for (assignments, expected) in [
         (vec![], Action::RemoveRecord(worker.process)),
-        (vec![assignment.clone()], Action::Spawn(assignment, Default::default())),
+        (vec![assignment.clone()], Action::Spawn(assignment, Default::default(), None)),
     ] {
         let mut agent = create_agent([(worker, 7)]);
         agent.handle_worker_exit(agent.context.now, worker, ExitCause::Code(0).into());
 
-        let list = AssignmentList { version: 1, assignments, contexts: Default::default() };
+        let list = AssignmentList {
+            spare_groups: Vec::new(),
+            version: 1,
+            assignments,
+            contexts: Default::default(),
+        };
 
         assert_eq!(apply_list(&mut agent, list), [expected]);
     }
@@ -198,9 +211,17 @@ fn exit_in_a_record_of_another_history_is_not_reported() {
 fn adopted_worker_is_kept_only_if_a_list_has_its_placement_token() {
     let worker = build_assignment(1).get_id();
     let assignments = vec![build_assignment(1)];
-    let list = AssignmentList { version: 1, assignments, contexts: Default::default() };
+    let list = AssignmentList {
+        spare_groups: Vec::new(),
+        version: 1,
+        assignments,
+        contexts: Default::default(),
+    };
     let kill = Action::Signal(worker, StopSignal::Kill);
-    assert_eq!(apply_list(&mut create_agent([(worker, 1)]), list.clone()), []);
+    assert_eq!(
+        apply_list(&mut create_agent([(worker, 1)]), list.clone()),
+        [Action::Activate(worker)]
+    );
     assert_eq!(apply_list(&mut create_agent([(worker, 7)]), list), [kill]);
 }
 
@@ -212,8 +233,13 @@ fn worker_gets_the_context_of_its_own_job() {
         [(assignment.job, build_context(0o27)), (assignment.job.next(), build_context(0))];
     let assignments = vec![assignment.clone()];
 
-    let list = AssignmentList { version: 1, assignments, contexts: contexts.into() };
+    let list = AssignmentList {
+        spare_groups: Vec::new(),
+        version: 1,
+        assignments,
+        contexts: contexts.into(),
+    };
 
-    let expected = Action::Spawn(assignment, build_context(0o27).into());
+    let expected = Action::Spawn(assignment, build_context(0o27).into(), None);
     assert_eq!(apply_list(&mut create_agent([]), list), [expected]);
 }

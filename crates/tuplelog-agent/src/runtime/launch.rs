@@ -1,12 +1,13 @@
-//! Derives the environment and the output file of a worker from its assignment.
+//! Derives the environment and the output file of a worker from its assignment, and the environment of
+//! a spare from its group.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::AgentId;
-use tuplelog_protocol::job::{Assignment, Launch, environment};
+use tuplelog_protocol::job::{Assignment, Launch, SpareGroup, StandbyMode, environment};
 use tuplelog_transport::Dialer;
 
 use crate::directory::{DataDirectory, WorkerMetadata};
@@ -16,6 +17,8 @@ use crate::output::format_file_name;
 /// a wrapper script inherit them, and a job can override them.
 const UNBUFFERED_OUTPUT_VARIABLES: [(&str, &str); 2] =
     [("PYTHONUNBUFFERED", "1"), ("GFORTRAN_UNBUFFERED_PRECONNECTED", "y")];
+
+type Variable = (&'static str, String);
 
 /// What all workers of one agent have in common.
 #[derive(Debug)]
@@ -39,75 +42,111 @@ impl Launcher {
         if assignment.is_spawned {
             context.input.clear();
         }
-        let mut environment = self.build_environment(&assignment, &context);
-        let standby_path =
-            assignment.is_standby.then(|| self.directory.get_standby_path(assignment.process));
-        let standby_path = standby_path.map(|path| self.directory.export_path(&path));
-        // A job that a promoted standby submitted may have copied the variable.
-        environment.retain(|(name, _)| name != environment::STANDBY_FILE);
-        if let Some(path) = &standby_path {
-            environment.push((environment::STANDBY_FILE.into(), path.to_string_lossy().into()));
-        }
-        let Assignment { placement_token, uses_standbys, stream_count, .. } = assignment;
+        // A program that reads its identity from the environment then fails in its first run, and not in a recovery.
+        let identity = match assignment.has_spares {
+            true => self.list_spare_variables(),
+            false => self.list_identity_variables(&assignment),
+        };
         let Assignment { process, epoch, space, name, launch, output_directory, .. } = assignment;
         let output_directory = match output_directory {
             Some(directory) => PathBuf::from(directory),
             None => self.directory.get_output_directory(&space),
         };
-        let output_path = output_directory.join(format_file_name(&name, epoch));
-        let launch = Launch { environment, ..launch };
+        let Assignment { stream_count, program_files, .. } = assignment;
         WorkerMetadata {
             process,
             epoch,
-            placement_token,
-            space,
+            placement_token: assignment.placement_token,
+            output_path: output_directory.join(format_file_name(&name, epoch)),
             name,
-            output_path,
-            launch,
-            standby_path,
-            agent: Some(self.agent),
-            uses_standbys,
-            stream_count,
-            context,
+            group_position: (assignment.rank, assignment.size),
+            standby_mode: assignment.standby_mode,
+            ..self.describe_program(space, launch, stream_count, &program_files, context, identity)
         }
     }
 
-    /// A later variable overrides an earlier one.
-    fn build_environment(
-        &self,
-        assignment: &Assignment,
-        context: &SubmitterContext,
-    ) -> Vec<(String, String)> {
-        let defaults = UNBUFFERED_OUTPUT_VARIABLES.map(|(name, value)| (name.into(), value.into()));
-        let isolation_path = self.directory.isolation.path().join(assignment.get_id().to_string());
-        let socket_path = self.directory.export_path(&self.directory.get_socket_path());
-        let shim_socket_path =
-            self.directory.export_path(&self.directory.get_shim_socket_path(assignment.process));
-        let identity = [
-            (environment::CLUSTER, self.client_file.to_string_lossy().into_owned()),
-            (environment::AGENT_CLUSTER_ID, self.cluster_id.clone()),
-            (environment::SPACE, assignment.space.clone()),
+    /// Returns what the shim of a new spare starts.
+    pub fn describe_spare(&self, spares: SpareGroup, context: SubmitterContext) -> WorkerMetadata {
+        let SpareGroup { space, group, .. } = spares;
+        let variables = self.list_spare_variables();
+        self.describe_program(
+            space,
+            group.launch,
+            group.stream_count,
+            &group.program_files,
+            context,
+            variables,
+        )
+    }
+
+    fn list_spare_variables(&self) -> Vec<Variable> {
+        let socket_path = self.export_path(&self.directory.generate_spare_socket_path());
+        vec![(environment::SHIM_SOCKET, socket_path), (environment::EARLY_START, "spare".into())]
+    }
+
+    fn list_identity_variables(&self, assignment: &Assignment) -> Vec<Variable> {
+        let socket_path =
+            self.export_path(&self.directory.get_shim_socket_path(assignment.process));
+        let mut variables = vec![
+            (environment::SHIM_SOCKET, socket_path),
             (environment::PROCESS, assignment.name.clone()),
-            (environment::WORKER_SPACE, assignment.space.clone()),
             (environment::WORKER_NAME, assignment.name.clone()),
             (environment::RANK, assignment.rank.to_string()),
             (environment::SIZE, assignment.size.to_string()),
-            (environment::STREAM_COUNT, assignment.stream_count.to_string()),
-            (environment::PROGRAM_FILES, assignment.program_files.join("\n")),
-            (environment::ISOLATION_FILE, isolation_path.to_string_lossy().into_owned()),
-            (environment::SHIM_SOCKET, shim_socket_path.to_string_lossy().into_owned()),
-            (environment::AGENT_SOCKET, socket_path.to_string_lossy().into_owned()),
-            (environment::PEER_CHECKPOINTS, self.has_peer_checkpoints.to_string()),
             (environment::ASSIGNMENT, assignment.get_id().to_string()),
+        ];
+        if assignment.standby_mode > Some(StandbyMode::Cold) {
+            variables.push((environment::EARLY_START, "standby".into()));
+        }
+        variables
+    }
+
+    /// Returns the part of the metadata that needs no assignment. A later variable overrides an earlier one.
+    fn describe_program(
+        &self,
+        space: String,
+        launch: Launch,
+        stream_count: u32,
+        program_files: &[String],
+        context: SubmitterContext,
+        identity: Vec<Variable>,
+    ) -> WorkerMetadata {
+        let defaults = UNBUFFERED_OUTPUT_VARIABLES.map(|(name, value)| (name.into(), value.into()));
+        let isolation_path = self.directory.isolation.path();
+        let variables = [
+            (environment::CLUSTER, self.client_file.to_string_lossy().into_owned()),
+            (environment::AGENT_CLUSTER_ID, self.cluster_id.clone()),
+            (environment::SPACE, space.clone()),
+            (environment::WORKER_SPACE, space.clone()),
+            (environment::STREAM_COUNT, stream_count.to_string()),
+            (environment::PROGRAM_FILES, program_files.join("\n")),
+            (environment::ISOLATION_DIRECTORY, isolation_path.to_string_lossy().into_owned()),
+            (environment::AGENT_SOCKET, self.export_path(&self.directory.get_socket_path())),
+            (environment::PEER_CHECKPOINTS, self.has_peer_checkpoints.to_string()),
         ];
         let source_ip = self.source_ip.map(|ip| (environment::SOURCE_IP, ip.to_string()));
         let addresses =
             self.dialer.export_addresses().map(|text| (environment::SERVER_ADDRESSES, text));
-        let identity = identity.into_iter().chain(source_ip).chain(addresses);
-        (defaults.into_iter())
+        let variables = variables.into_iter().chain(identity).chain(source_ip).chain(addresses);
+        let environment = (defaults.into_iter())
             .filter(|(name, _)| context.environment.iter().all(|(other, _)| other != name))
-            .chain(assignment.launch.environment.iter().cloned())
-            .chain(identity.map(|(name, value)| (name.into(), value)))
-            .collect()
+            // A job that a worker has submitted may have copied that variable.
+            .chain(
+                launch.environment.into_iter().filter(|(name, _)| name != environment::EARLY_START),
+            )
+            .chain(variables.map(|(name, value)| (name.into(), value)))
+            .collect();
+        WorkerMetadata {
+            space,
+            launch: Launch { environment, ..launch },
+            agent: Some(self.agent),
+            stream_count,
+            context,
+            ..WorkerMetadata::default()
+        }
+    }
+
+    fn export_path(&self, own_path: &Path) -> String {
+        self.directory.export_path(own_path).to_string_lossy().into_owned()
     }
 }

@@ -3,6 +3,7 @@
 mod launch;
 mod machine;
 mod options;
+mod spares;
 mod store;
 
 use std::collections::HashMap;
@@ -24,11 +25,13 @@ use tuplelog_transport::{ClusterFile, Dialer, Driver, RequestError};
 use self::launch::Launcher;
 use self::machine::{SaturationMeter, watch_directory};
 pub use self::options::AgentOptions;
+use self::spares::{SpareTasks, start_worker};
 use self::store::StoreRuntime;
-use crate::core::{Action, Agent, AgentConfig, StopSignal, WorkerExit};
+use crate::core::{Action, Agent, AgentConfig, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
-use crate::shim::{ShimHandle, spawn_shim};
+use crate::process::ProcessRecord;
+use crate::shim::{ShimHandle, ShimSignal};
 use crate::watchdog::Watchdog;
 
 /// A test cluster has hundreds of agents on one machine, and each thread counts against `pid_max`.
@@ -48,6 +51,10 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     let unlinked_shims = ShimHandle::adopt_unlinked_shims(descriptor.id);
     records
         .retain(|it| unlinked_shims.iter().all(|(other, _)| other.process != it.metadata.process));
+    let adopted_workers = records.iter().map(|record| &record.metadata);
+    directory.remove_orphaned_spare_files(
+        adopted_workers.chain(unlinked_shims.iter().map(|(metadata, _)| metadata)),
+    );
     let client_file = cluster_file.get_client_file_path();
     let agent_cluster_id = cluster_file.cluster_id().to_owned();
     let dialer = Dialer::new(cluster_file, options.source_ip);
@@ -89,15 +96,16 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
             watchdog,
             signal_senders: HashMap::new(),
             workers: JoinSet::new(),
+            spares: SpareTasks::default(),
         };
-        for record in records {
-            let (directory, process) =
-                (runtime.launcher.directory.clone(), record.metadata.process);
-            let adopt_shim = async move { Ok(ShimHandle::adopt_shim(&directory, process).await) };
-            runtime.watch_worker(record.metadata, adopt_shim);
+        for ProcessRecord { metadata, .. } in records {
+            let directory = runtime.launcher.directory.clone();
+            runtime.watch_worker(&metadata.clone(), async move {
+                Ok((ShimHandle::adopt_shim(&directory, &metadata).await, metadata))
+            });
         }
         for (metadata, shim) in unlinked_shims {
-            runtime.watch_worker(metadata, async move { Ok(shim) });
+            runtime.watch_worker(&metadata.clone(), async move { Ok((shim, metadata)) });
         }
         runtime.run_event_loop().await
     })
@@ -142,9 +150,10 @@ struct Runtime<'a> {
     /// Its threads must be stopped outside of async code.
     store: &'a mut StoreRuntime,
     watchdog: Arc<Watchdog>,
-    /// One entry per task in `workers`.
-    signal_senders: HashMap<ProcessId, mpsc::UnboundedSender<StopSignal>>,
+    /// One entry per task in `workers`, with whether its worker was started as a standby.
+    signal_senders: HashMap<ProcessId, (mpsc::UnboundedSender<ShimSignal>, bool)>,
     workers: JoinSet<(AssignmentId, WorkerExit)>,
+    spares: SpareTasks,
 }
 
 impl Runtime<'_> {
@@ -164,6 +173,9 @@ impl Runtime<'_> {
                     self.signal_senders.remove(&worker.process);
                     self.driver.endpoint_mut().handle_worker_exit(Instant::now(), worker, exit);
                 }
+                Some((spare, exit)) = self.spares.wait_for_exit() => {
+                    self.driver.endpoint_mut().handle_spare_exit(Instant::now(), spare, exit);
+                }
                 Some(worker) = isolated_workers.recv() => {
                     self.driver.endpoint_mut().handle_isolated_worker(Instant::now(), worker);
                 }
@@ -173,6 +185,7 @@ impl Runtime<'_> {
                 action = poll_fn(|context| poll_action(&mut self.driver, &self.watchdog, &mut meter, context)) => {
                     let action = action.map_err(AgentError::Registration)?;
                     if let Some(result) = self.execute_action(action) {
+                        while self.spares.wait_for_exit().await.is_some() {}
                         return result;
                     }
                 }
@@ -188,24 +201,38 @@ impl Runtime<'_> {
     /// Returns the result of the agent if `action` ends it.
     fn execute_action(&mut self, action: Action) -> Option<Result<(), AgentError>> {
         match action {
-            Action::Spawn(assignment, context) => {
+            Action::Spawn(mut assignment, context, spare) => {
+                for query in std::mem::take(&mut assignment.prefetch_queries) {
+                    let _ = self.store.prefetches.send(query);
+                }
                 let metadata = self.launcher.describe_worker(assignment, (*context).clone());
-                let (directory, watchdog) =
-                    (self.launcher.directory.clone(), self.watchdog.clone());
-                // `exec` can be slow on a shared file system, and must not delay the lease renewals.
-                self.watch_worker(metadata.clone(), async {
-                    let task = spawn_blocking(move || spawn_shim(&directory, &metadata, &watchdog));
-                    task.await.expect("`spawn_shim` does not panic")
-                });
+                let spare = spare.map(|spare| self.spares.take_spare(spare));
+                let directory = self.launcher.directory.clone();
+                self.watch_worker(
+                    &metadata,
+                    start_worker(directory, self.watchdog.clone(), metadata.clone(), spare),
+                );
             }
             Action::Signal(worker, signal) => {
-                if let Some(sender) = self.signal_senders.get(&worker.process) {
-                    let _ = sender.send(signal);
+                if let Some((sender, _)) = self.signal_senders.get(&worker.process) {
+                    let _ = sender.send(ShimSignal::Stop(signal));
                 }
             }
-            Action::ReleaseOutput(process) => {
-                let _ = std::fs::remove_file(self.launcher.directory.get_standby_path(process));
+            Action::Activate(worker) => {
+                if let Some((sender, true)) = self.signal_senders.get(&worker.process) {
+                    let _ = sender.send(ShimSignal::Activate);
+                }
             }
+            Action::StartSpare(spare, group, context) => {
+                let metadata = self.launcher.describe_spare(group, (*context).clone());
+                self.spares.start_spare(
+                    spare,
+                    self.launcher.directory.clone(),
+                    self.watchdog.clone(),
+                    metadata,
+                );
+            }
+            Action::KillSpare(spare) => self.spares.kill_spare(spare),
             Action::RemoveRecord(process) => self.launcher.directory.remove_record(process),
             Action::StoreResult(purpose, result) => {
                 drop(self.store.results.send((purpose, *result)))
@@ -225,19 +252,23 @@ impl Runtime<'_> {
     /// Spawns the task that awaits `start`, and then the exit of the shim.
     fn watch_worker(
         &mut self,
-        metadata: WorkerMetadata,
-        start: impl Future<Output = Result<ShimHandle, String>> + Send + 'static,
+        metadata: &WorkerMetadata,
+        start: impl Future<Output = Result<(ShimHandle, WorkerMetadata), String>> + Send + 'static,
     ) {
         let worker = metadata.get_assignment_id();
-        let WorkerMetadata { process, epoch, space, name, .. } = metadata;
+        let (space, name, epoch) = (metadata.space.clone(), metadata.name.clone(), metadata.epoch);
+        let directory = self.launcher.directory.clone();
         let (sender, signals) = mpsc::unbounded_channel();
-        self.signal_senders.insert(process, sender);
+        self.signal_senders.insert(worker.process, (sender, metadata.standby_mode.is_some()));
         self.workers.spawn(async move {
             let exit = match start.await {
-                Ok(shim) => {
+                Ok((shim, metadata)) => {
                     info!(space, name, epoch = epoch.0, "supervising a worker");
                     shim.wait_for_shim(signals).await;
-                    let task = spawn_blocking(move || shim.collect_exit());
+                    let task = spawn_blocking(move || {
+                        directory.remove_spare_files(&metadata);
+                        shim.collect_exit()
+                    });
                     task.await.expect("`collect_exit` does not panic")
                 }
                 Err(message) => ExitCause::MachineFault(message).into(),

@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::path::PathBuf;
 
 use rustix::event::{Timespec, epoll};
 use rustix::process::RawPid;
-use tuplelog_protocol::job::{AssignmentId, environment};
-use tuplelog_protocol::shim::{ShimReply, ShimRequest};
+use tuplelog_protocol::job::StandbyMode;
+use tuplelog_protocol::shim::{ShimReply, ShimRequest, WorkerIdentity};
 use tuplelog_transport::{ShimListener, ShimSocket};
 
 use super::descendants::{kill_all_at_once, kill_scripts};
@@ -28,8 +27,14 @@ pub(super) struct StreamServer {
     epoll: OwnedFd,
     connections: BTreeMap<ConnectionId, (ShimSocket, RawPid)>,
     last_connection: ConnectionId,
-    assignment: AssignmentId,
-    standby_path: Option<PathBuf>,
+    /// `None` for a spare.
+    identity: Option<WorkerIdentity>,
+    /// Present until the activation or the promotion of a standby.
+    standby_mode: Option<StandbyMode>,
+    /// The connections whose `AwaitStart` has no reply yet.
+    waiting_connections: Vec<ConnectionId>,
+    /// Whether the worker has been killed, because its program has changed while it waited.
+    pub is_outdated: bool,
     streams: StreamTable,
     pub programs: ProgramMonitor,
     /// The first program that has suspended the worker, and now takes the role of its killed ancestors.
@@ -38,8 +43,7 @@ pub(super) struct StreamServer {
 
 impl StreamServer {
     pub fn bind(metadata: &WorkerMetadata) -> io::Result<Self> {
-        let path = metadata.get_variable(environment::SHIM_SOCKET).unwrap_or_default();
-        let listener = ShimListener::bind(path.as_ref())?;
+        let listener = ShimListener::bind(metadata.get_shim_socket_path())?;
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         // Edge triggering keeps the shim from spinning while it has no descriptor for a connection.
         let flags = epoll::EventFlags::IN | epoll::EventFlags::ET;
@@ -49,12 +53,42 @@ impl StreamServer {
             epoll,
             connections: BTreeMap::new(),
             last_connection: LISTENER_ID,
-            assignment: metadata.get_assignment_id(),
-            standby_path: metadata.standby_path.clone(),
+            identity: build_identity(metadata),
+            standby_mode: metadata.standby_mode,
+            waiting_connections: Vec::new(),
+            is_outdated: false,
             streams: StreamTable::new(metadata.stream_count),
             programs: ProgramMonitor::new(metadata.stream_count),
             suspended_program: None,
         })
+    }
+
+    /// Gives a spare the assignment in `metadata`.
+    pub fn assign_spare(&mut self, metadata: &WorkerMetadata) {
+        (self.identity, self.standby_mode) = (build_identity(metadata), metadata.standby_mode);
+        self.answer_waiting_connections();
+    }
+
+    pub fn activate_standby(&mut self) {
+        self.standby_mode = None;
+        self.answer_waiting_connections();
+    }
+
+    /// Returns whether the worker is neither a spare nor a standby.
+    pub fn is_active(&self) -> bool {
+        self.identity.is_some() && self.standby_mode.is_none()
+    }
+
+    fn answer_waiting_connections(&mut self) {
+        let is_standby = self.standby_mode == Some(StandbyMode::Hot);
+        let Some(identity) = self.identity.as_ref().filter(|_| is_standby || self.is_active())
+        else {
+            return;
+        };
+        let reply = ShimReply::Started(WorkerIdentity { is_standby, ..identity.clone() });
+        for connection in self.waiting_connections.drain(..) {
+            let _ = self.connections.get(&connection).map(|(socket, _)| socket.send(&reply));
+        }
     }
 
     pub fn get_incarnation_end(&self) -> Option<&IncarnationEnd> {
@@ -91,6 +125,11 @@ impl StreamServer {
         // It is out of the map meanwhile, so that `fence_streams` leaves it open for the reply.
         let Some((socket, pid)) = self.connections.remove(&connection) else { return };
         match socket.receive() {
+            Ok(ShimRequest::AwaitStart) => {
+                self.connections.insert(connection, (socket, pid));
+                self.waiting_connections.push(connection);
+                self.answer_waiting_connections();
+            }
             Ok(request) => {
                 // A peer that closes with an unread reply resets the connection, which hides its requests.
                 let has_reply = !matches!(request, ShimRequest::Signal(_) | ShimRequest::Exit(_));
@@ -128,8 +167,13 @@ impl StreamServer {
         request: ShimRequest,
     ) -> ShimReply {
         match request {
-            ShimRequest::Open { assignment, .. } | ShimRequest::RefusedOpen { assignment, .. }
-                if assignment != self.assignment =>
+            ShimRequest::AwaitStart => unreachable!("`serve_connection` defers its reply"),
+            ShimRequest::Open { assignment, .. }
+            | ShimRequest::RefusedOpen { assignment: Some(assignment), .. }
+                if self
+                    .identity
+                    .as_ref()
+                    .is_none_or(|identity| identity.assignment != assignment) =>
             {
                 return ShimReply::Fenced;
             }
@@ -160,17 +204,28 @@ impl StreamServer {
                 self.suspended_program =
                     kill_scripts(pid, self.streams.iter_unfinished_pids().chain([pid]));
             }
-            ShimRequest::Promote => {
-                let _ = self.standby_path.take().map(std::fs::remove_file);
-            }
-            ShimRequest::EndStandby => {
-                if self.standby_path.as_ref().is_some_and(|path| path.exists()) {
-                    kill_all_at_once();
-                }
+            ShimRequest::Promote => self.activate_standby(),
+            ShimRequest::EndStandby if self.is_active() => {}
+            ShimRequest::EndStandby => kill_all_at_once(),
+            ShimRequest::EndOutdatedProgram => {
+                self.is_outdated = true;
+                kill_all_at_once();
             }
         }
         ShimReply::Done
     }
+}
+
+fn build_identity(metadata: &WorkerMetadata) -> Option<WorkerIdentity> {
+    let (assignment, (rank, size)) = (metadata.get_assignment_id(), metadata.group_position);
+    let name = metadata.name.clone();
+    (!metadata.is_spare()).then_some(WorkerIdentity {
+        assignment,
+        name,
+        rank,
+        size,
+        is_standby: false,
+    })
 }
 
 impl AsFd for StreamServer {

@@ -1,10 +1,11 @@
 //! What the main thread of a shim waits for: its agent, its streams, its descendants and their output.
 
+use std::collections::VecDeque;
 use std::io::{self, PipeReader, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,8 +17,9 @@ use rustix::process::{self, Pid, WaitOptions};
 use tuplelog_protocol::job::ExitCause;
 use tuplelog_transport::STOP_SIGNALS;
 
-use super::relay::{Relay, RelayEnd};
-use crate::core::StopSignal;
+use super::ShimSignal;
+use super::relay::{OutputLocation, Relay, RelayEnd};
+use crate::directory::WorkerMetadata;
 use crate::process::convert_wait_status;
 
 /// The delay after a thread could not be created. The output waits in its pipe meanwhile.
@@ -26,7 +28,7 @@ const THREAD_RETRY_DELAY: Duration = Duration::from_millis(10);
 pub(super) enum Event {
     /// The descriptor of the stream server is readable.
     Request,
-    Signal(StopSignal),
+    Signal(ShimSignal),
     Exited(ExitCause),
     /// The agent that started the shim has died.
     Orphaned,
@@ -58,11 +60,17 @@ pub(super) struct EventSource {
     relay: Arc<Mutex<(Relay, UnixStream)>>,
     relay_socket: UnixStream,
     relay_state: RelayState,
+    /// Shared with the relay.
+    output_location: Arc<OnceLock<OutputLocation>>,
+    /// Whether that has been set since the last thread of the relay started.
+    is_release_due: bool,
+    /// The signals that arrived during the start of the worker.
+    pub early_signals: VecDeque<ShimSignal>,
 }
 
 impl EventSource {
     /// Every signal must be blocked.
-    pub fn new(relay: Relay) -> io::Result<Self> {
+    pub fn new(relay: Relay, output_location: Arc<OnceLock<OutputLocation>>) -> io::Result<Self> {
         let flags = SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK;
         let (relay_socket, thread_socket) = UnixStream::pair()?;
         Ok(Self {
@@ -72,7 +80,10 @@ impl EventSource {
             has_descendants: true,
             agent_pid: None,
             output: relay.pipe.try_clone()?,
-            relay_state: if relay.is_withholding() { RelayState::Due } else { RelayState::Idle },
+            relay_state: RelayState::Idle,
+            output_location,
+            is_release_due: false,
+            early_signals: VecDeque::new(),
             relay: Arc::new(Mutex::new((relay, thread_socket))),
             relay_socket,
         })
@@ -81,6 +92,14 @@ impl EventSource {
     /// Appends `text` to the output. It may hang on the file system.
     pub fn append_output(&self, text: &str) {
         self.relay.lock().0.append_bytes(text.as_bytes());
+    }
+
+    /// Makes the relay write what it has withheld to the file in `metadata`, unless it already has a file.
+    pub fn release_output(&mut self, metadata: &WorkerMetadata) {
+        self.output_location.get_or_init(|| {
+            self.is_release_due = true;
+            OutputLocation::new(metadata)
+        });
     }
 
     /// Returns whether the shim has received one of the [`STOP_SIGNALS`], and consumes it.
@@ -92,9 +111,13 @@ impl EventSource {
     pub fn wait_for_event(
         &mut self,
         timeout: Duration,
-        server_and_monitor: Option<[BorrowedFd<'_>; 2]>,
+        server: Option<BorrowedFd<'_>>,
+        monitor: Option<BorrowedFd<'_>>,
     ) -> Option<Event> {
         let (start_time, fifo) = (Instant::now(), io::stdin());
+        if let Some(signal) = self.early_signals.pop_front() {
+            return Some(Event::Signal(signal));
+        }
         loop {
             if let Some(cause) = self.reap_descendants() {
                 return Some(Event::Exited(cause));
@@ -111,21 +134,21 @@ impl EventSource {
                 RelayState::Due | RelayState::Running => self.relay_socket.as_fd(),
             };
             let sigchld = self.sigchld.as_fd();
-            let [server, monitor] = server_and_monitor.unwrap_or([sigchld; 2]);
             let [has_signal, has_relay_event, has_request, has_monitor_event, _] =
                 wait_until_readable(
-                    [fifo.as_fd(), relay_descriptor, server, monitor, sigchld],
+                    [
+                        fifo.as_fd(),
+                        relay_descriptor,
+                        server.unwrap_or(sigchld),
+                        monitor.unwrap_or(sigchld),
+                        sigchld,
+                    ],
                     remaining,
                 );
-            let mut byte = [0];
-            if has_signal && rustix::io::read(&fifo, &mut byte) == Ok(1) {
-                let is_kill = byte == [StopSignal::Kill as u8];
-                return Some(Event::Signal(if is_kill {
-                    StopSignal::Kill
-                } else {
-                    StopSignal::Terminate
-                }));
+            if has_signal {
+                return Some(Event::Signal(ShimSignal::receive()));
             }
+            let mut byte = [0];
             if has_relay_event && self.relay_state == RelayState::Idle {
                 self.relay_state = RelayState::Due;
             } else if has_relay_event && self.relay_socket.read_exact(&mut byte).is_ok() {
@@ -134,10 +157,10 @@ impl EventSource {
                     return Some(Event::Drained);
                 }
             }
-            if has_monitor_event && server_and_monitor.is_some() {
+            if has_monitor_event && monitor.is_some() {
                 return Some(Event::Monitor);
             }
-            if has_request && server_and_monitor.is_some() {
+            if has_request && server.is_some() {
                 return Some(Event::Request);
             }
         }
@@ -145,7 +168,9 @@ impl EventSource {
 
     /// Returns false if that has to be tried again.
     fn start_relay_if_due(&mut self) -> bool {
-        if self.relay_state == RelayState::Idle && !self.has_descendants {
+        if self.relay_state == RelayState::Idle
+            && (std::mem::take(&mut self.is_release_due) || !self.has_descendants)
+        {
             self.relay_state = RelayState::Due;
         }
         if self.relay_state == RelayState::Due {

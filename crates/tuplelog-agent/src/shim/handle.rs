@@ -15,15 +15,15 @@ use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tuplelog_protocol::ids::{AgentId, ProcessId};
+use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::{ExitCause, environment};
 
 use super::spawn::spawn_process;
-use super::{CAUSE_KEY, SHIM_NAME, TAIL_KEY};
+use super::{CAUSE_KEY, SHIM_NAME, ShimSignal, TAIL_KEY};
 use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
-use crate::process::{ProcessHandle, ProcessRecord, create_record};
+use crate::process::{ProcessHandle, ProcessRecord, create_record, update_record};
 use crate::watchdog::Watchdog;
 
 /// The delay after a FIFO could not be opened, as for lack of descriptors.
@@ -46,12 +46,9 @@ pub fn spawn_shim(
 ) -> Result<ShimHandle, String> {
     let create_files = || {
         directory.restore_files()?;
-        let record = create_record(&directory.get_record_path(metadata.process), metadata)?;
-        let fifo = create_fifo(&directory.get_fifo_path(metadata.process))?;
-        if metadata.standby_path.is_some() {
-            File::create(directory.get_standby_path(metadata.process))?;
-        }
-        io::Result::Ok((record, fifo, ShimHandle::open(directory, metadata.process)?))
+        let [record_path, fifo_path] = directory.get_shim_paths(metadata);
+        let (record, fifo) = (create_record(&record_path, metadata)?, create_fifo(&fifo_path)?);
+        io::Result::Ok((record, fifo, ShimHandle::open(directory, metadata)?))
     };
     let (record, fifo, handle) = create_files()
         .map_err(|error| format!("cannot record the worker in {:?}: {error}", directory.path()))?;
@@ -77,17 +74,35 @@ fn open_fifo(path: &Path) -> io::Result<Option<OwnedFd>> {
 }
 
 impl ShimHandle {
-    fn open(directory: &DataDirectory, process: ProcessId) -> io::Result<Self> {
-        let record = match File::open(directory.get_record_path(process)) {
+    fn open(directory: &DataDirectory, metadata: &WorkerMetadata) -> io::Result<Self> {
+        let [record_path, fifo_path] = directory.get_shim_paths(metadata);
+        let record = match File::open(record_path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             result => Some(result?),
         };
-        Ok(Self { record, fifo: open_fifo(&directory.get_fifo_path(process))?, child: None })
+        Ok(Self { record, fifo: open_fifo(&fifo_path)?, child: None })
     }
 
     /// Opens the files of a shim that an earlier agent started.
-    pub async fn adopt_shim(directory: &DataDirectory, process: ProcessId) -> Self {
-        retry_until_open(|| Self::open(directory, process)).await
+    pub async fn adopt_shim(directory: &DataDirectory, metadata: &WorkerMetadata) -> Self {
+        retry_until_open(|| Self::open(directory, metadata)).await
+    }
+
+    /// Makes this shim of `spare` that of `worker`. The record comes first, so the next agent finds every worker
+    /// that may have opened. If this agent dies before the signal, the shim ends as a spare does. This blocks.
+    pub fn assign_spare(
+        &self,
+        directory: &DataDirectory,
+        spare: &WorkerMetadata,
+        worker: &WorkerMetadata,
+    ) -> io::Result<()> {
+        let [old_record_path, old_fifo_path] = directory.get_shim_paths(spare);
+        let [record_path, fifo_path] = directory.get_shim_paths(worker);
+        update_record(&old_record_path, worker)?;
+        fs::rename(old_fifo_path, fifo_path)?;
+        fs::rename(old_record_path, record_path)?;
+        let fifo = self.fifo.as_ref().ok_or(io::ErrorKind::BrokenPipe)?;
+        Ok(rustix::io::write(fifo, &ShimSignal::Assign.encode()).map(drop)?)
     }
 
     /// Opens the files of the running shims of `agent` whose record or FIFO has been deleted. A shim has
@@ -108,7 +123,7 @@ impl ShimHandle {
             let mut record = File::open(record_path).ok()?;
             let text = io::read_to_string(&record).ok()?;
             let metadata = ProcessRecord::<WorkerMetadata>::parse(&text).ok()??.metadata;
-            (metadata.agent == Some(agent)).then_some(())?;
+            (metadata.agent == Some(agent) && !metadata.is_spare()).then_some(())?;
             record.rewind().ok()?;
             let fifo = open_fifo(fifo_path).ok()?;
             Some((metadata, Self { record: Some(record), fifo, child: None }))
@@ -118,14 +133,14 @@ impl ShimHandle {
     }
 
     /// Passes `signals` to the shim, until it has exited.
-    pub async fn wait_for_shim(&self, mut signals: UnboundedReceiver<StopSignal>) {
+    pub async fn wait_for_shim(&self, mut signals: UnboundedReceiver<ShimSignal>) {
         let Some(fifo) = &self.fifo else { return };
         let fifo = retry_until_open(|| pipe::Sender::from_owned_fd(fifo.try_clone()?)).await;
         loop {
             tokio::select! {
                 _ = fifo.ready(Interest::ERROR) => return,
                 Some(signal) = signals.recv() => {
-                    let _ = rustix::io::write(&fifo, &[signal as u8]);
+                    let _ = rustix::io::write(&fifo, &signal.encode());
                 }
             }
         }
@@ -164,8 +179,10 @@ fn kill_orphans(record: &str, was_running: bool) -> Option<()> {
     let launch = ProcessRecord::<WorkerMetadata>::parse(record).ok()??.metadata.launch;
     // A later variable overrides an earlier one.
     let find_variable = |name| launch.environment.iter().rfind(|(other, _)| other == name);
-    let marker =
-        [find_variable(environment::AGENT_SOCKET)?, find_variable(environment::ASSIGNMENT)?];
+    // In a group with spares there is no such assignment, and each start has its own socket.
+    let identity =
+        find_variable(environment::ASSIGNMENT).or(find_variable(environment::SHIM_SOCKET))?;
+    let marker = [find_variable(environment::AGENT_SOCKET)?, identity];
     worker.kill_orphans(&marker.map(|(name, value)| (name.as_str(), value.as_str())), was_running);
     Some(())
 }
@@ -182,7 +199,7 @@ pub fn kill_workers(directory: &DataDirectory) -> Result<(), AgentError> {
         fifos.extend(open_fifo(&path).map_err(AgentError::for_path(directory.path()))?);
     }
     for fifo in &fifos {
-        let _ = rustix::io::write(fifo, &[StopSignal::Kill as u8]);
+        let _ = rustix::io::write(fifo, &ShimSignal::Stop(StopSignal::Kill).encode());
     }
     for fifo in &fifos {
         let _ =

@@ -5,8 +5,11 @@
 //! does not fail the writes of the worker. It appends the exit status to the record of the worker,
 //! where this agent or a later one reads it. Each stream of the worker holds a [connection](connections) to it.
 //!
-//! Its standard input is a FIFO, of which it is the only reader. An agent writes a [`StopSignal`]
+//! Its standard input is a FIFO, of which it is the only reader. An agent writes a [`ShimSignal`]
 //! there, and gets `POLLERR` when the shim has exited. Its standard output is the record.
+//!
+//! It holds a worker back that has been started early: a cold standby before its `exec`, and a warm standby or a
+//! spare in its first open.
 //!
 //! Each thread counts against `pid_max`, so it has a second one only while a shared file system could
 //! hang the first: during the start of the worker, and while it copies output. While its agent is dead,
@@ -19,11 +22,13 @@ mod handle;
 mod programs;
 mod relay;
 mod renewals;
+mod signals;
 mod spawn;
 mod streams;
 mod withheld;
 mod worker;
 
+use std::collections::VecDeque;
 use std::ffi::CStr;
 use std::fs::File;
 use std::io::{self, Seek, Write};
@@ -33,7 +38,7 @@ use std::{process, thread};
 
 use nix::sys::signal::SigSet;
 use rustix::process::{Pid, RawPid, getpid, getppid};
-use tuplelog_protocol::job::{ExitCause, environment};
+use tuplelog_protocol::job::{ExitCause, StandbyMode, environment};
 
 use self::connections::StreamServer;
 use self::descendants::list_descendants;
@@ -42,6 +47,7 @@ pub use self::handle::kill_workers;
 pub(crate) use self::handle::{ShimHandle, spawn_shim};
 use self::relay::OutputTail;
 use self::renewals::{AgentMonitor, AgentState};
+pub(crate) use self::signals::ShimSignal;
 use self::streams::IncarnationEnd;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
@@ -85,18 +91,27 @@ pub fn run_shim() -> io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::CHILD))?;
     rustix::thread::set_name(SHIM_NAME)?;
     rustix::process::set_child_subreaper(Some(getpid()))?;
-    let mut record = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    record.rewind()?;
-    let metadata = ProcessRecord::<WorkerMetadata>::parse(&io::read_to_string(&record)?)?;
-    let metadata = metadata.ok_or(io::ErrorKind::InvalidData)?.metadata;
+    let record = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let (mut metadata, tail) = (read_metadata(&record)?, OutputTail::default());
+    if metadata.standby_mode.take_if(|mode| *mode == StandbyMode::Cold).is_some()
+        && ShimSignal::receive() != ShimSignal::Activate
+    {
+        return record_exit(&record, &ExitCause::Stopped, &tail);
+    }
 
-    let tail = OutputTail::default();
     let start_worker = || worker::start_worker(&metadata, &record, tail.clone());
     let cause = match run_with_watchdog(&record, start_worker) {
-        Ok(Ok((worker, mut events, mut server))) => {
-            events.agent_pid = agent_pid;
+        Ok((Ok((worker, mut events, mut server)), early_signals)) => {
+            (events.agent_pid, events.early_signals) = (agent_pid, early_signals);
             let mut monitor = AgentMonitor::new(agent);
-            let cause = wait_for_worker(worker, &mut events, &mut server, &mut monitor, &metadata);
+            let cause = wait_for_worker(
+                worker,
+                &mut events,
+                &mut server,
+                &mut monitor,
+                &record,
+                &mut metadata,
+            );
             // What the worker has left behind can open no stream, and waits for no reply.
             drop(server);
             kill_descendants(&mut events);
@@ -113,10 +128,16 @@ pub fn run_shim() -> io::Result<()> {
                 cause
             }
         }
-        Ok(Err(cause)) => cause,
+        Ok((Err(cause), _)) => cause,
         Err(error) => ExitCause::MachineFault(format!("cannot start a thread: {error}")),
     };
     record_exit(&record, &cause, &tail)
+}
+
+fn read_metadata(mut record: &File) -> io::Result<WorkerMetadata> {
+    record.rewind()?;
+    let record = ProcessRecord::parse(&io::read_to_string(record)?)?;
+    Ok(record.ok_or(io::ErrorKind::InvalidData)?.metadata)
 }
 
 fn record_exit(mut record: &File, cause: &ExitCause, tail: &OutputTail) -> io::Result<()> {
@@ -126,18 +147,32 @@ fn record_exit(mut record: &File, cause: &ExitCause, tail: &OutputTail) -> io::R
 }
 
 /// Runs `start`. If it hangs, or if the agent stops the worker first, another thread ends the shim.
-fn run_with_watchdog<T>(record: &File, start: impl FnOnce() -> T) -> io::Result<T> {
+/// Also returns the other signals that this thread has received.
+fn run_with_watchdog<T>(
+    record: &File,
+    start: impl FnOnce() -> T,
+) -> io::Result<(T, VecDeque<ShimSignal>)> {
     // A forked child shares the pipe until its `exec`, so closing it would signal nothing.
     let (completion, mut completion_writer) = io::pipe()?;
     let watch_start = || {
         let (mut timeout, mut blocked_children) = (START_TIMEOUT, None);
+        let mut signals = VecDeque::new();
         let (cause, processes) = loop {
             let readiness = wait_until_readable([completion.as_fd(), io::stdin().as_fd()], timeout);
-            match (readiness, blocked_children) {
-                ([true, _], _) => return,
-                ([false, true], _) => {
-                    break (ExitCause::Signal(libc::SIGKILL), Vec::from_iter(list_descendants()));
-                }
+            match (readiness, blocked_children.take()) {
+                ([true, _], _) => return signals,
+                ([false, true], _) => match ShimSignal::receive() {
+                    ShimSignal::Stop(_) => {
+                        break (
+                            ExitCause::Signal(libc::SIGKILL),
+                            Vec::from_iter(list_descendants()),
+                        );
+                    }
+                    signal => {
+                        signals.push_back(signal);
+                        continue;
+                    }
+                },
                 ([false, false], Some(children)) => {
                     let message = format!(
                         "the output file, working directory or program did not open within {START_TIMEOUT:?}"
@@ -156,9 +191,10 @@ fn run_with_watchdog<T>(record: &File, start: impl FnOnce() -> T) -> io::Result<
         process::exit(record_exit(record, &cause, &OutputTail::default()).is_err().into());
     };
     thread::scope(|scope| {
-        thread::Builder::new().spawn_scoped(scope, watch_start)?;
+        let watchdog = thread::Builder::new().spawn_scoped(scope, watch_start)?;
         let output = start();
-        completion_writer.write_all(&[0]).map(|()| output)
+        completion_writer.write_all(&[0])?;
+        Ok((output, watchdog.join().expect("the watchdog does not panic")))
     })
 }
 
@@ -167,13 +203,19 @@ fn wait_for_worker(
     events: &mut EventSource,
     server: &mut StreamServer,
     monitor: &mut AgentMonitor,
-    metadata: &WorkerMetadata,
+    record: &File,
+    metadata: &mut WorkerMetadata,
 ) -> ExitCause {
     let (mut is_stopped, mut kill_at) = (false, None::<Instant>);
     let cause = loop {
+        if server.is_active() {
+            events.release_output(metadata);
+        }
         let timeout =
             kill_at.map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
-        match events.wait_for_event(timeout, Some([server.as_fd(), monitor.as_fd()])) {
+        // A spare has no lease to keep.
+        let monitor_descriptor = (!metadata.is_spare()).then(|| (*monitor).as_fd());
+        match events.wait_for_event(timeout, Some(server.as_fd()), monitor_descriptor) {
             None => {
                 worker.send_signal(Signal::KILL);
                 break None;
@@ -192,7 +234,17 @@ fn wait_for_worker(
                     kill_at.get_or_insert_with(|| Instant::now() + FAILURE_EXIT_TIMEOUT);
                 }
             }
-            Some(Event::Signal(signal)) => {
+            Some(Event::Signal(ShimSignal::Activate)) => server.activate_standby(),
+            Some(Event::Signal(ShimSignal::Assign)) => match read_metadata(record) {
+                Ok(assigned) => {
+                    server.assign_spare(&assigned);
+                    *metadata = assigned;
+                }
+                Err(_) => worker.send_signal(Signal::KILL),
+            },
+            // The next agent starts its own spares.
+            Some(Event::Orphaned) if metadata.is_spare() => worker.send_signal(Signal::KILL),
+            Some(Event::Signal(ShimSignal::Stop(signal))) => {
                 is_stopped = true;
                 match signal {
                     StopSignal::Kill => worker.send_signal(Signal::KILL),
@@ -209,7 +261,11 @@ fn wait_for_worker(
         }
     };
     server.serve_requests();
+    if server.is_active() {
+        events.release_output(metadata);
+    }
     match (cause, server.get_incarnation_end()) {
+        _ if server.is_outdated => ExitCause::ProgramOutdated,
         // The exit code of a signal handler must neither finish nor fail the process.
         (Some(ExitCause::Code(_)), _) if is_stopped || events.take_stop_signal() => {
             ExitCause::Stopped
@@ -227,7 +283,7 @@ fn wait_for_worker(
 /// Kills what is left of the worker, and waits until its output is written.
 fn kill_descendants(events: &mut EventSource) {
     let start_time = Instant::now();
-    while !matches!(events.wait_for_event(SCAN_INTERVAL, None), Some(Event::Drained)) {
+    while !matches!(events.wait_for_event(SCAN_INTERVAL, None, None), Some(Event::Drained)) {
         let elapsed = start_time.elapsed();
         // A scan reads every process of the machine, and mostly only the output is left.
         if events.has_descendants {

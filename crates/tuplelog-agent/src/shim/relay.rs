@@ -4,23 +4,22 @@ use std::fs::File;
 use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::Advice;
+use tuplelog_protocol::job::environment;
 
 use super::events::wait_until_readable;
 use super::withheld::WithheldOutput;
 use crate::directory::WorkerMetadata;
-use crate::output::{TAIL_BYTES, decode_tail, open_output_file};
+use crate::output::{TAIL_BYTES, decode_tail, find_moved_default_directory, open_output_file};
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
 /// How long output stays in the page cache, where no other client of a shared file system sees it.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
-/// How often a standby that writes nothing is checked for its promotion.
-const PROMOTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The end of the output, which is kept in memory for the exit report.
 #[derive(Clone, Default)]
@@ -36,6 +35,31 @@ impl OutputTail {
 
     pub fn get_text(&self) -> String {
         decode_tail(&self.0.lock())
+    }
+}
+
+/// Where the output of a worker goes.
+pub(super) struct OutputLocation {
+    path: PathBuf,
+    space: String,
+    cluster_path: PathBuf,
+}
+
+impl OutputLocation {
+    pub fn new(metadata: &WorkerMetadata) -> Self {
+        let cluster_path = metadata.get_variable(environment::CLUSTER).unwrap_or_default().into();
+        Self { path: metadata.output_path.clone(), space: metadata.space.clone(), cluster_path }
+    }
+
+    /// The original of a restored cluster directory may be gone, or belong to a cluster that still runs. This may
+    /// hang on the file system.
+    pub fn resolve_path(&self) -> PathBuf {
+        let find_moved_path = || {
+            let directory =
+                find_moved_default_directory(&self.cluster_path, &self.space, self.path.parent()?)?;
+            Some(directory.join(self.path.file_name()?))
+        };
+        find_moved_path().unwrap_or_else(|| self.path.clone())
     }
 }
 
@@ -58,11 +82,11 @@ pub(super) struct Relay {
 
 impl Relay {
     /// Opens the output file, and creates the pipe that leads to it. A full disk is no error: every
-    /// machine may share it, and the job must continue. A standby has no file while its
-    /// `standby_path` exists.
-    pub fn open(worker: &WorkerMetadata, path: PathBuf, tail: OutputTail) -> io::Result<Self> {
-        let withheld = worker.standby_path.clone().map(WithheldOutput::new);
-        let mut output = OutputFile { path, file: None, loss: None, withheld };
+    /// machine may share it, and the job must continue. Without a `location`, the output is
+    /// withheld until that has been set.
+    pub fn open(location: Arc<OnceLock<OutputLocation>>, tail: OutputTail) -> io::Result<Self> {
+        let withheld = location.get().is_none().then(WithheldOutput::default);
+        let mut output = OutputFile { location, file: None, loss: None, withheld };
         if output.withheld.is_none()
             && let Err(error) = output.open_file()
             && !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
@@ -71,10 +95,6 @@ impl Relay {
         }
         let (pipe, writer) = io::pipe()?;
         Ok(Self { pipe, writer, output, tail })
-    }
-
-    pub fn is_withholding(&self) -> bool {
-        self.output.withheld.is_some()
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) {
@@ -88,9 +108,8 @@ impl Relay {
         let mut buffer = vec![0; BUFFER_BYTES];
         let start_time = Instant::now();
         loop {
-            let remaining = WRITEBACK_DELAY.checked_sub(start_time.elapsed());
-            let timeout = self.is_withholding().then_some(PROMOTION_CHECK_INTERVAL).or(remaining);
-            let Some(timeout) = timeout else {
+            self.output.release_withheld_bytes();
+            let Some(timeout) = WRITEBACK_DELAY.checked_sub(start_time.elapsed()) else {
                 self.output.start_writeback();
                 return Ok(RelayEnd::Idle);
             };
@@ -101,14 +120,9 @@ impl Relay {
                 let length = self.pipe.read(&mut buffer)?;
                 self.append_bytes(&buffer[..length]);
             }
-            let output = &mut self.output;
-            if let Some(withheld) = output.withheld.take_if(|withheld| withheld.is_promoted()) {
-                // The file shows the restart even if it stays empty. A write reports the error.
-                let _ = output.open_file();
-                output.append_bytes(&withheld.into_bytes());
-            }
             if is_stopped && !has_output {
-                let _ = output.report_loss();
+                self.output.release_withheld_bytes();
+                let _ = self.output.report_loss();
                 return Ok(RelayEnd::Stopped);
             }
         }
@@ -116,7 +130,7 @@ impl Relay {
 }
 
 struct OutputFile {
-    path: PathBuf,
+    location: Arc<OnceLock<OutputLocation>>,
     file: Option<File>,
     /// The number of bytes that were dropped since the last successful write, and the cause.
     loss: Option<(usize, io::Error)>,
@@ -127,9 +141,19 @@ impl OutputFile {
     fn open_file(&mut self) -> io::Result<&File> {
         let file = match self.file.take() {
             Some(file) => file,
-            None => open_output_file(&self.path)?,
+            None => open_output_file(
+                &self.location.get().expect("the output is not withheld").resolve_path(),
+            )?,
         };
         Ok(self.file.insert(file))
+    }
+
+    fn release_withheld_bytes(&mut self) {
+        if let Some(withheld) = self.withheld.take_if(|_| self.location.get().is_some()) {
+            // The file shows the restart even if it stays empty. A write reports the error.
+            let _ = self.open_file();
+            self.append_bytes(&withheld.into_bytes());
+        }
     }
 
     fn append_bytes(&mut self, mut bytes: &[u8]) {

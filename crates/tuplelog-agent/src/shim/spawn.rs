@@ -47,7 +47,7 @@ pub(super) fn spawn_process(fifo: &File, record: &File, watchdog: &Watchdog) -> 
 
 fn list_variables() -> io::Result<Vec<CString>> {
     let removed_names =
-        [environment::READ_ONLY_REPLAY, environment::STANDBY_FILE, EAGER_COMMIT_VARIABLE];
+        [environment::READ_ONLY_REPLAY, environment::EARLY_START, EAGER_COMMIT_VARIABLE];
     let format_variable = |(name, value): (OsString, OsString)| {
         Ok(CString::new([name.into_vec(), value.into_vec()].join(&b'='))?)
     };

@@ -1,32 +1,22 @@
-//! The output of a standby, which reaches its file only if the standby is promoted.
+//! The output of a standby or a spare, which reaches a file only if that becomes the worker of a process.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
 
 /// Older output is dropped. It repeats what the original worker wrote.
 const MAX_WITHHELD_BYTES: usize = 4 << 20;
 
+#[derive(Default)]
 pub(super) struct WithheldOutput {
-    /// The shim or the agent removes this file, whichever learns of the promotion first.
-    standby_path: PathBuf,
     bytes: VecDeque<u8>,
     dropped_bytes: usize,
 }
 
 impl WithheldOutput {
-    pub fn new(standby_path: PathBuf) -> Self {
-        Self { standby_path, bytes: VecDeque::new(), dropped_bytes: 0 }
-    }
-
     pub fn append_bytes(&mut self, bytes: &[u8]) {
         self.bytes.extend(bytes);
         let excess = self.bytes.len().saturating_sub(MAX_WITHHELD_BYTES);
         self.bytes.drain(..excess);
         self.dropped_bytes += excess;
-    }
-
-    pub fn is_promoted(&self) -> bool {
-        !self.standby_path.exists()
     }
 
     pub fn into_bytes(self) -> Vec<u8> {

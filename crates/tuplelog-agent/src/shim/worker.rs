@@ -3,8 +3,9 @@
 use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use nix::sys::signal::SigSet;
@@ -16,10 +17,9 @@ use tuplelog_protocol::job::{ExitCause, Launch, environment};
 use super::EAGER_COMMIT_VARIABLE;
 use super::connections::StreamServer;
 use super::events::EventSource;
-use super::relay::{OutputTail, Relay};
+use super::relay::{OutputLocation, OutputTail, Relay};
 use crate::context::{ProcessSettings, create_input};
 use crate::directory::WorkerMetadata;
-use crate::output::find_moved_default_directory;
 use crate::process::{ProcessHandle, Signal};
 use crate::procfs::{ProcessStat, list_processes};
 
@@ -33,12 +33,16 @@ pub(super) fn start_worker(
     // Creating the output directory could create the working directory too, below the mount point of
     // a file system that is away.
     check_working_directory(&metadata.launch).map_err(ExitCause::MachineFault)?;
-    let path = find_moved_output_path(metadata).unwrap_or_else(|| metadata.output_path.clone());
+    let location = Arc::new(OnceLock::new());
+    if !metadata.is_spare() && metadata.standby_mode.is_none() {
+        location.get_or_init(|| OutputLocation::new(metadata));
+    }
     let open_output = || {
-        let relay = Relay::open(metadata, path.clone(), tail)?;
-        io::Result::Ok((relay.writer.try_clone()?, EventSource::new(relay)?))
+        let relay = Relay::open(location.clone(), tail)?;
+        io::Result::Ok((relay.writer.try_clone()?, EventSource::new(relay, location.clone())?))
     };
     let (output, mut events) = open_output().map_err(|error| {
+        let path = OutputLocation::new(metadata).resolve_path();
         ExitCause::MachineFault(format!("cannot open the output file {path:?}: {error}"))
     })?;
     let mut server = StreamServer::bind(metadata).map_err(|error| {
@@ -69,14 +73,6 @@ pub(super) fn find_blocked_start(pid: RawPid) -> Option<Vec<ProcessHandle>> {
     let children = Vec::from_iter(children.map(|process| ProcessHandle(process.identity)));
     let mut pids = children.iter().map(|child| child.pid() as RawPid).chain([pid]);
     (!pids.any(is_progressing)).then_some(children)
-}
-
-/// The original of a restored cluster directory may be gone, or belong to a cluster that still runs.
-fn find_moved_output_path(metadata: &WorkerMetadata) -> Option<PathBuf> {
-    let WorkerMetadata { space, output_path, .. } = metadata;
-    let cluster_path = metadata.get_variable(environment::CLUSTER)?;
-    let moved = find_moved_default_directory(cluster_path.as_ref(), space, output_path.parent()?)?;
-    Some(moved.join(output_path.file_name()?))
 }
 
 fn spawn_worker(

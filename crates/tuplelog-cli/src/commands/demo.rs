@@ -19,7 +19,7 @@ use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::control::RecoveryProgress;
 use tuplelog_protocol::ids::{JobId, Sequence};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{JobSpec, JobState, Launch, ProcessGroup};
+use tuplelog_protocol::job::{JobSpec, JobState, Launch, ProcessGroup, StandbyMode};
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 
 use crate::GlobalOptions;
@@ -161,12 +161,13 @@ async fn submit_job(admin: &Admin, display: &Display) -> Result<JobId> {
             count,
             launch,
             program_files: Vec::new(),
+            spare_count: 0,
             stream_count: 1,
         }],
         output_directory: None,
         max_failure_count: 3,
         progress_timeout: None,
-        uses_standbys: true,
+        standby_mode: StandbyMode::Hot,
         evacuates_slow_machines: false,
         context: Default::default(),
     };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use tuplelog_admin::Admin;
 use tuplelog_admin::loss::LossError;
@@ -48,6 +48,17 @@ pub enum Arguments {
         /// Continue although the server may have the only copy of acknowledged writes
         #[arg(long)]
         accept_data_loss: bool,
+    },
+    /// Declare the machine of an agent, or those of a rack, powered off, which ends their leases at once
+    ///
+    /// This is for tooling that has proof, such as a confirmed power-off. It waits while one of them is heard.
+    DeclareDead {
+        /// The names of the agents
+        #[arg(required_unless_present = "rack")]
+        agents: Vec<String>,
+        /// Select every agent in this rack instead
+        #[arg(long, conflicts_with = "agents")]
+        rack: Option<String>,
     },
     /// Forget a server that has no replicas
     Remove(ServerReference),
@@ -113,6 +124,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.print_rows(&servers)?;
             return Ok(ExitCode::SUCCESS);
         }
+        Arguments::DeclareDead { agents, rack } => {
+            declare_dead(&admin, agents, rack.as_ref()).await?;
+            global.print_rows(&describe_agents(&admin.get_cluster_status().await?))?;
+            return Ok(ExitCode::SUCCESS);
+        }
         Arguments::Remove(reference) => {
             let (cluster, change) = (admin.get_cluster_status().await?, ServerChange::Remove);
             let stores = vec![find_server(&cluster, &reference.server, change)?.store];
@@ -146,6 +162,28 @@ fn list_nodes(global: &GlobalOptions, cluster: &ClusterStatus) -> anyhow::Result
         servers.into_iter().map(NodeRow::Server).chain(agents.into_iter().map(NodeRow::Agent));
     global.print_report(&rows.collect::<Vec<_>>(), &text)?;
     Ok(ExitCode::SUCCESS)
+}
+
+async fn declare_dead(
+    admin: &Admin,
+    names: &[String],
+    rack: Option<&String>,
+) -> anyhow::Result<()> {
+    let cluster = admin.get_cluster_status().await?;
+    let agents = cluster.agents.iter().map(|row| &row.descriptor);
+    let agents: Vec<_> =
+        agents.filter(|agent| names.contains(&agent.name) || Some(&agent.rack) == rack).collect();
+    if let Some(name) = names.iter().find(|name| agents.iter().all(|agent| agent.name != **name)) {
+        bail!("there is no agent {name:?}; see `tuplelog node list`");
+    }
+    if let Some(rack) = rack.filter(|_| agents.is_empty()) {
+        bail!("there is no agent in rack {rack:?}; see `tuplelog node list`");
+    }
+    let request =
+        ControlRequest::DeclareDead(agents.iter().map(|agent| (agent.id, agent.epoch)).collect());
+    // The lease of a dead machine has ended by then anyway.
+    let result = admin.with_timeout(cluster.settings.lease).request_control(request).await;
+    result.map(drop).context("cannot declare the machines dead; check that they are powered off")
 }
 
 async fn wait_until_empty(admin: &Admin, selection: &Selection) -> anyhow::Result<()> {

@@ -15,7 +15,7 @@ use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::inspect::JobSummary;
-use tuplelog_protocol::job::{JobSpec, JobState};
+use tuplelog_protocol::job::{JobSpec, JobState, StandbyMode};
 use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::parse_duration;
 
@@ -88,11 +88,17 @@ pub struct Arguments {
     /// Restart a worker that makes no call for this long, as a failure; a blocked call does not count [default: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     progress_timeout: Option<Duration>,
-    /// Start a standby for each worker of a machine that is silent for 1 s, instead of waiting for the
-    /// lease. Two workers of a process may then run at once, so their effects outside the space must be
-    /// atomic and idempotent
-    #[arg(long)]
-    standby: bool,
+    /// How far the replacement for a worker of a silent machine gets during the lease, while the original may
+    /// still run. `cold` reserves its slot and downloads its checkpoint. `warm` also starts the program, which waits in
+    /// `open` and must have no effects before that. `hot` also replays and takes over at once, so all effects of the
+    /// program must be atomic and idempotent [default: cold; without a value: hot]
+    #[arg(long, value_name = "MODE", num_args = 0..=1, require_equals = true, default_missing_value = "hot")]
+    standby: Option<StandbyMode>,
+    /// Keep this many executions of the command waiting in `open` on each agent, so that a recovery need not start
+    /// the program. It must have no effects before `open`, and gets its name, rank and size only from that
+    /// [default: 0; without a value: 1]
+    #[arg(long = "spares", value_name = "COUNT", num_args = 0..=1, require_equals = true, default_missing_value = "1")]
+    spare_count: Option<u32>,
     /// Move the workers of a machine that `status` blames for slow or lossy links, each at its next checkpoint
     #[arg(long)]
     evacuate_slow_machines: bool,
@@ -252,6 +258,7 @@ impl Arguments {
         };
         for group in &mut file.groups {
             group.stream_count = self.stream_count.or(group.stream_count);
+            group.spare_count = self.spare_count.unwrap_or(group.spare_count);
             group.program_files.extend(self.program_files.iter().cloned());
         }
         let space = self.space.clone().or_else(|| file.space.clone());
@@ -277,7 +284,7 @@ impl Arguments {
             output_directory: output_directory.map(|path| convert_path(path)).transpose()?,
             max_failure_count: max_failure_count.map_or(DEFAULT_MAX_FAILURE_COUNT, NonZeroU32::get),
             progress_timeout: self.progress_timeout.or(file.progress_timeout),
-            uses_standbys: self.standby || file.standby,
+            standby_mode: self.standby.or(file.standby).unwrap_or_default(),
             evacuates_slow_machines: self.evacuate_slow_machines || file.evacuate_slow_machines,
             context: SubmitterContext { input: input.into(), ..context },
         };
@@ -302,6 +309,7 @@ impl Arguments {
             working_directory: ".".into(),
             stream_count: None,
             program_files: Vec::new(),
+            spare_count: 0,
         }
     }
 }

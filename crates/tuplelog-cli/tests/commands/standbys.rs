@@ -33,7 +33,7 @@ fn spawn_blocking_job(cluster: &TestCluster) -> (Background, PathBuf) {
 }
 
 fn spawn_blocking_job_with(cluster: &TestCluster, arguments: &[String]) -> (Background, PathBuf) {
-    let script = r#"if [ -n "$TUPLELOG_STANDBY_FILE" ]; then
+    let script = r#"if [ -n "$TUPLELOG_EARLY_START" ]; then
         echo early output; touch "$0"; while [ -e "$0" ]; do sleep 0.05; done
     fi; exec "$@""#;
     let path = cluster.0.directory().join("standby-started");
@@ -201,7 +201,7 @@ fn standby_takes_over_although_the_machine_has_returned_without_its_worker() {
 fn standby_changes_nothing_in_a_second_cluster() {
     let (cluster, second) = (TestCluster::start(3), TestCluster::start(0));
     let path = cluster.0.directory().join("standby");
-    let script = r#"if [ -n "$TUPLELOG_STANDBY_FILE" ]; then
+    let script = r#"if [ -n "$TUPLELOG_EARLY_START" ]; then
         TUPLELOG_CLUSTER=$2 "$1" tuple put --external second 2> "$0.error"; touch "$0.continued"
     fi; shift 2; exec "$@""#;
     let mut command = cluster.build_command("run --space test --standby -- sh -c");

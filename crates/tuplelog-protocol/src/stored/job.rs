@@ -1,11 +1,13 @@
 //! Jobs, agents and exits, as the control shard stores them.
 
 use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::context::SubmitterContext;
+use crate::format::AddedIn;
 use crate::ids::{AgentId, AssignmentEpoch, ProcessId};
 use crate::space::SpaceSettings;
 
@@ -33,6 +35,68 @@ pub struct ProcessGroup {
     pub stream_count: u32,
     /// The files that are pinned with the program, besides those that it has loaded.
     pub program_files: Vec<String>,
+    /// The number of spares that each agent keeps: executions of the command that wait in `open` for an
+    /// assignment. They save the start of the program in every recovery. The default is 0, because they use
+    /// memory, and the program must have no effects before `open` and take its identity from it. Set it for such a
+    /// program if it starts slowly. See `journal/early-replacements.md`.
+    #[serde(with = "AddedIn::<9>")]
+    pub spare_count: u32,
+}
+
+/// How far the replacement of a worker gets while the original is silent, and may still run. Each mode
+/// includes the lower ones, and needs a stronger declaration about the effects of the program.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "StoredStandbyMode", into = "StoredStandbyMode")]
+pub enum StandbyMode {
+    /// It has a slot, a shim and the checkpoint. No code of the program runs until the lease has expired.
+    #[default]
+    Cold,
+    /// The program starts, and waits in `open` until the lease has expired. It has no effects before that.
+    Warm,
+    /// The program replays the log, and replaces the original at the end of that. Its effects outside the space
+    /// are atomic and idempotent.
+    Hot,
+}
+
+impl FromStr for StandbyMode {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "cold" => Ok(Self::Cold),
+            "warm" => Ok(Self::Warm),
+            "hot" => Ok(Self::Hot),
+            _ => Err(format!("the standby mode is {text:?}; it must be cold, warm or hot")),
+        }
+    }
+}
+
+/// Control format 8 has a `bool` instead, which encodes as the first two variants do.
+#[derive(Serialize, Deserialize)]
+enum StoredStandbyMode {
+    Cold,
+    Hot,
+    Warm,
+}
+
+impl From<StoredStandbyMode> for StandbyMode {
+    fn from(mode: StoredStandbyMode) -> Self {
+        match mode {
+            StoredStandbyMode::Cold => Self::Cold,
+            StoredStandbyMode::Warm => Self::Warm,
+            StoredStandbyMode::Hot => Self::Hot,
+        }
+    }
+}
+
+impl From<StandbyMode> for StoredStandbyMode {
+    fn from(mode: StandbyMode) -> Self {
+        match mode {
+            StandbyMode::Cold => Self::Cold,
+            StandbyMode::Warm => Self::Warm,
+            StandbyMode::Hot => Self::Hot,
+        }
+    }
 }
 
 /// What `run` submits.
@@ -51,9 +115,10 @@ pub struct JobSpec {
     pub max_failure_count: u32,
     /// A worker that is outside of any call for this long has failed.
     pub progress_timeout: Option<Duration>,
-    /// Whether the processes of a silent machine get standbys. The effects of the workers outside the
-    /// space must then be atomic and idempotent.
-    pub uses_standbys: bool,
+    /// How far the replacements for a silent machine get during its lease. A warm standby saves the start of the
+    /// program, and a hot one the lease. The default is `Cold`, because a program may have any effects. Choose the
+    /// highest mode that those allow. See `journal/early-replacements.md`.
+    pub standby_mode: StandbyMode,
     /// Whether the workers of a machine that is blamed for its links are handed over at their next checkpoints.
     /// A coupled job then regains its speed without an operator. It is off by default, because load can get a
     /// healthy machine blamed, and each move costs a start of the program. Turn it on for a long coupled job
@@ -145,6 +210,8 @@ pub enum ExitCause {
     NeverOpened,
     /// Its program differs from the pinned one, as the text says.
     ProgramChanged(String),
+    /// A file of its program changed while it waited in `open`. That is no failure: another start loads that file.
+    ProgramOutdated,
 }
 
 impl ExitCause {
@@ -159,7 +226,7 @@ impl ExitCause {
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
             Self::StreamFailed { .. } | Self::NeverOpened | Self::ProgramChanged(_) => false,
-            Self::Unknown | Self::Stopped => true,
+            Self::Unknown | Self::Stopped | Self::ProgramOutdated => true,
         }
     }
 }
@@ -179,6 +246,9 @@ impl fmt::Display for ExitCause {
             }
             Self::Stopped => formatter.write_str("it was stopped"),
             Self::ProgramChanged(cause) => write!(formatter, "ProgramChanged: {cause}"),
+            Self::ProgramOutdated => {
+                formatter.write_str("a file of its program changed while it waited in `open`")
+            }
             Self::NeverOpened => formatter.write_str(
                 "exit code 0 without an open of its process; run the program in the foreground or, \
                  if the command never opens, declare that with --stream-count 0, or with a \

@@ -17,8 +17,8 @@ use crate::ids::{
 };
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{
-    AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitCredentials, ExitReport,
-    JobSpec, StreamPosition,
+    AgentDescriptor, AgentEpoch, Assignment, AssignmentId, AssignmentList, ExitCredentials,
+    ExitReport, JobSpec, StreamPosition,
 };
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
@@ -26,7 +26,7 @@ use crate::lineage::Lineage;
 use crate::parts::{
     CommitKind, DirectivePoll, PartDirective, PartReport, ReportPoll, WorkerProgress,
 };
-use crate::peer::{CheckpointLabel, CopyLocation, CopyReport, HolderPlan};
+use crate::peer::{CheckpointLabel, CopyLocation, CopyQuery, CopyReport, HolderPlan};
 use crate::program::{ProgramCheck, ProgramVerdict};
 use crate::recovery_time::SlowRecovery;
 use crate::space::{Space, SpaceLimits, SpaceSettings};
@@ -141,6 +141,9 @@ pub enum ControlRequest {
     ChangeServer { store: StoreId, change: ServerChange },
     /// Changes whether an agent gets processes.
     ChangeAgent { agent: AgentId, change: AgentChange },
+    /// Ends the leases of these executions of agents, whose machines are powered off. It is refused while one
+    /// of them is heard.
+    DeclareDead(Vec<(AgentId, AgentEpoch)>),
     /// Kills the worker of assignment `epoch` and starts another, unless that assignment has ended.
     RestartProcess { process: ProcessId, epoch: AssignmentEpoch },
     /// The response is `Status`.
@@ -236,7 +239,7 @@ pub struct Opened {
     pub job: Option<JobId>,
     /// The revision of that job, or 0. A suspension with a lower revision has ended.
     pub job_revision: u64,
-    /// Whether the process gets a standby when its machine is silent, and so must send heartbeats.
+    /// Whether the process gets a hot standby when its machine is silent, and so must send heartbeats.
     pub uses_standbys: bool,
     /// The lease of the cluster, after which a silent process is restarted.
     pub lease: Duration,
@@ -270,6 +273,31 @@ pub struct Opened {
 }
 
 impl Opened {
+    /// Returns the peer checkpoints that `incarnation` may restore (R19). One of several streams has only
+    /// its part of the newest complete checkpoint (R34).
+    pub fn build_copy_query(&self, incarnation: Incarnation) -> CopyQuery {
+        let (space, process, min_id) = (self.space.id, self.process, self.min_peer_checkpoint);
+        if self.stream.count <= 1 {
+            return CopyQuery {
+                space,
+                process,
+                min_id,
+                end_id: CheckpointId { incarnation, counter: 0 },
+            };
+        }
+        let durable_id = self.checkpoint.map(|manifest| manifest.mark.id);
+        let id = self.get_required_checkpoint().or(durable_id).unwrap_or_default();
+        let end_id = CheckpointId { counter: id.counter + 1, ..id };
+        CopyQuery { space, process, min_id: id.max(min_id), end_id }
+    }
+
+    /// Returns the complete checkpoint from which all of several streams resume, if only holders have it.
+    pub fn get_required_checkpoint(&self) -> Option<CheckpointId> {
+        let durable_id = self.checkpoint.map(|manifest| manifest.mark.id);
+        self.complete_checkpoint
+            .filter(|&id| id >= self.min_peer_checkpoint && Some(id) > durable_id)
+    }
+
     /// Returns whether the peer checkpoint of `label` can belong to the history in the log (R19).
     pub fn is_in_history(&self, label: &CheckpointLabel) -> bool {
         self.lineage.contains(label.open_token, label.last_call.sequence)

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::SubmitterContext;
 use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
+use crate::peer::CopyQuery;
 pub use crate::stored::job::*;
 
 /// The names of the environment variables that an agent gives to a worker.
@@ -40,9 +41,10 @@ pub mod environment {
     pub const SHIM_SOCKET: &str = "TUPLELOG_SHIM_SOCKET";
     /// When the worker was launched, in milliseconds of `CLOCK_MONOTONIC`.
     pub const LAUNCH_TIME: &str = "TUPLELOG_MONOTONIC_LAUNCH_TIME";
-    /// Set if the worker starts as a standby. The shim removes this file when the worker is promoted,
-    /// which releases its output.
-    pub const STANDBY_FILE: &str = "TUPLELOG_STANDBY_FILE";
+    /// Set if the program may start before its process is assigned to it. Each open then begins with
+    /// [`ShimRequest::AwaitStart`](crate::shim::ShimRequest::AwaitStart). The value is `spare` in a group with
+    /// spares, whose workers lack the variables of their identity, and otherwise `standby`.
+    pub const EARLY_START: &str = "TUPLELOG_EARLY_START";
     /// The path of the socket on which the agent takes and restores peer checkpoints.
     pub const AGENT_SOCKET: &str = "TUPLELOG_AGENT_SOCKET";
     /// `false` if that agent only relays a `finish`, and every checkpoint goes to the servers.
@@ -51,8 +53,8 @@ pub mod environment {
     pub const SYNC_OUTPUT: &str = "TUPLELOG_SYNC_OUTPUT";
     /// The local IP address to connect from.
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
-    /// A file that a worker creates to tell its agent that it reaches no server.
-    pub const ISOLATION_FILE: &str = "TUPLELOG_ISOLATION_FILE";
+    /// A worker that reaches no server tells its agent by creating a file here, named by its assignment.
+    pub const ISOLATION_DIRECTORY: &str = "TUPLELOG_ISOLATION_DIRECTORY";
     /// If set, `open` replays the recorded log without fencing the process or changing anything.
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
     /// A file to which each stream appends its progress in a replay; see [`crate::replay_report`].
@@ -74,14 +76,19 @@ pub mod environment {
         ASSIGNMENT,
         SHIM_SOCKET,
         LAUNCH_TIME,
-        STANDBY_FILE,
+        EARLY_START,
         AGENT_SOCKET,
         PEER_CHECKPOINTS,
         SOURCE_IP,
-        ISOLATION_FILE,
+        ISOLATION_DIRECTORY,
         READ_ONLY_REPLAY,
         REPLAY_RESULT_FILE,
     ];
+
+    /// Returns whether an agent has started this OS process, or an ancestor of it.
+    pub fn is_started_by_agent() -> bool {
+        [ASSIGNMENT, EARLY_START].iter().any(|variable| std::env::var_os(variable).is_some())
+    }
 }
 
 /// Returns the name of the process that a `tuplelog tuple` command opens, from a random `token`.
@@ -153,10 +160,13 @@ pub struct Assignment {
     pub program_files: Vec<String>,
     /// See [`JobSpec::output_directory`].
     pub output_directory: Option<String>,
-    /// Whether another assignment still has the process. A promotion clears this, and keeps `epoch`.
-    pub is_standby: bool,
-    /// See [`JobSpec::uses_standbys`].
-    pub uses_standbys: bool,
+    /// Present while another assignment still has the process. An activation or a promotion clears this, and
+    /// keeps `epoch`.
+    pub standby_mode: Option<StandbyMode>,
+    /// Whether the group of the process has spares, so that its identity comes only from `open`.
+    pub has_spares: bool,
+    /// For a standby, the peer checkpoint of each stream that its agent downloads in advance.
+    pub prefetch_queries: Vec<CopyQuery>,
 }
 
 impl Assignment {
@@ -195,6 +205,30 @@ pub struct ExitCredentials {
     pub agent_epoch: AgentEpoch,
 }
 
+/// The spares that an agent keeps for one group of a running job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpareGroup {
+    /// The job.
+    pub job: JobId,
+    /// How often it has been resumed. Each resume may bring another program.
+    pub resume_count: u64,
+    /// The name of its space.
+    pub space: String,
+    /// The group.
+    pub group: ProcessGroup,
+}
+
+impl SpareGroup {
+    /// Returns whether one of these spares can become the worker of `assignment`.
+    pub fn can_serve(&self, assignment: &Assignment) -> bool {
+        let Self { job, group, .. } = self;
+        assignment.has_spares
+            && (*job, &group.launch) == (assignment.job, &assignment.launch)
+            && group.stream_count == assignment.stream_count
+            && group.program_files == assignment.program_files
+    }
+}
+
 /// Everything that is assigned to one agent. The agent kills any other worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignmentList {
@@ -202,6 +236,8 @@ pub struct AssignmentList {
     pub version: u64,
     /// The assignments.
     pub assignments: Vec<Assignment>,
+    /// The spares to keep.
+    pub spare_groups: Vec<SpareGroup>,
     /// The [`JobSpec::context`] of each job of those.
     pub contexts: BTreeMap<JobId, SubmitterContext>,
 }

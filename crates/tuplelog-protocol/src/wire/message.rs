@@ -344,6 +344,7 @@ impl ControlRequest {
             | Self::ListSpaces(_)
             | Self::ChangeServer { .. }
             | Self::ChangeAgent { .. }
+            | Self::DeclareDead(_)
             | Self::RestartProcess { .. }
             | Self::GetStatus => true,
         }
@@ -474,7 +475,7 @@ pub enum BusyCause {
     Overloaded,
     #[error("the leader withdrew the call, because a connection of the caller closed")]
     Withdrawn,
-    #[error("the original of this standby may still run")]
+    #[error("the machine of the original worker is still heard")]
     OriginalAlive,
     #[error("the shard is out of disk or memory; take tuples, checkpoint, or add servers")]
     NeedsPermit,

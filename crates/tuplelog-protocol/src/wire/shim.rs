@@ -11,6 +11,10 @@ pub const MAX_REASON_BYTES: usize = 480;
 /// What a program asks of its shim.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShimRequest {
+    /// Waits until the program has a process, and is no warm standby. The reply is `Started`.
+    AwaitStart,
+    /// Kills the whole worker, because a file of its program has changed during `AwaitStart`.
+    EndOutdatedProgram,
     /// Makes this connection the holder of a stream. It precedes the open on the control shard.
     Open {
         /// The assignment in the environment of the program.
@@ -24,7 +28,7 @@ pub enum ShimRequest {
     Fail(String),
     /// The checkpoint of `suspend` has committed. The shim kills the ancestors of the program.
     Suspend,
-    /// The standby has been promoted. The shim removes its file, and releases its output.
+    /// The standby has been promoted. The shim releases its output.
     Promote,
     /// Kills the whole worker, unless it has been promoted.
     EndStandby,
@@ -36,8 +40,8 @@ pub enum ShimRequest {
     /// An open of a program was refused, so its work is missing and exit code 0 is a failure. The thread or
     /// child that gets the error may end without changing the exit code.
     RefusedOpen {
-        /// The assignment in the environment of the program.
-        assignment: AssignmentId,
+        /// The assignment in the environment of the program, if that has one.
+        assignment: Option<AssignmentId>,
         /// The index that the program has passed, or 0.
         stream_index: u32,
         /// The error.
@@ -45,9 +49,26 @@ pub enum ShimRequest {
     },
 }
 
+/// Which worker a program is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerIdentity {
+    /// Its assignment.
+    pub assignment: AssignmentId,
+    /// The name of its process.
+    pub name: String,
+    /// The index of the process in its group.
+    pub rank: u32,
+    /// The number of processes in the group.
+    pub size: u32,
+    /// Whether it is a hot standby that has yet to be promoted.
+    pub is_standby: bool,
+}
+
 /// The answer of a shim. Only [`ShimRequest::Open`] can be refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShimReply {
+    /// The program may open its process.
+    Started(WorkerIdentity),
     /// The request has taken effect.
     Done,
     /// The stream is held by, or was opened by, the OS process `pid`.

@@ -196,7 +196,7 @@ impl ControlService {
         let lease = get_lease(state).unwrap_or_default();
         let is_running = |process: Process<'_>| {
             process.is_live()
-                && process.get_standby().is_none()
+                && process.get_hot_standby().is_none()
                 && process.job().and_then(|job| state.get_job_state(job)) == Some(JobState::Running)
         };
         state.get_process(id).is_some_and(is_running)

@@ -92,6 +92,7 @@ impl ControlService {
         let leases = Leases { state, health: &self.health, usage: &self.lease_usage, lease, now };
         let mut commands = leases.list_registrations();
         let mut expiry = leases.find_expired();
+        self.activate_standbys(state, &mut expiry);
         let waiting = expiry
             .lost_assignments
             .extract_if(.., |(lost, _)| needs_successor(state, lost.process));
@@ -148,7 +149,9 @@ struct Leases<'a> {
 impl Leases<'_> {
     /// Registers the lost agents that have been heard since.
     fn list_registrations(&self) -> Vec<ControlCommand> {
-        let is_heard = |id| self.health.evidence.agents.is_heard_within(id, self.lease, self.now);
+        // An agent that has been declared dead was silent for only this long.
+        let timeout = self.health.config.heartbeat_timeout.min(self.lease);
+        let is_heard = |id| self.health.evidence.agents.is_heard_within(id, timeout, self.now);
         (self.state.agents().iter())
             .filter(|(id, agent)| agent.is_lost && is_heard(**id))
             .map(|(_, agent)| ControlCommand::RegisterAgent(agent.descriptor.clone()))
@@ -235,7 +238,7 @@ impl Leases<'_> {
         let inherited = self.usage.get_inherited(LeaseHolder::Process(id, process.incarnation()));
         let is_expired =
             self.measure_process_silence(id) >= get_remaining_lease(self.lease, inherited);
-        (is_expired && process.get_standby().is_none())
+        (is_expired && process.get_hot_standby().is_none())
             .then_some(AssignmentId { process: id, epoch: process.epoch() })
     }
 }

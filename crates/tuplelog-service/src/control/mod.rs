@@ -6,6 +6,7 @@
 
 mod barriers;
 mod clock;
+mod deaths;
 mod decisions;
 mod flush;
 mod formations;

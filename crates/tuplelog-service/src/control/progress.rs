@@ -34,11 +34,11 @@ pub(super) struct ProgressMonitor {
     next_check: Uptime,
 }
 
-/// A process with a standby makes progress only through that, which renews under the incarnation that
+/// A process with a hot standby makes progress only through that, which renews under the incarnation that
 /// its promotion would start.
 fn get_worker(state: &ControlState, id: ProcessId) -> Option<WorkerId> {
     let process = state.get_process(id)?;
-    let standby = process.get_standby().map(|(_, epoch)| (epoch, process.incarnation().next()));
+    let standby = process.get_hot_standby().map(|(_, epoch)| (epoch, process.incarnation().next()));
     standby.or(Some((process.epoch(), process.incarnation())))
 }
 
@@ -158,7 +158,7 @@ impl ProgressMonitor {
         let mut reports = Vec::new();
         for (process, agent, timeout) in state.progress_timeouts() {
             let worker = get_worker(state, process).expect("an assigned process exists");
-            let standby = state.get_process(process).and_then(|row| row.get_standby());
+            let standby = state.get_process(process).and_then(|row| row.get_hot_standby());
             let agent = standby.map_or(agent, |(host, _)| host);
             // While the whole machine is silent, or the worker says that its call is stalled, missing
             // renewals are a fault of the machine or the network. Those that arrive still count.

@@ -122,6 +122,9 @@ impl ControlService {
                 }
                 Command::ChangeAgent { agent, change }
             }
+            Request::DeclareDead(agents) => {
+                Command::ExpireLeases(self.expire_dead_agents(state, &agents)?)
+            }
             Request::SubmitJob { token, spec } => Command::SubmitJob { token, spec },
             Request::ChangeJob { job, revision, change } => {
                 self.health.lift_penalties_of_failed_jobs(state);

@@ -1,11 +1,12 @@
-//! Starts standbys for the processes of silent machines, and ends those that are no longer of use.
+//! Starts standbys for the processes of silent machines, activates the waiting ones at the end of
+//! the lease, and ends those that are no longer of use.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{AgentId, ProcessId};
-use tuplelog_protocol::job::{AssignmentId, ExitReport};
-use tuplelog_state::control::{ControlCommand, ControlState};
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
+use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport, StandbyMode};
+use tuplelog_state::control::{ControlCommand, ControlState, LeaseExpiry};
 
 use super::ControlService;
 use super::clock::Uptime;
@@ -26,6 +27,10 @@ const MIN_PROMOTION_UPTIME: Duration = Duration::from_millis(1500);
 
 /// An agent that has returned without a worker reports its exit within this time.
 const EXIT_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A cold standby needs only the time of a download, so it starts after this fraction of the lease. A shorter
+/// outage then costs no transfer.
+const COLD_SILENCE_DIVISOR: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Standbys {
@@ -49,6 +54,7 @@ impl Standbys {
     pub fn record_exit(&mut self, state: &ControlState, report: &ExitReport) {
         let ExitReport { process, epoch, ref cause, ref output_tail } = *report;
         if state.get_standby_agent(AssignmentId { process, epoch }).is_some()
+            && *cause != ExitCause::ProgramOutdated
             && let Some(agent) = state.get_process(process).and_then(|row| row.agent())
             && let Some(failed_processes) = self.suspects.get_mut(&agent)
         {
@@ -57,12 +63,13 @@ impl Standbys {
         }
     }
 
-    /// Returns whether `report` must wait, because the worker was killed and has a standby. A restart in
+    /// Returns whether `report` must wait, because the worker was killed and has a hot standby. A restart in
     /// place would begin the replay again. The agent repeats the report, also to the next leader.
     pub fn defer_exit(&mut self, state: &ControlState, report: &ExitReport) -> bool {
         let ExitReport { process, epoch, ref cause, .. } = *report;
         let original = state.get_process(process).filter(|row| row.epoch() == epoch);
-        let standby = original.and_then(|row| row.get_standby()).filter(|_| cause.is_external());
+        let standby =
+            original.and_then(|row| row.get_hot_standby()).filter(|_| cause.is_external());
         self.without_original.extend(standby.map(|(_, epoch)| AssignmentId { process, epoch }));
         standby.is_some()
     }
@@ -97,44 +104,78 @@ impl Standbys {
             }
         }
     }
+}
 
+impl ControlService {
     /// Lists the standbys whose original has been heard, or whose own machine has failed.
-    fn list_obsolete_standbys(
-        &self,
-        state: &ControlState,
-        health: &HealthTable,
-        now: Uptime,
-    ) -> Vec<AssignmentId> {
+    fn list_obsolete_standbys(&self, state: &ControlState) -> Vec<AssignmentId> {
+        let (Self { standbys, health, .. }, now) = (self, self.clock.now());
         let check_standby = |id| {
             let process = state.get_process(id)?;
             let (host, epoch) = process.get_standby()?;
             let standby = AssignmentId { process: id, epoch };
-            let is_original_alive = !self.without_original.contains(&standby)
-                && self.heard_since.get(&standby).is_some_and(|since| {
+            let is_original_alive = !standbys.without_original.contains(&standby)
+                && standbys.heard_since.get(&standby).is_some_and(|since| {
                     now - *since >= EXIT_REPORT_TIMEOUT
                         || health.evidence.is_worker_heard(&health.config, id, now)
                 });
-            let has_host_failed = self.is_suspected(host)
+            let has_host_failed = standbys.is_suspected(host)
                 || health.is_agent_cut_off(host)
                 || state.agents()[&host].is_lost;
-            (is_original_alive || has_host_failed).then_some(standby)
+            let is_useless =
+                process.get_waiting_standby().is_some() && !state.agents()[&host].is_usable();
+            (is_original_alive || has_host_failed || is_useless).then_some(standby)
         };
-        let standbys = state.agents().values().flat_map(|agent| agent.standbys());
-        standbys.filter_map(check_standby).collect()
+        let processes = state.agents().values().flat_map(|agent| agent.standbys());
+        processes.filter_map(check_standby).collect()
     }
 
     /// Lists the processes that need a standby.
     fn list_unprotected_processes(&self, state: &ControlState) -> Vec<ProcessId> {
-        let processes = self.suspects.iter().flat_map(|(agent, failed_processes)| {
-            state.agents()[agent].processes().filter(|id| !failed_processes.contains(id))
-        });
+        let cold_silence = get_lease(state).unwrap_or_default() / COLD_SILENCE_DIVISOR;
+        let needs_standby = |id, is_lost: bool| match state.get_standby_mode(id) {
+            None => false,
+            Some(StandbyMode::Hot) => true,
+            Some(StandbyMode::Cold) if self.measure_agent_silence(state, id) < cold_silence => {
+                false
+            }
+            Some(StandbyMode::Cold | StandbyMode::Warm) => !is_lost,
+        };
         let has_standby = |id| state.get_process(id).and_then(|row| row.get_standby()).is_some();
-        let needs_standby = |&id: &ProcessId| state.is_eligible_for_standby(id) && !has_standby(id);
-        processes.filter(needs_standby).collect()
+        let mut processes = Vec::new();
+        for (agent, failed_processes) in &self.standbys.suspects {
+            let agent = &state.agents()[agent];
+            processes.extend(agent.processes().filter(|&id| {
+                !failed_processes.contains(&id)
+                    && !has_standby(id)
+                    && needs_standby(id, agent.is_lost)
+            }));
+        }
+        processes
     }
-}
 
-impl ControlService {
+    /// Returns the waiting standby of the worker `id`, if its agent can take the process now.
+    pub(super) fn find_ready_standby(
+        &self,
+        state: &ControlState,
+        id: ProcessId,
+    ) -> Option<(AgentId, AssignmentEpoch)> {
+        state.get_process(id)?.get_waiting_standby().filter(|&(host, _)| {
+            state.agents()[&host].is_usable()
+                && !self.standbys.is_suspected(host)
+                && self.can_run_successor(state, host)
+        })
+    }
+
+    /// Makes `expiry` replace its lost assignments by their standbys, so that they need no further commit.
+    pub(super) fn activate_standbys(&self, state: &ControlState, expiry: &mut LeaseExpiry) {
+        expiry.lost_assignments.retain(|&(AssignmentId { process, .. }, silence)| {
+            let Some((_, epoch)) = self.find_ready_standby(state, process) else { return true };
+            expiry.activated_standbys.push((AssignmentId { process, epoch }, silence));
+            false
+        });
+    }
+
     /// Returns `false` unless the original of `standby` is known to be dead, or its machine to be silent. A new
     /// leader does not know that yet. A standby that has ended or been promoted gets its answer from the log.
     pub(super) fn may_promote(&self, state: &ControlState, standby: AssignmentId) -> bool {
@@ -166,8 +207,8 @@ impl ControlService {
         if standbys.is_change_unapplied {
             return;
         }
-        let ended = standbys.list_obsolete_standbys(state, &self.health, now);
-        let processes = standbys.list_unprotected_processes(state);
+        let ended = self.list_obsolete_standbys(state);
+        let processes = self.list_unprotected_processes(state);
         let started = self.create_planner(state).place_standbys(processes);
         if !ended.is_empty() || !started.is_empty() {
             tracing::info!(

@@ -195,7 +195,15 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
     validate_output_directory(spec.output_directory.as_ref())?;
     validate_context(&spec.context)?;
     let mut names = BTreeSet::new();
-    for ProcessGroup { name, count, launch, stream_count, program_files } in &spec.groups {
+    for ProcessGroup { name, count, launch, stream_count, program_files, spare_count } in
+        &spec.groups
+    {
+        require(*spare_count == 0 || *stream_count > 0, || {
+            format!(
+                "group {name:?} has a spare_count of {spare_count} and a stream_count of 0, so no \
+                 `open` would stop its spares; set its spare_count to 0"
+            )
+        })?;
         validate_stream_count(*stream_count)?;
         program_files.iter().try_for_each(|path| validate_program_file(path))?;
         validate_name("group", name)?;

@@ -58,24 +58,17 @@ impl Restore {
         // Without a fence, the current incarnation is also an earlier one.
         let incarnation =
             if context.is_read_only() { opened.incarnation.next() } else { opened.incarnation };
-        let mut query = CopyQuery {
-            space: opened.space.id,
-            process: opened.process,
-            min_id: opened.min_peer_checkpoint,
-            end_id: CheckpointId { incarnation, counter: 0 },
-        };
-        let mut required_id = None;
-        if context.has_other_streams() {
-            let durable_id = opened.checkpoint.map(|manifest| manifest.mark.id);
-            required_id = (opened.complete_checkpoint).filter(|&id| {
-                id >= query.min_id && Some(id) > durable_id && !context.is_read_only()
-            });
-            let id = required_id.or(durable_id).unwrap_or_default();
-            (query.min_id, query.end_id) =
-                (id.max(query.min_id), CheckpointId { counter: id.counter + 1, ..id });
+        let mut opened = opened.clone();
+        // A branch copies each part by itself, and a read-only open uses the durable one.
+        if !context.has_other_streams() {
+            opened.stream.count = 1;
         }
-        let mut restore =
-            Self { opened: opened.clone(), query, required_id, discarded_id: None, step: None };
+        opened
+            .complete_checkpoint
+            .take_if(|_| context.is_read_only() || !context.has_other_streams());
+        let (query, required_id) =
+            (opened.build_copy_query(incarnation), opened.get_required_checkpoint());
+        let mut restore = Self { opened, query, required_id, discarded_id: None, step: None };
         if context.is_read_only() {
             restore.opened.lineage.add_incarnation(0);
         }

@@ -174,6 +174,8 @@ impl Agents {
             return Err(Refusal::NotFound(format!("no agent has the id {id}")));
         }
         self.update_agent(id, |agent| agent.is_draining = change == AgentChange::Drain);
+        // A draining agent keeps no spares.
+        self.advance_list_version(id);
         Ok(())
     }
 

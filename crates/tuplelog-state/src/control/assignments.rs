@@ -124,7 +124,8 @@ impl ControlState {
             None => worker.state == WorkerState::Queued,
         };
         let has_slot = self.agents().get(&agent).is_some_and(Agent::has_free_slot);
-        if !needs_agent || !has_slot || worker.last_epoch.next() != epoch {
+        let is_activation = self.get_waiting_standby(id) == Some((agent, epoch));
+        if !needs_agent || !(is_activation || has_slot && worker.last_epoch.next() == epoch) {
             return;
         }
         if current_agent.is_some() {
@@ -132,6 +133,9 @@ impl ControlState {
                 if is_drain { InterruptionCause::Drain } else { InterruptionCause::Evacuation };
             self.record_interruption(id, cause);
             self.get_worker_mut(id).slot_kind = SlotKind::Spare;
+        }
+        if is_activation {
+            return self.activate_standby(id);
         }
         let epoch = self.allocate_epoch(id);
         self.assign_worker(id, agent, epoch, token, assignment_bytes);
@@ -176,7 +180,19 @@ impl ControlState {
                 self.displace_worker(id);
             }
         }
+        for (AssignmentId { process: id, epoch }, silence) in expiry.activated_standbys {
+            if self.get_waiting_standby(id).is_some_and(|standby| standby.1 == epoch)
+                && self.tables.agents.is_lost(self.tables.assignments[&id].agent)
+            {
+                self.record_silent_interruption(id, InterruptionCause::LeaseExpiry, silence);
+                self.activate_standby(id);
+            }
+        }
         expiry.forgotten_agents.into_iter().for_each(|id| self.tables.agents.forget_if_idle(id));
+    }
+
+    fn get_waiting_standby(&self, id: ProcessId) -> Option<(AgentId, AssignmentEpoch)> {
+        self.get_process(id)?.get_waiting_standby()
     }
 
     /// Returns the rank of the worker `id`, and the size of its group.
@@ -225,8 +241,9 @@ impl ControlState {
             stream_count: self.count_declared_streams(worker),
             program_files: group.map(|group| group.program_files.clone()).unwrap_or_default(),
             output_directory: job.output_directory.clone(),
-            is_standby: false,
-            uses_standbys: job.uses_standbys,
+            standby_mode: None,
+            has_spares: self.has_spares(worker),
+            prefetch_queries: Vec::new(),
         })
     }
 }

@@ -44,7 +44,7 @@ impl ControlState {
             output_directory,
             max_failure_count: source.max_failure_count,
             progress_timeout: source.progress_timeout,
-            uses_standbys: source.uses_standbys,
+            standby_mode: source.standby_mode,
             evacuates_slow_machines: source.evacuates_slow_machines,
             context: Arc::clone(&source.context),
             resume_count: source.resume_count,

@@ -127,7 +127,7 @@ pub enum ControlCommand {
     AssignProcesses(Vec<ProcessPlacement>, u64),
     /// Gives slots to the workers for which the replay barrier of a job waits.
     LendSlots(JobId),
-    /// Ends standbys, and then starts others. A placement has no effect unless its process is open
+    /// Ends standbys, and then starts others. A placement has no effect unless its process runs
     /// on another agent and has no standby.
     ChangeStandbys {
         ended: Vec<AssignmentId>,
@@ -162,12 +162,12 @@ pub enum FailureAction {
 }
 
 /// The agent that the leader chose for a process. It has no effect unless the process is waiting, or
-/// on `previous_agent` or a draining one, and `agent` has a free slot.
+/// on `previous_agent` or a draining one, and `agent` has a free slot or the waiting standby of the process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProcessPlacement {
     /// The process.
     pub process: ProcessId,
-    /// The epoch of the new assignment, which must be the next one of the process.
+    /// The epoch of the new assignment, which must be the next one of the process, or that of the standby.
     pub epoch: AssignmentEpoch,
     /// The agent.
     pub agent: AgentId,
@@ -184,6 +184,8 @@ pub struct LeaseExpiry {
     pub lost_agents: Vec<AgentId>,
     /// Assignments to end, if they are still current and their agent is lost, each with its silence.
     pub lost_assignments: Vec<(AssignmentId, Duration)>,
+    /// Cold and warm standbys that replace their originals, if the agents of those are lost, each with its silence.
+    pub activated_standbys: Vec<(AssignmentId, Duration)>,
     /// Agents to forget, if they are lost and have no process.
     pub forgotten_agents: Vec<AgentId>,
 }

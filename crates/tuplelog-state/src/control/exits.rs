@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId};
-use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport, StandbyMode};
 
 use super::assignments::AssignmentState;
 use super::failures::{FailureCount, FailureCounter};
@@ -35,8 +35,8 @@ pub struct FailureHistory<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ExitOutcome {
     Success,
-    /// It follows a `suspend`, so its code is irrelevant.
-    Suspension,
+    /// It follows a `suspend`, so its code is irrelevant. Or the program was outdated before its open.
+    Restart,
     /// Code 0 without an open. A restart would repeat the effects of the command, and end the same way.
     MissingOpen,
     Failure,
@@ -44,8 +44,10 @@ enum ExitOutcome {
 
 impl ControlState {
     fn classify_exit(&self, id: ProcessId, cause: &ExitCause) -> ExitOutcome {
-        if self.tables.logs[&id].state == LogState::Suspended {
-            return ExitOutcome::Suspension;
+        if self.tables.logs[&id].state == LogState::Suspended
+            || *cause == ExitCause::ProgramOutdated
+        {
+            return ExitOutcome::Restart;
         }
         // A pipeline, a signal handler or a Fortran `stop` turns a crash into exit code 0, so that code
         // alone finishes only a worker that has declared no streams.
@@ -165,11 +167,20 @@ impl ControlState {
         }
         match self.classify_exit(id, &cause) {
             ExitOutcome::Success => self.handle_success(id),
-            ExitOutcome::Suspension => self.restart_worker(id),
+            ExitOutcome::Restart => self.restart_worker(id),
             ExitOutcome::MissingOpen => self.fail_worker(id, ExitCause::NeverOpened, output_tail),
             ExitOutcome::Failure => {
                 self.get_worker_mut(id).failures = self.count_failure(id, &cause);
+                // The machine has returned without the worker, whose standby has already started the program.
+                let prefers_standby = action == FailureAction::Restart
+                    && cause.is_external()
+                    && self.tables.standbys.contains_key(&id)
+                    && self.get_standby_mode(id) == Some(StandbyMode::Warm);
                 self.record_failure(id, cause, output_tail);
+                if prefers_standby {
+                    self.activate_standby(id);
+                    return None;
+                }
                 self.handle_failures(id, epoch, action);
             }
         }

@@ -20,7 +20,7 @@ impl ControlState {
         for (&id, standby) in tables.standbys.iter() {
             let assignment = &tables.assignments[&id];
             assert!(self.agents()[&standby.agent].standbys.contains_key(&id), "worker {id}");
-            assert!(self.is_eligible_for_standby(id), "worker {id} violates R22");
+            assert!(self.get_standby_mode(id).is_some(), "worker {id} violates R22");
             assert!(standby.agent != assignment.agent && standby.epoch > assignment.epoch);
         }
         for (&id, agent) in self.agents().iter() {

@@ -9,7 +9,7 @@ use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::event::JobEventKind;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
-use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup};
+use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup, StandbyMode};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
@@ -45,7 +45,7 @@ pub(super) struct Job {
     pub output_directory: Option<String>,
     pub max_failure_count: u32,
     pub progress_timeout: Option<Duration>,
-    pub uses_standbys: bool,
+    pub standby_mode: StandbyMode,
     pub evacuates_slow_machines: bool,
     pub context: Arc<SubmitterContext>,
     /// Its workers, and the external process that has created it with a `spawn`.
@@ -83,7 +83,7 @@ impl Job {
             output_directory: None,
             max_failure_count: IMPLICIT_MAX_FAILURE_COUNT,
             progress_timeout: None,
-            uses_standbys: false,
+            standby_mode: StandbyMode::Cold,
             evacuates_slow_machines: false,
             context: Arc::default(),
             process_ids: IdRanges::default(),
@@ -194,7 +194,7 @@ impl ControlState {
             output_directory: spec.output_directory,
             max_failure_count: spec.max_failure_count,
             progress_timeout: spec.progress_timeout,
-            uses_standbys: spec.uses_standbys,
+            standby_mode: spec.standby_mode,
             evacuates_slow_machines: spec.evacuates_slow_machines,
             context: spec.context.into(),
             ..Job::new(space)
@@ -364,7 +364,7 @@ impl ControlState {
         job.output_directory = spec.output_directory;
         job.max_failure_count = spec.max_failure_count;
         job.progress_timeout = spec.progress_timeout;
-        job.uses_standbys = spec.uses_standbys;
+        job.standby_mode = spec.standby_mode;
         job.evacuates_slow_machines = spec.evacuates_slow_machines;
         job.context = spec.context.into();
         job.started_groups.clear();
@@ -386,6 +386,7 @@ impl ControlState {
             record.programs.clear();
         }
         self.record_event(job, JobEventKind::StateChanged(state));
+        self.announce_spares(job);
         if self.tables.jobs.suspensions.remove(&job).is_some() {
             self.tables.cluster.advance_map_version();
         }

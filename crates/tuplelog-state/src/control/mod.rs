@@ -32,6 +32,7 @@ mod recoveries;
 mod reports;
 mod slot_loans;
 mod spaces;
+mod spares;
 mod standbys;
 mod suspensions;
 pub mod table;

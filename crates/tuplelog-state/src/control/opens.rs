@@ -4,7 +4,7 @@ use tuplelog_protocol::control::{
     ControlResponse, GroupOrigin, Open, OpenGuard, OpenStream, Opened,
 };
 use tuplelog_protocol::ids::{Incarnation, ProcessId, SpaceId};
-use tuplelog_protocol::job::StreamPosition;
+use tuplelog_protocol::job::{StandbyMode, StreamPosition};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
@@ -231,7 +231,7 @@ impl ControlState {
             incarnation: log.incarnation,
             job: log.job,
             job_revision: job.map_or(0, |job| job.revision),
-            uses_standbys: self.is_eligible_for_standby(id),
+            uses_standbys: self.get_standby_mode(id) == Some(StandbyMode::Hot),
             lease: self.cluster().settings().map(|settings| settings.lease).unwrap_or_default(),
             checkpoint: log.checkpoint,
             complete_checkpoint: worker.and_then(|worker| worker.complete_checkpoint),

@@ -4,7 +4,7 @@ use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId,
 };
 use tuplelog_protocol::inspect::ProcessState;
-use tuplelog_protocol::job::StreamPosition;
+use tuplelog_protocol::job::{StandbyMode, StreamPosition};
 use tuplelog_protocol::lineage::Lineage;
 
 use super::ControlState;
@@ -66,6 +66,20 @@ impl<'a> Process<'a> {
     pub fn get_standby(self) -> Option<(AgentId, AssignmentEpoch)> {
         let standby = self.state.tables.standbys.get(&self.log.worker?)?;
         Some((standby.agent, standby.epoch))
+    }
+
+    /// Like [`Self::get_standby`], for one that replays.
+    pub fn get_hot_standby(self) -> Option<(AgentId, AssignmentEpoch)> {
+        self.get_standby().filter(|_| self.get_standby_mode() == Some(StandbyMode::Hot))
+    }
+
+    /// Like [`Self::get_standby`], for one that waits for its activation.
+    pub fn get_waiting_standby(self) -> Option<(AgentId, AssignmentEpoch)> {
+        self.get_standby().filter(|_| self.get_standby_mode() != Some(StandbyMode::Hot))
+    }
+
+    fn get_standby_mode(self) -> Option<StandbyMode> {
+        self.state.get_standby_mode(self.log.worker?)
     }
 
     /// Returns the job of the process.

@@ -133,6 +133,9 @@ impl ControlState {
                 let worker = &self.tables.workers[&id];
                 let (job, group_index) = (worker.job, worker.launch.get_group_index());
                 let stream_index = get_member_stream(worker, &check);
+                if !self.tables.jobs.records[&job].programs.contains_key(&group_index) {
+                    self.announce_spares(job);
+                }
                 self.get_job_mut(job).programs.get_or_default(group_index).pin(check, stream_index);
                 Ok(ProgramVerdict::Pinned)
             }

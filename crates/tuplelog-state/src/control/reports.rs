@@ -68,8 +68,12 @@ impl ControlState {
         let assignments = agent.processes().filter_map(|id| self.build_assignment(id));
         let standbys = agent.standbys().filter_map(|id| self.build_standby_assignment(id));
         let assignments = assignments.chain(standbys).collect();
-        let contexts = self.iter_contexts(agent).map(|(job, context)| (job, context.clone()));
-        AssignmentList { version: agent.list_version, assignments, contexts: contexts.collect() }
+        let spare_groups = self.list_spare_groups(agent);
+        let spare_contexts =
+            spare_groups.iter().map(|spares| (spares.job, self.get_context(spares.job)));
+        let contexts = self.iter_contexts(agent).chain(spare_contexts);
+        let contexts = contexts.map(|(job, context)| (job, context.clone())).collect();
+        AssignmentList { version: agent.list_version, assignments, spare_groups, contexts }
     }
 
     /// Iterates over the contexts in the list of `agent`: one for each job that has a worker there.
@@ -167,7 +171,7 @@ impl ControlState {
             output_directory: job.output_directory.clone(),
             max_failure_count: job.max_failure_count,
             progress_timeout: job.progress_timeout,
-            uses_standbys: job.uses_standbys,
+            standby_mode: job.standby_mode,
             evacuates_slow_machines: job.evacuates_slow_machines,
             context: (*job.context).clone(),
         })

@@ -188,6 +188,10 @@ impl ControlState {
             self.tables.logs.remove(&id);
             self.tables.finished.remove(&id);
         }
+        let jobs = self.tables.jobs.records.iter().filter(|(_, job)| job.space == space);
+        for job in Vec::from_iter(jobs.map(|(&id, _)| id)) {
+            self.announce_spares(job);
+        }
         self.tables.jobs.delete_jobs_of(space);
         self.tables.cluster.advance_map_version();
         self.tables.feed.publish_deletion(space, &record.process_ids);

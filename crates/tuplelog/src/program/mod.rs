@@ -2,6 +2,7 @@
 
 mod file_digest;
 mod libraries;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,6 +14,7 @@ use tuplelog_protocol::program::{Program, ProgramFile};
 pub use self::file_digest::get_start_time;
 use self::file_digest::{FileHasher, is_in_new_temporary_directory};
 use self::libraries::{Library, list_libraries};
+pub(crate) use self::versions::FileVersions;
 
 /// The package manager updates the files in these directories, on each machine at its own time.
 const SYSTEM_DIRECTORIES: [&str; 6] = ["/bin", "/lib", "/lib32", "/lib64", "/sbin", "/usr"];

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Signal, getpid, kill_process};
 use tuplelog::{Group, Reduction, Value};
 use tuplelog_protocol::job::{AssignmentId, environment};
@@ -21,8 +21,10 @@ const RESTORE_CRASH_DELAY: Duration = Duration::from_millis(100);
 
 /// Makes the first replacement of a lost worker crash while it restores.
 pub(super) fn schedule_restore_crash() -> Result<()> {
-    let assignment: AssignmentId =
-        std::env::var(environment::ASSIGNMENT)?.parse().map_err(anyhow::Error::msg)?;
+    let assignment: AssignmentId = std::env::var(environment::ASSIGNMENT)
+        .context("a crash during the restore needs a job without spares")?
+        .parse()
+        .map_err(anyhow::Error::msg)?;
     if assignment.epoch.0 == 2 {
         std::thread::spawn(|| {
             std::thread::sleep(RESTORE_CRASH_DELAY);

@@ -29,9 +29,9 @@ pub const GENERATOR_SUBCOMMAND: &str = "bench-generator";
 pub struct GeneratorOptions {
     /// The group of workers, as JSON
     group: String,
-    /// The index of the generator in its group
+    /// The index of the generator in its group. In a group with spares it is that of its only worker
     #[arg(long, env = environment::RANK)]
-    rank: u32,
+    rank: Option<u32>,
     /// Exit when standard input ends, because that means that the driver has exited
     #[arg(long)]
     exit_with_driver: bool,
@@ -46,14 +46,15 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
             std::process::exit(1);
         });
     }
+    std::thread::sleep(group.start_time);
     if group.second_crash == Some(SecondCrash::Restore) {
         ensemble::schedule_restore_crash()?;
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {
-        let id = (group.number, options.rank);
+        let group_number = group.number;
         let event = match run_workers(group, options.rank).await {
-            Ok(summary) => Event::Finished(id, summary),
+            Ok((rank, summary)) => Event::Finished((group_number, rank), summary),
             // A newer incarnation continues the work, so this is not a failure of the run.
             Err(error) if is_replaced(&error) => return Err(error),
             Err(error) => Event::Failed(format!("{error:#}")),
@@ -70,12 +71,15 @@ fn is_replaced(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Fenced { .. } | AlreadyFinished { .. }))
 }
 
-async fn run_workers(group: Group, rank: u32) -> Result<Summary> {
-    let storm_checkpoint = (group.checkpoint_policy == CheckpointPolicy::Storm)
-        .then(|| data::generate_bytes(group.seed ^ u64::from(rank), group.checkpoint_bytes).into());
+async fn run_workers(group: Group, rank: Option<u32>) -> Result<(u32, Summary)> {
+    let storm_checkpoint = (group.checkpoint_policy == CheckpointPolicy::Storm).then(|| {
+        data::generate_bytes(group.seed ^ u64::from(rank.unwrap_or(0)), group.checkpoint_bytes)
+            .into()
+    });
     let options = OpenOptions::new().external(!group.has_process_per_worker());
     let setup = Rc::new(Setup { group, options, storm_checkpoint });
     let workers = open_workers(&setup, rank).await?;
+    let rank = rank.unwrap_or_else(|| workers[0].get_index());
     let is_restarted = workers.iter().any(OpenWorker::is_restarted);
     let interval = Rc::new(Interval::default());
     let join_run = async || {
@@ -111,13 +115,17 @@ async fn run_workers(group: Group, rank: u32) -> Result<Summary> {
     let mut ledger = Ledger::new(setup.group.seed);
     states.iter().for_each(|state| ledger.merge_ledger(&state.ledger));
     let step_counts = states.iter().map(|state| state.step).collect();
-    Ok(Summary { ledger, measurement: interval.measurement.take(), step_counts, is_restarted })
+    Ok((
+        rank,
+        Summary { ledger, measurement: interval.measurement.take(), step_counts, is_restarted },
+    ))
 }
 
-async fn open_workers(setup: &Rc<Setup>, rank: u32) -> Result<Vec<OpenWorker>> {
+async fn open_workers(setup: &Rc<Setup>, rank: Option<u32>) -> Result<Vec<OpenWorker>> {
+    let Some(rank) = rank else { return Ok(vec![OpenWorker::open(setup.clone(), None).await?]) };
     let mut tasks = JoinSet::new();
     for index in setup.group.get_worker_indexes(rank) {
-        tasks.spawn_local(OpenWorker::open(setup.clone(), index));
+        tasks.spawn_local(OpenWorker::open(setup.clone(), Some(index)));
     }
     join_tasks(tasks).await
 }

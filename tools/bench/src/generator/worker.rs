@@ -49,13 +49,15 @@ pub struct OpenWorker {
 }
 
 impl OpenWorker {
-    /// Opens the worker with `index`, and restores its state or puts its initial items.
-    pub async fn open(setup: Rc<Setup>, index: u32) -> Result<Self> {
-        let worker_name = setup.group.get_worker_name(index);
+    /// Opens the worker with `index`, or else the one of its rank, and restores its state or puts its initial items.
+    pub async fn open(setup: Rc<Setup>, index: Option<u32>) -> Result<Self> {
+        let name = index.map(|index| setup.group.get_worker_name(index));
         let start_time = SystemTime::now();
         let history_directory = setup.group.history_directory.as_deref();
         let process =
-            RecordedProcess::open(&setup.options, &worker_name, history_directory).await?;
+            RecordedProcess::open(&setup.options, name.as_deref(), history_directory).await?;
+        let index = index.or(process.rank()).context("the worker has no rank")?;
+        let worker_name = process.name().to_owned();
         let mut recovery = Recovery {
             worker_name,
             start_time,
@@ -82,6 +84,10 @@ impl OpenWorker {
             worker.prepare_space().await?;
         }
         Ok(worker)
+    }
+
+    pub fn get_index(&self) -> u32 {
+        self.index
     }
 
     /// Returns whether an earlier incarnation has run.

@@ -111,9 +111,10 @@ pub async fn run_control(bench: &Bench, options: &ControlOptions) -> Result<Repo
         count: process_count,
         launch,
         program_files: Vec::new(),
+        spare_count: 0,
         stream_count: 1,
     };
-    target.submit_job(vec![group], false).await?;
+    target.submit_job(vec![group], Default::default()).await?;
     simulation.wait_until("the opens", || get(&seen.opened_count) >= process_count).await?;
     let start_seconds = submitted_at.elapsed().as_secs_f64();
 

@@ -221,8 +221,8 @@ impl Workload {
             None => start_local_target(options, self.plan_nodes(), settings).await?,
         };
         let uses_agents = options.on_agents || job.is_some();
-        let uses_standbys = job.is_some_and(|job| job.standby);
-        Ok(Bench { target, options: options.clone(), uses_agents, uses_standbys })
+        let standby_mode = job.and_then(|job| job.standby).unwrap_or_default();
+        Ok(Bench { target, options: options.clone(), uses_agents, standby_mode })
     }
 }
 

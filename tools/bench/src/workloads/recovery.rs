@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use clap::value_parser;
 use tuplelog_local::{CoreAssignment, LocalOptions, Signal};
+use tuplelog_protocol::job::StandbyMode;
 
 use super::rack::{Rack, choose_rack, get_unix_seconds};
 use crate::channel::Recovery;
@@ -44,9 +45,15 @@ pub struct JobOptions {
     /// Occupy a core during that time, instead of sleeping
     #[arg(long)]
     use_processor: bool,
-    /// Start standbys for the workers of a silent machine, as `run --standby` does
-    #[arg(long)]
-    pub standby: bool,
+    /// The mode of the standbys, as in `run --standby`
+    #[arg(long, value_name = "MODE", num_args = 0..=1, require_equals = true, default_missing_value = "hot")]
+    pub standby: Option<StandbyMode>,
+    /// The spares on each agent, as in `run --spares`
+    #[arg(long, value_name = "COUNT", num_args = 0..=1, require_equals = true, default_missing_value = "1")]
+    spares: Option<u32>,
+    /// Make each start of a worker take this long before its open, as the imports of a program do
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "0")]
+    start_seconds: Duration,
     /// Make all workers checkpoint at once, this long before the fault
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     storm_lead_seconds: Option<Duration>,
@@ -86,6 +93,8 @@ impl JobOptions {
             compute_time: Duration::from_millis(self.compute_milliseconds.into()),
             uses_processor: self.use_processor,
             checkpoint_policy: CheckpointPolicy::InitiallyAndWhenDue,
+            start_time: self.start_seconds,
+            spare_count: self.spares.unwrap_or(0),
             storm_lead: self.storm_lead_seconds,
             ..group
         }

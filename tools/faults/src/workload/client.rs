@@ -11,6 +11,8 @@ use tuplelog::{ANY, FieldType, OpenOptions, Pattern, Process, Value};
 use tuplelog_checker::HistoryFile;
 use tuplelog_checker::history::{Call, Checkpoint, Event, Outcome, Template, Tuple, Wait};
 use tuplelog_protocol::job::environment;
+use tuplelog_protocol::shim::{ShimReply, ShimRequest, WorkerIdentity};
+use tuplelog_transport::ShimSocket;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::checkpoint_format::CheckpointFormat;
@@ -257,15 +259,21 @@ impl<'a> Client<'a> {
     }
 }
 
-/// Records the promotion when the client removes the file of the standby. The call that causes the
+/// Records the promotion when the client has reported it to the shim. The call that causes the
 /// promotion may wait for a tuple long after that.
 fn watch_promotion(mut history: HistoryFile) -> Result<()> {
-    let path = std::env::var_os(environment::STANDBY_FILE).context(environment::STANDBY_FILE)?;
-    std::thread::spawn(move || {
-        while Path::new(&path).exists() {
+    let path = std::env::var_os(environment::SHIM_SOCKET).context(environment::SHIM_SOCKET)?;
+    let socket = ShimSocket::connect(Path::new(&path))?;
+    std::thread::spawn(move || -> Result<()> {
+        loop {
+            socket.send(&ShimRequest::AwaitStart)?;
+            if let ShimReply::Started(WorkerIdentity { is_standby: false, .. }) =
+                socket.receive()?
+            {
+                return Ok(history.append_event(Event::PromotionCommitted)?);
+            }
             std::thread::sleep(PROMOTION_POLL_INTERVAL);
         }
-        history.append_event(Event::PromotionCommitted)
     });
     Ok(())
 }

@@ -83,7 +83,8 @@ impl Job {
         }
         options.space_settings = build_space_settings(&environment.scenario);
         options.assignment = assignment.map(Assignment::get_id);
-        options.standby = assignment.filter(|own| own.is_standby).map(Assignment::get_id);
+        options.standby =
+            assignment.filter(|own| own.standby_mode.is_some()).map(Assignment::get_id);
         let min_period = assignment.and(environment.scenario.peer_checkpoint_period);
         options.has_agent = assignment.is_some();
         options.peer_checkpoints = min_period.map(|min_period| PeerCheckpointConfig {

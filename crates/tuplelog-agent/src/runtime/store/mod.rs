@@ -19,7 +19,7 @@ use tokio::time::sleep_until;
 use tracing::{debug, info, warn};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::AgentId;
-use tuplelog_protocol::peer::Holder;
+use tuplelog_protocol::peer::{CopyQuery, Holder};
 use tuplelog_transport::{Dialer, Listener, SharedBytes, measure_cpu_time};
 
 use self::cache::BufferCache;
@@ -54,6 +54,8 @@ pub struct StoreRuntime {
     /// The control requests that the agent must send, and their results.
     pub requests: UnboundedReceiver<StoreRequest>,
     pub results: UnboundedSender<(StorePurpose, ControlResult)>,
+    /// The checkpoints to download for standbys.
+    pub prefetches: UnboundedSender<CopyQuery>,
     _executor: tokio::runtime::Runtime,
 }
 
@@ -77,11 +79,12 @@ impl StoreRuntime {
         let (request_sender, requests) = unbounded_channel();
         let (results, result_receiver) = unbounded_channel();
         let syncs = start_sync_thread().map_err(AgentError::Runtime)?;
+        let (prefetches, prefetch_receiver) = unbounded_channel();
         executor.spawn(async move {
             let tasks = StoreTasks::start(dialer, agent, worker_listener, watchdog, options).await;
-            tasks.execute_actions(request_sender, result_receiver, syncs).await;
+            tasks.execute_actions(request_sender, result_receiver, syncs, prefetch_receiver).await;
         });
-        Ok(Self { requests, results, _executor: executor })
+        Ok(Self { requests, results, prefetches, _executor: executor })
     }
 }
 
@@ -176,6 +179,7 @@ impl StoreTasks {
         requests: UnboundedSender<StoreRequest>,
         mut results: UnboundedReceiver<(StorePurpose, ControlResult)>,
         syncs: mpsc::Sender<SharedStore>,
+        mut prefetches: UnboundedReceiver<CopyQuery>,
     ) {
         let (store, changes) = &*self.store.0;
         let mut sample_at = Instant::now();
@@ -203,6 +207,7 @@ impl StoreTasks {
                 Some((purpose, result)) = results.recv() => {
                     store.lock().handle_control_result(Instant::now(), purpose, result);
                 }
+                Some(query) = prefetches.recv() => store.lock().start_prefetch(Instant::now(), query),
                 () = changes.notified() => {}
                 // Each timeout takes a sample, so the samples fall into step with the reports.
                 () = sleep_until(timeout.into()) => {

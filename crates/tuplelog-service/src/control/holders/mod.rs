@@ -169,7 +169,10 @@ impl Holders {
         };
         // The entry of `agent` itself has been removed, so its own processes have no holders here.
         let holders = self.get_planned_holders(state, process);
-        !holders.contains(&agent) && holders.iter().any(has_copy)
+        let standby = state.get_process(process).and_then(|row| row.get_standby());
+        !holders.contains(&agent)
+            && holders.iter().any(has_copy)
+            && standby.is_none_or(|(host, _)| host != agent)
     }
 
     fn get_planned_holders(&self, state: &ControlState, process: ProcessId) -> &[AgentId] {

@@ -74,13 +74,24 @@ impl<'a> Planner<'a> {
             .collect();
         if !processes.is_empty() {
             self.find_free_slots(|agent| !health.is_agent_cut_off(agent));
-            self.place_displaced_processes(
-                Vec::from_iter(processes.iter().copied()),
-                |planner, id| planner.list_suspects(id),
-            );
+            let others =
+                processes.iter().copied().filter(|&id| !self.activate_standby(id)).collect();
+            self.place_displaced_processes(others, |planner, id| planner.list_suspects(id));
         }
         self.place_slow_processes(&processes);
         self.placements
+    }
+
+    /// Gives the worker `id` the slot of its waiting standby, and returns whether it has one.
+    fn activate_standby(&mut self, id: ProcessId) -> bool {
+        let Some((agent, epoch)) = self.service.find_ready_standby(self.state, id) else {
+            return false;
+        };
+        let previous_agent = self.state.get_process(id).and_then(|process| process.agent());
+        let placement =
+            ProcessPlacement { process: id, epoch, agent, assignment_bytes: 0, previous_agent };
+        self.placements.push(placement);
+        true
     }
 
     /// Plans the evacuation of slow machines, except for `displaced`. It is optional, so it uses only agents that

@@ -1,7 +1,7 @@
 use tuplelog_protocol::cluster::LivenessReport;
 use tuplelog_protocol::control::Promotion;
 use tuplelog_protocol::ids::Sequence;
-use tuplelog_protocol::job::ExitCause;
+use tuplelog_protocol::job::{ExitCause, StandbyMode};
 
 use super::*;
 
@@ -18,7 +18,7 @@ fn start_job(agent_count: u64, process_count: u32) -> Harness {
 fn start_job_with(agent_count: u64, spec: JobSpec) -> Harness {
     let mut harness = Harness::start(3);
     (0..agent_count).for_each(|agent| harness.start_agent(agent));
-    let spec = JobSpec { uses_standbys: true, ..spec };
+    let spec = JobSpec { standby_mode: StandbyMode::Hot, ..spec };
     harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
     for agent in 0..agent_count {
         for assignment in harness.list_assignments(agent) {
@@ -64,7 +64,7 @@ impl Harness {
     fn list_standbys(&self) -> Vec<(u64, Assignment)> {
         let agents = self.leader.state.agents().keys();
         let all = agents.flat_map(|id| std::iter::repeat(id.0).zip(self.list_assignments(id.0)));
-        all.filter(|(_, assignment)| assignment.is_standby).collect()
+        all.filter(|(_, assignment)| assignment.standby_mode.is_some()).collect()
     }
 }
 

@@ -10,7 +10,7 @@ use tuplelog_migration::types::job as old_job;
 use tuplelog_protocol::control::SuspensionRequester;
 use tuplelog_protocol::event::{InterruptionCause, JobEvent, JobEventKind};
 use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
-use tuplelog_protocol::job::{ExitCause, JobState, ProcessGroup};
+use tuplelog_protocol::job::{ExitCause, JobState, ProcessGroup, StandbyMode};
 
 use super::transcode;
 use crate::control::ControlState;
@@ -103,6 +103,7 @@ fn convert_job(tables: &old::Tables, job: &old::jobs::Job) -> Job {
         launch: transcode(&group.launch),
         stream_count: get_evidence(index).get_stream_count(),
         program_files: Vec::new(),
+        spare_count: 0,
     });
     let state = transcode(&job.state);
     Job {
@@ -115,7 +116,7 @@ fn convert_job(tables: &old::Tables, job: &old::jobs::Job) -> Job {
         output_directory: job.output_directory.clone(),
         max_failure_count: job.max_failure_count,
         progress_timeout: job.progress_timeout,
-        uses_standbys: job.uses_standbys,
+        standby_mode: if job.uses_standbys { StandbyMode::Hot } else { StandbyMode::Cold },
         evacuates_slow_machines: false,
         restart_count: job.restart_count,
         resume_count: job.resume_count,

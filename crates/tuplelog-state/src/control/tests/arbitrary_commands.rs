@@ -34,7 +34,8 @@ fn build_command(
         previous_agent: None,
     };
     let mut spec = build_job(["worker", "other"][second as usize % 2], 2);
-    (spec.groups[0].stream_count, spec.uses_standbys) = (stream_index, true);
+    (spec.groups[0].stream_count, spec.standby_mode) =
+        (stream_index, tuplelog_protocol::job::StandbyMode::Hot);
     let version = state.tables.spaces.get_version();
     let copy_space = state.tables.spaces.find_id("copy").unwrap_or_default();
     match kind {
@@ -104,6 +105,7 @@ fn build_command(
         42 => Command::ExpireLeases(LeaseExpiry {
             lost_agents: vec![agent],
             lost_assignments: vec![(assignment, Duration::ZERO)],
+            activated_standbys: vec![(assignment, Duration::ZERO)],
             forgotten_agents: vec![AgentId(first)],
         }),
         43 => Command::AssignProcesses(vec![placement], 1),

@@ -102,12 +102,13 @@ fn build_job(group: &str, count: u32) -> JobSpec {
             count,
             launch,
             program_files: Vec::new(),
+            spare_count: 0,
             stream_count: 1,
         }],
         output_directory: None,
         max_failure_count: 3,
         progress_timeout: None,
-        uses_standbys: false,
+        standby_mode: Default::default(),
         evacuates_slow_machines: false,
         context: Default::default(),
     }
@@ -333,6 +334,7 @@ impl ControlState {
         let assignments = self.list_assignments(agent);
         let expiry = LeaseExpiry {
             lost_agents: vec![AgentId(agent)],
+            activated_standbys: Vec::new(),
             lost_assignments: assignments
                 .iter()
                 .map(|row| (row.get_id(), Duration::ZERO))

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tuplelog_protocol::control::{AgentChange, Promotion};
-use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::job::{AssignmentId, StandbyMode};
 
 use super::*;
 use crate::StateMachine;
@@ -52,7 +52,7 @@ impl Model {
         for command in list_founding_commands().map(ControlCommand::Cluster) {
             model.run(command).unwrap();
         }
-        let mut spec = JobSpec { uses_standbys: true, ..build_job("", 0) };
+        let mut spec = JobSpec { standby_mode: StandbyMode::Hot, ..build_job("", 0) };
         let build_group = |stream_count: u32| ProcessGroup {
             name: format!("streams-{stream_count}"),
             count: model.random.u32(1..3),
@@ -98,7 +98,7 @@ impl Model {
     }
 
     fn is_current(&self, id: AssignmentId) -> bool {
-        self.list_current().iter().any(|row| row.get_id() == id && !row.is_standby)
+        self.list_current().iter().any(|row| row.get_id() == id && row.standby_mode.is_none())
     }
 
     fn check_promises(&mut self) {
@@ -218,7 +218,8 @@ impl Model {
     fn take_worker_step(&mut self, id: AssignmentId) {
         let Execution { assignment, streams, .. } = &self.executions[&id];
         let index = self.random.u32(..assignment.stream_count.max(1));
-        let (incarnation, is_standby) = (assignment.incarnation.next(), assignment.is_standby);
+        let (incarnation, is_standby) =
+            (assignment.incarnation.next(), assignment.standby_mode == Some(StandbyMode::Hot));
         let actions =
             [FailureAction::Restart, FailureAction::Move("".into()), FailureAction::FailJob];
         match (
@@ -262,6 +263,7 @@ impl Model {
             (8, Some(worker)) => ControlCommand::ExpireLeases(LeaseExpiry {
                 lost_agents: vec![AgentId(agent)],
                 lost_assignments: vec![(worker.get_id(), Duration::ZERO)],
+                activated_standbys: vec![(worker.get_id(), Duration::ZERO)],
                 forgotten_agents: vec![AgentId(agent % 3 + 1)],
             }),
             (kind @ 9..13, Some(Assignment { process, .. })) => {

@@ -7,7 +7,9 @@ use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{AgentId, Incarnation, LogIndex, ProcessId, ShardId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{Assignment, ExitCause, ExitCredentials, ExitReport, JobSpec};
+use tuplelog_protocol::job::{
+    Assignment, ExitCause, ExitCredentials, ExitReport, JobSpec, StandbyMode,
+};
 use tuplelog_scenarios::{Client, Cluster, Message, SPACE_NAME};
 use tuplelog_session::{Call, CallOutput, Error, Event};
 
@@ -32,7 +34,7 @@ fn get_summary(cluster: &mut Cluster) -> ProcessSummary {
 fn start_job() -> (Cluster, Client) {
     let mut cluster = Cluster::default();
     list_assignments(&mut cluster, ORIGINAL_AGENT);
-    submit_job(&mut cluster, JobSpec { uses_standbys: true, ..build_job_spec(1) });
+    submit_job(&mut cluster, JobSpec { standby_mode: StandbyMode::Hot, ..build_job_spec(1) });
     let assignment = list_assignments(&mut cluster, ORIGINAL_AGENT).remove(0);
     let original = open_worker(&mut cluster, &assignment);
     list_assignments(&mut cluster, STANDBY_AGENT);
@@ -247,7 +249,7 @@ fn r22_repeated_promotion_starts_one_incarnation_and_keeps_the_epoch() {
     assert!(matches!(replies[..], [Some(Ok(_))]));
     assert_eq!(get_summary(&mut cluster).incarnation, Incarnation(2));
     let assignment = list_assignments(&mut cluster, STANDBY_AGENT).remove(0);
-    assert_eq!((assignment.get_id(), assignment.is_standby), (expected_id, false));
+    assert_eq!((assignment.get_id(), assignment.standby_mode.is_some()), (expected_id, false));
     assert_eq!(list_assignments(&mut cluster, ORIGINAL_AGENT), []);
 }
 
