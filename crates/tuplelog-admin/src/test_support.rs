@@ -9,7 +9,7 @@ pub fn create_server(id: u64) -> ServerSummary {
         descriptor: ServerDescriptor { store: StoreId(id), name: "".into(), rack: "".into() },
         state: ServerState::Active,
         is_up: true,
-        write_stall: None,
+        disk_fault: None,
         eviction: None,
         copied_bytes: 0,
         disk_used_bytes: 0,

@@ -8,7 +8,7 @@ use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{Digest, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{Inspection, Report};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
-use tuplelog_protocol::message::{Request, Response};
+use tuplelog_protocol::message::{FetchMode, Request, Response};
 use tuplelog_protocol::space::Space;
 use tuplelog_protocol::tuple::Tuple;
 use tuplelog_transport::RequestError;
@@ -33,7 +33,12 @@ async fn load_tuple(
     let payload = match &matched.body {
         MatchBody::Inline(payload) => Some(payload.clone()),
         MatchBody::Stored { .. } => {
-            fetch_payload(admin, shard, Request::FetchTuples(vec![matched.tuple])).await?
+            fetch_payload(
+                admin,
+                shard,
+                Request::FetchTuples(vec![matched.tuple], FetchMode::Mandatory),
+            )
+            .await?
         }
         MatchBody::Chunked(_) => None,
     };
@@ -53,7 +58,8 @@ pub async fn load_whole_tuple(
     };
     let mut encoding = Vec::new();
     for (shard, chunk) in value.chunks() {
-        let payload = fetch_payload(admin, shard, Request::FetchChunk(chunk)).await?;
+        let payload =
+            fetch_payload(admin, shard, Request::FetchChunk(chunk, FetchMode::Mandatory)).await?;
         encoding.extend_from_slice(&payload.with_context(describe_miss)?.0);
     }
     let expected_digest = value.owner.get_put().map(|put| put.digest);

@@ -10,7 +10,6 @@ use tuplelog_storage::{OwnershipTicket, ReadId};
 use crate::config::count_ticks;
 use crate::entry::EntryBuilder;
 use crate::lag_limit::LagLimit;
-use crate::lateness::{LATE_TICKS, Lateness};
 use crate::transfer::Export;
 
 /// A follower is current if it has everything that was committed this long ago.
@@ -29,7 +28,6 @@ pub(crate) struct Leadership<T> {
     pub proposals: Proposals<T>,
     pub confirmations: Confirmations<T>,
     pub followers: BTreeMap<ReplicaId, Follower>,
-    pub own_lateness: Lateness,
     /// The commit index at each of the recent ticks, oldest first.
     commit_history: VecDeque<u64>,
     /// The applied index, and the tick since which the next entry has waited to be applied.
@@ -50,7 +48,6 @@ pub(crate) struct Follower {
     pub is_snapshot_requested: bool,
     /// For how many consecutive ticks it has been current.
     pub current_tick_count: u64,
-    pub lateness: Lateness,
 }
 
 impl<T> Leadership<T> {
@@ -75,7 +72,6 @@ impl<T> Leadership<T> {
                 confirmed: VecDeque::new(),
             },
             followers: BTreeMap::new(),
-            own_lateness: Lateness::default(),
             commit_history: VecDeque::from([commit_index]),
             apply_wait: None,
         }
@@ -118,13 +114,6 @@ impl<T> Leadership<T> {
     /// Returns the index that a current follower has.
     pub fn get_current_index(&self) -> u64 {
         self.commit_history[0]
-    }
-
-    /// Returns the commit index of `LATE_TICKS` ago, if it had just advanced.
-    pub fn get_due_index(&self) -> Option<u64> {
-        let mut indexes = self.commit_history.iter().rev().skip(LATE_TICKS);
-        let (&index, &earlier_index) = (indexes.next()?, indexes.next()?);
-        (index > earlier_index).then_some(index)
     }
 
     /// Returns the commit index of one tick ago.

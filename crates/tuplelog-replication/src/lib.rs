@@ -12,7 +12,6 @@ mod event;
 mod host;
 mod job;
 mod lag_limit;
-mod lateness;
 mod leadership;
 mod marks;
 mod membership;

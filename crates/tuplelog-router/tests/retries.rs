@@ -11,8 +11,8 @@ use tuplelog_protocol::ids::{
     CheckpointId, Digest, ProcessId, Sequence, ShardId, StoreId, Term, TupleId,
 };
 use tuplelog_protocol::message::{
-    BusyCause, Channel, ClientMessageBody, Refusal, Request, RequestId, Response, ServerMessage,
-    ServerRequest,
+    BusyCause, Channel, ClientMessageBody, FetchMode, Refusal, Request, RequestId, Response,
+    ServerMessage, ServerRequest,
 };
 use tuplelog_router::{Completion, Endpoint, Router};
 
@@ -214,7 +214,7 @@ fn unanswered_fetch_tries_the_other_replicas() {
     let mut fixture = Fixture::new();
     fixture.router.handle_routes(fixture.now, STORES[0], vec![create_route(1, None)]);
     fixture.silent_store = Some(STORES[0]);
-    fixture.send(Request::FetchTuples(vec![TupleId(1)]));
+    fixture.send(Request::FetchTuples(vec![TupleId(1)], FetchMode::Mandatory));
     let receivers = fixture.advance(60_000);
     assert!(STORES[1..].iter().all(|store| receivers.contains(store)), "{receivers:?}");
 }
@@ -226,7 +226,10 @@ fn chunk_fetch_leaves_a_silent_replica_within_a_second_but_not_a_slow_one() {
         fixture.route.shard = ShardId::chunk(0);
         fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
         let owner = ChunkOwner::Checkpoint(CheckpointId::default());
-        let request = Request::FetchChunk(ChunkId { process: ProcessId(1), owner, part: 0 });
+        let request = Request::FetchChunk(
+            ChunkId { process: ProcessId(1), owner, part: 0 },
+            FetchMode::Mandatory,
+        );
         fixture.router.send(fixture.now, fixture.route.shard, request);
         let first_receiver = fixture.advance(1)[0];
         fixture.silent_store = is_silent.then_some(first_receiver);
@@ -328,7 +331,10 @@ fn chunk_fetch_leaves_a_server_whose_other_connection_failed() {
     fixture.route.shard = ShardId::chunk(0);
     fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
     let owner = ChunkOwner::Checkpoint(CheckpointId::default());
-    let request = Request::FetchChunk(ChunkId { process: ProcessId(1), owner, part: 0 });
+    let request = Request::FetchChunk(
+        ChunkId { process: ProcessId(1), owner, part: 0 },
+        FetchMode::Mandatory,
+    );
     fixture.router.send(fixture.now, fixture.route.shard, request);
     let first_receiver = fixture.advance(1)[0];
     fixture.silent_store = Some(first_receiver);
@@ -385,7 +391,10 @@ fn chunk_fetch_leaves_a_server_on_which_another_request_timed_out() {
     fixture.router.handle_routes(fixture.now, STORES[0], vec![route]);
     fixture.advance(700);
     let owner = ChunkOwner::Checkpoint(CheckpointId::default());
-    let request = Request::FetchChunk(ChunkId { process: ProcessId(1), owner, part: 0 });
+    let request = Request::FetchChunk(
+        ChunkId { process: ProcessId(1), owner, part: 0 },
+        FetchMode::Mandatory,
+    );
     fixture.router.send(fixture.now, fixture.route.shard, request);
     assert_eq!(fixture.advance(1), [silent_store]);
     fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
@@ -400,7 +409,10 @@ fn dead_follower_that_a_route_still_lists_delays_only_one_fetch() {
     (fixture.route.shard, fixture.silent_store) = (ShardId::chunk(0), Some(STORES[2]));
     fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
     let owner = ChunkOwner::Checkpoint(CheckpointId::default());
-    let request = Request::FetchChunk(ChunkId { process: ProcessId(1), owner, part: 0 });
+    let request = Request::FetchChunk(
+        ChunkId { process: ProcessId(1), owner, part: 0 },
+        FetchMode::Mandatory,
+    );
     let mut delayed_count = 0;
     for _ in 0..30 {
         let id = fixture.router.send(fixture.now, fixture.route.shard, request.clone());
@@ -417,7 +429,10 @@ fn fetch_that_prefers_the_leader_avoids_the_followers_until_the_leader_fails() {
     fixture.route.shard = ShardId::chunk(0);
     fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
     let owner = ChunkOwner::Checkpoint(CheckpointId::default());
-    let request = Request::FetchChunk(ChunkId { process: ProcessId(1), owner, part: 0 });
+    let request = Request::FetchChunk(
+        ChunkId { process: ProcessId(1), owner, part: 0 },
+        FetchMode::Mandatory,
+    );
     let list_receivers = |fixture: &mut Fixture| {
         let (now, shard) = (fixture.now, fixture.route.shard);
         let id = fixture.router.send_to_leader_first(now, shard, request.clone());
@@ -448,7 +463,9 @@ fn blocked_take_connects_once_to_each_follower_so_that_a_successor_can_announce_
 
 #[test]
 fn route_from_before_a_restore_yields_to_a_lower_term_once_its_leader_fails() {
-    for request in [Request::ListReleases, Request::FetchTuples(vec![TupleId(1)])] {
+    for request in
+        [Request::ListReleases, Request::FetchTuples(vec![TupleId(1)], FetchMode::Mandatory)]
+    {
         for is_silent in [true, false] {
             let (mut fixture, added_store) = (Fixture::new(), StoreId(4));
             let route =
@@ -474,7 +491,7 @@ fn fetch_that_the_leader_refuses_waits_for_its_backoff() {
     let mut fixture = Fixture::new();
     fixture.route.replicas = vec![STORES[0]];
     fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
-    let id = fixture.send(Request::FetchTuples(vec![TupleId(1)]));
+    let id = fixture.send(Request::FetchTuples(vec![TupleId(1)], FetchMode::Mandatory));
     assert_eq!(fixture.advance(1), [STORES[0]]);
     fixture.reply(STORES[0], id, Err(Refusal::NotLeader(Some(fixture.route.clone()))));
     assert_eq!(fixture.advance(1), []);

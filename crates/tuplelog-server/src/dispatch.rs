@@ -64,7 +64,7 @@ pub fn dispatch_message(
             let result = Err(Refusal::Forbidden(role));
             Destination::Refused(ServerMessage::Reply { id, pressure: Pressure::Normal, result })
         }
-        ClientMessageBody::Shard(shard, request @ Request::FetchChunk(_)) => Destination::Fetch(
+        ClientMessageBody::Shard(shard, request @ Request::FetchChunk(..)) => Destination::Fetch(
             layout.get_index(shard),
             EngineInput::Request(origin, shard, request),
         ),

@@ -15,7 +15,8 @@ pub enum JobQueue {
     Read,
     /// Snapshots, imports, cleaning, scrubbing, and the creation and removal of files.
     Background,
-    /// Checks of the fence, for which confirmed reads wait. A log has at most one in flight.
+    /// Checks of the fence, for which confirmed reads wait, and read probes. A log has at most one of
+    /// each in flight.
     OwnershipCheck,
 }
 

@@ -270,3 +270,14 @@ pub enum Event {
     /// A sync or a log write failed. Nothing becomes durable any more; the server must stop.
     Failed(IoError),
 }
+
+/// A sequence of disk operations of a log, of which one runs at a time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskProgress {
+    /// The operations that have completed since the log was opened.
+    pub completed_count: u64,
+    /// The bytes that they have written.
+    pub completed_bytes: u64,
+    /// Whether another one has started.
+    pub is_pending: bool,
+}

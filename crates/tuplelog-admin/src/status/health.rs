@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::{Member, Pressure};
+use tuplelog_protocol::health::DiskFault;
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{
     AgentSummary, ClusterStatus, Inspection, Report, ServerSummary, ShardStatistics, ShardSummary,
@@ -222,12 +223,22 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
 
 fn describe_server_problem(server: &ServerSummary, shards: &[ShardSummary]) -> Option<String> {
     let name = &server.descriptor.name;
-    if let Some(stall) = server.write_stall {
-        return Some(format!(
-            "the disk of {name} has completed no write for {} s, so its replicas count as lost; \
-             repair or replace that disk",
-            stall.as_secs()
-        ));
+    match server.disk_fault {
+        Some(DiskFault::Hung(stall)) => {
+            return Some(format!(
+                "the disk of {name} has not completed an operation for {} s, so its replicas count \
+                 as lost; repair or replace that disk",
+                stall.as_secs()
+            ));
+        }
+        Some(DiskFault::Slow { latency, reference_latency }) if server.is_up => {
+            return Some(format!(
+                "the disk of {name} is slow, at {latency:.0?} for an operation against \
+                 {reference_latency:.0?} on other servers, so {name} leads no shard; repair that \
+                 disk, or move its replicas with `tuplelog node drain {name}`"
+            ));
+        }
+        _ => {}
     }
     if server.is_up {
         return (server.pressure >= Pressure::Full).then(|| {

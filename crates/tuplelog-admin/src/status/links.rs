@@ -44,6 +44,8 @@ fn describe_eviction(server: &ServerSummary) -> Option<String> {
         EvictionCause::Unreachable => {
             "connections to it failed; check routes, firewalls and the MTU"
         }
+        // The message for `disk_fault` explains it.
+        EvictionCause::SlowDisk => return None,
         EvictionCause::Slow => {
             "it answered much later than the others; check its network and its CPU"
         }

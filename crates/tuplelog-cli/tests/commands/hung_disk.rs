@@ -1,6 +1,7 @@
-//! A disk that hangs in a write to a tuple log, while the rest of its server runs.
+//! A disk that is slow, or hangs in a write to a tuple log, while the rest of its server runs.
 
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, ptr, thread};
 
@@ -16,9 +17,10 @@ const PAYLOAD_BYTES: usize = 100;
 const BATCH_LENGTH: i64 = 200;
 const WRITE_CALLS: [libc::c_long; 3] = [libc::SYS_pwrite64, libc::SYS_pwritev, libc::SYS_fdatasync];
 
-/// Traces the thread `tid` of a server of this test up to its next write, and leaves it stopped
-/// there until the calling thread exits. Returns false if the server exits first.
-fn stop_at_next_write(tid: libc::pid_t) -> bool {
+/// Traces the thread `tid` of a server of this test, and stops it at the start and the end of each
+/// write to call `should_continue`. If that returns false, the thread stays stopped until the calling
+/// one exits. Returns false if the server exits first.
+fn trace_writes(tid: libc::pid_t, should_continue: impl Fn() -> bool) -> bool {
     let null = ptr::null_mut::<libc::c_void>();
     // SAFETY: these requests ignore both pointers.
     let send_request = |request| unsafe { libc::ptrace(request, tid, null, null) } == 0;
@@ -28,7 +30,7 @@ fn stop_at_next_write(tid: libc::pid_t) -> bool {
     while send_request(request) && unsafe { libc::waitpid(tid, null.cast(), libc::__WALL) } == tid {
         let call = fs::read_to_string(format!("/proc/{tid}/syscall")).unwrap_or_default();
         let number = call.split(' ').next().and_then(|number| number.parse().ok());
-        if number.is_some_and(|number| WRITE_CALLS.contains(&number)) {
+        if number.is_some_and(|number| WRITE_CALLS.contains(&number)) && !should_continue() {
             return true;
         }
         request = libc::PTRACE_SYSCALL;
@@ -59,7 +61,7 @@ fn hang_writes(threads: Vec<(libc::pid_t, String)>) -> HungThreads {
     let start_tracer = |(tid, name)| {
         let (hang_sender, (release_sender, release)) = (hang_sender.clone(), mpsc::channel::<()>());
         thread::spawn(move || {
-            if stop_at_next_write(tid) && hang_sender.send(name).is_ok() {
+            if trace_writes(tid, || false) && hang_sender.send(name).is_ok() {
                 let _ = release.recv();
             }
         });
@@ -123,6 +125,65 @@ fn server_whose_writes_hang_is_named_and_replaced_so_that_its_shards_survive_ano
 
     cluster.0.kill_node(SERVERS[1]).unwrap();
     take_items(&cluster, BATCH_LENGTH, |_| PAYLOAD_BYTES);
+}
+
+/// Returns the bytes that the threads for the payload reads of `server` have read.
+fn sum_read_bytes(cluster: &TestCluster, server: &str) -> u64 {
+    let get_read_bytes = |(tid, _)| {
+        let counters = fs::read_to_string(format!("/proc/{tid}/task/{tid}/io")).unwrap();
+        counters.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    list_threads(cluster, server, "disk-read").into_iter().map(get_read_bytes).sum()
+}
+
+#[test]
+fn server_with_a_slow_disk_is_named_and_neither_leads_nor_reads_until_it_recovers() {
+    const VALUE_BYTES: usize = 100_000;
+    let cluster = start_cluster("--cache-size=1KiB");
+    let mut process = open_process(&cluster, "process");
+    process.put_many((0..30).map(|id| create_item(id, VALUE_BYTES)).collect()).unwrap();
+    let is_slow = Arc::new(AtomicBool::new(true));
+    for (tid, _) in list_threads(&cluster, SERVERS[0], "write-") {
+        let is_slow = Arc::clone(&is_slow);
+        let delay_write = move || {
+            thread::sleep(Duration::from_millis(100));
+            is_slow.load(Ordering::Relaxed)
+        };
+        thread::spawn(move || trace_writes(tid, delay_write));
+    }
+    let mut writer = open_process(&cluster, "writer");
+    let (stop_sender, stop) = mpsc::channel::<()>();
+    let writes = thread::spawn(move || {
+        while stop.recv_timeout(Duration::from_millis(20)) == Err(mpsc::RecvTimeoutError::Timeout) {
+            writer.put(tuple!["tick"]).unwrap();
+        }
+    });
+
+    wait_for_status(&cluster, "the server is named, and leads no shard", |status| {
+        status.problems.iter().any(|problem| problem.contains("the disk of server-0 is slow"))
+            && status
+                .shards
+                .iter()
+                .all(|shard| shard.leader.as_deref().is_some_and(|name| name != SERVERS[0]))
+    });
+    let sum_all_bytes = || SERVERS.map(|server| sum_read_bytes(&cluster, server));
+    let initial_bytes = sum_all_bytes();
+    for id in 0..30 {
+        let item = create_item(id, VALUE_BYTES);
+        assert_eq!(process.read(&template!["item", id, ANY]).unwrap(), item);
+    }
+    let final_bytes = sum_all_bytes();
+    let has_read =
+        [0, 1, 2].map(|index| final_bytes[index] - initial_bytes[index] >= VALUE_BYTES as u64);
+    assert_eq!(has_read, [false, true, true]);
+
+    is_slow.store(false, Ordering::Relaxed);
+    wait_for_status(&cluster, "the server leads again", |status| {
+        status.healthy
+            && status.shards.iter().any(|shard| shard.leader.as_deref() == Some(SERVERS[0]))
+    });
+    drop(stop_sender);
+    writes.join().unwrap();
 }
 
 /// The server still answers queries for routes, and names itself as the leader.

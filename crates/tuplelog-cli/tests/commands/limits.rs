@@ -8,6 +8,7 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{OutboxPosition, ShardId, StoreId, TupleId};
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
+use tuplelog_protocol::message::FetchMode;
 use tuplelog_protocol::message::*;
 use tuplelog_transport::{ClusterFile, Connection, Dialer, Purpose};
 
@@ -249,15 +250,21 @@ fn request_for_a_wrong_shard_is_refused_and_a_malformed_frame_closes_its_connect
     run_raw_client(&cluster, async |dialer, store| {
         let mut connection = connect(&dialer, store).await;
         for (shard, request) in [
-            (ShardId::tuple(u32::MAX), Request::FetchTuples(vec![TupleId(1)])),
+            (
+                ShardId::tuple(u32::MAX),
+                Request::FetchTuples(vec![TupleId(1)], FetchMode::Mandatory),
+            ),
             (ShardId { number: 9, ..ShardId::CONTROL }, ControlRequest::ListSpaces(None).into()),
             (ShardId::chunk(0), ControlRequest::ListSpaces(None).into()),
-            (ShardId::CONTROL, Request::FetchTuples(vec![TupleId(1)])),
+            (ShardId::CONTROL, Request::FetchTuples(vec![TupleId(1)], FetchMode::Mandatory)),
         ] {
             assert!(send_request(&mut connection, shard, request).await.is_err(), "{shard}");
         }
-        let valid =
-            codec::encode(&create_message(0, ShardId::tuple(0), Request::FetchTuples(Vec::new())));
+        let valid = codec::encode(&create_message(
+            0,
+            ShardId::tuple(0),
+            Request::FetchTuples(Vec::new(), FetchMode::Mandatory),
+        ));
         // The last byte is the length of the list; this one declares 2^63 - 1 elements.
         let endless_list = [&valid[..valid.len() - 1], &[0xff; 8], &[0x7f]].concat();
         let truncated = valid[..valid.len() - 1].to_vec();
@@ -280,7 +287,7 @@ fn client_that_never_reads_its_replies_costs_bounded_memory_and_blocks_no_other(
     open_process(&cluster, "producer").put_many(items).unwrap();
     run_raw_client(&cluster, async |dialer, store| {
         let mut connection = connect(&dialer, store).await;
-        let fetch = Request::FetchTuples((1..=30).map(TupleId).collect());
+        let fetch = Request::FetchTuples((1..=30).map(TupleId).collect(), FetchMode::Mandatory);
         let reply = send_request(&mut connection, ShardId::tuple(0), fetch.clone()).await;
         assert!(
             matches!(reply, Ok(Response::Payloads(payloads)) if payloads.iter().flatten().count() == 30)

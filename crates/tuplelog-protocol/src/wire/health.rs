@@ -50,6 +50,33 @@ pub enum EvictionCause {
     Unreachable,
     /// It answers much later than the other servers, and its load does not explain that.
     Slow,
+    /// Its disk is much slower than those of the other servers, or hangs.
+    SlowDisk,
+}
+
+/// The recent latency of the writes and the reads of a server, on its slowest drive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskLatency {
+    /// The lowest of the last few samples.
+    pub lasting: Duration,
+    /// The highest of them.
+    pub peak: Duration,
+    /// The longest time for which one of its logs has waited for the disk, or its engine has been blocked.
+    pub stall: Duration,
+}
+
+/// What is wrong with the disk of a server that sends heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskFault {
+    /// Its operations complete, but much later than those of the other servers.
+    Slow {
+        /// Its latency when it was last found slow.
+        latency: Duration,
+        /// The latency of the other servers at that time.
+        reference_latency: Duration,
+    },
+    /// An operation has been pending for this long.
+    Hung(Duration),
 }
 
 /// The result of the recent probes of one server. A worse one compares as greater.
@@ -110,8 +137,8 @@ pub struct HealthReport {
     /// Whether it refuses connections at its descriptor limit. Most clients then time out in its backlog
     /// before they learn that.
     pub is_refusing: bool,
-    /// The longest time for which one of its logs has waited for a write, or its engine has been blocked.
-    pub write_stall: Duration,
+    /// The latency of its disk.
+    pub disk_latency: DiskLatency,
     /// What agents and clients have sent to it since its last heartbeat.
     pub forwarded_reports: Vec<(Reporter, LinkReport)>,
     /// The eviction in the last reply to the sender, from which a new control leader learns it.

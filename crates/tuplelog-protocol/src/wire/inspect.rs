@@ -9,7 +9,7 @@ use crate::chunk::CheckpointManifest;
 use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement, WorkerActivity};
 use crate::control::{RecoveryProgress, SuspensionRequester};
 use crate::flush::FlushStatus;
-use crate::health::{BrokenLink, EvictionCause};
+use crate::health::{BrokenLink, DiskFault, EvictionCause};
 use crate::ids::{
     AgentId, AssignmentEpoch, FeedVersion, Incarnation, JobId, LogIndex, ProcessId, Sequence,
     SpaceId, StoreId, TupleId,
@@ -60,8 +60,8 @@ pub struct ServerSummary {
     pub state: ServerState,
     /// Whether a recent heartbeat has arrived.
     pub is_up: bool,
-    /// For how long one of its logs has completed no write, if that is abnormal.
-    pub write_stall: Option<Duration>,
+    /// What is wrong with its disk, if anything is.
+    pub disk_fault: Option<DiskFault>,
     /// Why its leaders are evicted, if they are.
     pub eviction: Option<EvictionCause>,
     /// The bytes that repairs, moves and catch-ups have copied to it since it started.

@@ -130,7 +130,7 @@ pub enum Request {
     /// empty if the determinant is trimmed.
     ListMatches { process: ProcessId, position: DeterminantPosition, offset: u64 },
     /// Any replica of a tuple shard: returns `Payloads` for a prefix of these tuples, at least one.
-    FetchTuples(Vec<TupleId>),
+    FetchTuples(Vec<TupleId>, FetchMode),
 
     /// Chunk shards: stores a chunk.
     StoreChunk(StoreChunk),
@@ -140,7 +140,7 @@ pub enum Request {
     /// Chunk shards: frees the chunks of a put that is about to store others.
     DiscardChunks(DiscardChunks),
     /// Any replica of a chunk shard: returns `Payloads` with one element.
-    FetchChunk(ChunkId),
+    FetchChunk(ChunkId, FetchMode),
 
     /// Tuple and chunk shards: fences a process and gathers the first page of its determinants.
     Fence(Fence),
@@ -253,8 +253,8 @@ impl Request {
     /// Returns the kind of shard that serves this request, if it is a fetch.
     pub fn get_fetch_shard_kind(&self) -> Option<ShardKind> {
         match self {
-            Self::FetchTuples(_) => Some(ShardKind::Tuple),
-            Self::FetchChunk(_) => Some(ShardKind::Chunk),
+            Self::FetchTuples(..) => Some(ShardKind::Tuple),
+            Self::FetchChunk(..) => Some(ShardKind::Chunk),
             _ => None,
         }
     }
@@ -280,11 +280,11 @@ impl Request {
             | Self::DeclineHint { .. }
             | Self::Probe(_)
             | Self::ListMatches { .. }
-            | Self::FetchTuples(_)
+            | Self::FetchTuples(..)
             | Self::StoreChunk(_)
             | Self::FlushChunk(..)
             | Self::DiscardChunks(_)
-            | Self::FetchChunk(_)
+            | Self::FetchChunk(..)
             | Self::Fence(_)
             | Self::Revoke(_)
             | Self::Gather { .. }
@@ -461,6 +461,15 @@ pub enum Refusal {
     NotFound(String),
     #[error("{0}")]
     Invalid(String),
+}
+
+/// Whether the sender of a fetch has other replicas to try.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchMode {
+    /// A follower on an evicted server reports the payloads that are not in its memory as missing.
+    Declinable,
+    /// Any replica reads its disk.
+    Mandatory,
 }
 
 /// Why a request must be sent again later.

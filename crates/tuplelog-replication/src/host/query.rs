@@ -5,7 +5,7 @@ use tuplelog_protocol::cluster::{ClusterHistory, Pressure, ReplicaStatus, ShardR
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
 use tuplelog_protocol::verification::UnverifiedReplica;
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{DiskUsage, LogMark};
+use tuplelog_storage::{DiskProgress, DiskUsage};
 
 use super::ReplicaHost;
 use super::dispatch::CRITICAL_MEMORY_FRACTION;
@@ -122,9 +122,10 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         replicas.map(|replica| replica.get_status(&self.context)).collect()
     }
 
-    /// Returns the mark of the frame that the log is writing or syncing, if there is one.
-    pub fn get_pending_write(&self) -> Option<LogMark> {
-        self.context.resources.store.get_pending_write()
+    /// Returns the progress of the writes and of the read probes of the log.
+    pub fn get_disk_progress(&self) -> [DiskProgress; 2] {
+        let store = &self.context.resources.store;
+        [store.get_write_progress(), store.get_probe_progress()]
     }
 
     /// Returns the disk space of the log.

@@ -9,7 +9,6 @@ use super::Replica;
 use crate::config::count_ticks;
 use crate::context::Context;
 use crate::job::ReplicaFault;
-use crate::lateness::Lateness;
 use crate::membership::{Health, Membership, Step};
 
 /// The preferred leader gets the leadership once it has been current for this long.
@@ -84,10 +83,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         let get_health = |member| self.get_health(member, tick);
         let step = self.membership.plan_step(placement, self.address.replica, get_health);
         let step = step.filter(|step| !self.is_promotion_early(context, step));
-        let successor = self.find_stable_preferred_leader().or_else(|| {
-            (context.resources.eviction.is_some() || leadership.own_lateness.is_slow())
-                .then(|| self.find_best_successor(tick))?
-        });
+        let successor = (self.find_stable_preferred_leader())
+            .or_else(|| context.resources.eviction.and_then(|_| self.find_best_successor(tick)));
         let successor = successor.filter(|&successor| !self.is_evicted(successor));
         match step.or(successor.map(Step::TransferLeadership)) {
             Some(Step::Propose(membership)) if membership.is_well_formed() => {
@@ -115,8 +112,6 @@ impl<M: StateMachine, T> Replica<M, T> {
     fn track_followers(&mut self, tick: u64) {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.record_commit_index(self.node.get_commit_index());
-        let due_index = leadership.get_due_index();
-        leadership.own_lateness.record_tick(tick, due_index, self.node.get_persisted_index());
         for member in self.membership.iter_members() {
             let health = self.get_health(member, tick);
             if health == Health::Silent {
@@ -126,11 +121,6 @@ impl<M: StateMachine, T> Replica<M, T> {
             if let Some(follower) = followers.and_then(|all| all.get_mut(&member.replica)) {
                 follower.current_tick_count =
                     if health == Health::Current { follower.current_tick_count + 1 } else { 0 };
-                // One that catches up after an absence has shown nothing about its disk.
-                match self.node.get_progress(member.replica).filter(|_| health != Health::Silent) {
-                    Some(own) => follower.lateness.record_tick(tick, due_index, own.matched_index),
-                    None => follower.lateness = Lateness::default(),
-                }
             }
         }
     }
@@ -145,7 +135,6 @@ impl<M: StateMachine, T> Replica<M, T> {
         let progress = self.node.get_progress(preferred.replica)?;
         let is_stable = placement.version >= self.membership.version
             && follower.current_tick_count >= STABLE_TICKS
-            && !follower.lateness.is_late()
             && progress.matched_index >= leadership.get_recent_commit_index();
         is_stable.then_some(preferred.replica)
     }

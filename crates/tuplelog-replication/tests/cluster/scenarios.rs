@@ -152,9 +152,10 @@ fn leader_with_stalled_disk_transfers_leadership_and_catches_up_later() {
 }
 
 #[test]
-fn preferred_leader_does_not_lead_while_its_disk_is_slower_than_the_others() {
+fn preferred_leader_does_not_lead_while_it_is_evicted_for_its_slow_disk() {
     let mut simulation = start_shard(3);
     simulation.nodes[0].write_delay_ms = 200;
+    simulation.get_host(0).set_eviction(Some(EvictionCause::SlowDisk));
     simulation.run_until(5_000, |this| this.find_leader(0).is_some_and(|leader| leader != 0));
     // The disk then keeps up, and is idle at times.
     for _ in 0..30 {
@@ -165,6 +166,7 @@ fn preferred_leader_does_not_lead_while_its_disk_is_slower_than_the_others() {
         assert!(simulation.find_leader(0).is_some_and(|leader| leader != 0));
     }
     (simulation.nodes[0].write_delay_ms, simulation.load_percent) = (0, 10);
+    simulation.get_host(0).set_eviction(None);
     simulation.run_until(5_000, |this| this.find_leader(0) == Some(0));
     simulation.verify_convergence();
 }

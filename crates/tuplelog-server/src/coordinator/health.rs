@@ -7,7 +7,7 @@ use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder};
 use tuplelog_protocol::health::{EvictionCause, HealthReport, LinkReport, Load, Reporter};
 use tuplelog_router::Router;
 
-use super::write_stalls::WriteStalls;
+use super::disk_latency::DiskLatencyMeter;
 use crate::engine::EngineReport;
 
 /// Further reports are dropped until the next heartbeat; their senders repeat them.
@@ -32,7 +32,7 @@ pub(super) struct LocalHealth {
     /// server, so the server evicts itself.
     is_isolated: bool,
     pub is_refusing: bool,
-    pub write_stalls: WriteStalls,
+    pub disk_meter: DiskLatencyMeter,
     /// What the engines were last told.
     announced_cause: Option<EvictionCause>,
     forwarded_reports: BTreeMap<Reporter, LinkReport>,
@@ -54,7 +54,7 @@ impl LocalHealth {
             start_ends_at: now + START_DURATION,
             is_isolated: false,
             is_refusing: false,
-            write_stalls: WriteStalls::new(now),
+            disk_meter: DiskLatencyMeter::new(now),
             announced_cause: None,
             forwarded_reports: BTreeMap::new(),
             rate_window_start: now,
@@ -113,7 +113,7 @@ impl LocalHealth {
             load: self.load,
             is_starting: now < self.start_ends_at,
             is_refusing: self.is_refusing,
-            write_stall: self.write_stalls.measure_longest_stall(now),
+            disk_latency: self.disk_meter.measure_latency(now),
             forwarded_reports: std::mem::take(&mut self.forwarded_reports).into_iter().collect(),
             eviction: self.eviction,
             penalty_duration: self.penalty_duration,

@@ -5,11 +5,11 @@
 //! It is an ordinary client of every shard, those of its own server included.
 
 mod directory;
+mod disk_latency;
 mod feed;
 mod health;
 mod liveness;
 mod releases;
-mod write_stalls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -267,7 +267,7 @@ impl Coordinator {
 
     /// Learns the state of the replicas of one engine.
     pub fn handle_report(&mut self, now: Instant, report: EngineReport) {
-        self.health.write_stalls.record_report(report.engine, report.pending_write);
+        self.health.disk_meter.record_report(report.engine, report.drive, report.disk_timings);
         let previous = self.reports.remove(&report.engine);
         if previous.as_ref().is_none_or(|previous| !previous.has_same_roles_as(&report)) {
             self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;

@@ -6,6 +6,9 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::{ShardId, ShardKind};
 
+/// One of the directories that hold the logs of a store. The data directory is 0.
+pub type DriveIndex = usize;
+
 /// An engine within its store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct EngineId {

@@ -17,7 +17,7 @@ use super::EngineOutput;
 pub(super) enum Continuation {
     Proposal(Option<Origin>),
     Confirmation(Box<(Origin, Request)>),
-    Read { fetch_number: u64, index: usize },
+    Read(PayloadId),
 }
 
 /// The replicas of an engine, and the output that has not yet been handed to its driver.

@@ -1,5 +1,7 @@
 //! An engine owns one log and the replicas on it, and connects them to their leader services.
 
+mod disk_timer;
+mod fetches;
 mod flush_queue;
 mod layout;
 mod leader;
@@ -29,9 +31,10 @@ pub use tuplelog_service::control::{ControlConfig, HealthConfig};
 use tuplelog_service::tuple::TupleService;
 use tuplelog_service::{Backlog, ConnectionId, Origin};
 pub use tuplelog_state::tuple::TupleLimits;
-use tuplelog_storage::{FileSystem, LogMark, OtherLogs};
+use tuplelog_storage::{FileSystem, OtherLogs};
 
-pub use self::layout::{EngineId, EngineLayout};
+pub use self::disk_timer::DiskTiming;
+pub use self::layout::{DriveIndex, EngineId, EngineLayout};
 use self::shard_engine::ShardEngine;
 
 /// Something for an engine to handle.
@@ -99,8 +102,10 @@ pub struct EngineReport {
     pub failed_replicas: Vec<(ShardId, ReplicaId)>,
     /// Whether a replica does not run now, but may run again. `verification` omits it.
     pub has_stopped_replica: bool,
-    /// The frame that its log is writing or syncing.
-    pub pending_write: Option<LogMark>,
+    /// The drive of its log.
+    pub drive: DriveIndex,
+    /// The writes and the read probes of its log since the previous report.
+    pub disk_timings: [DiskTiming; 2],
     /// What its replicas wait for if the log has no rollback marker.
     pub verification: VerificationReport,
     /// The background work of the tuple or chunk shards that it leads.

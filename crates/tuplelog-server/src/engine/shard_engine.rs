@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ShardId, ShardKind};
-use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
+use tuplelog_protocol::message::{FetchMode, Refusal, Request, Response};
 use tuplelog_protocol::verification::VerificationReport;
 use tuplelog_replication::{Event, HostConfig, ReplicaHost, StoreFailure};
 use tuplelog_service::{Origin, Service};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::FileSystem;
 
+use super::disk_timer::DiskTimer;
+use super::fetches::{Fetch, PendingFetches};
 use super::flush_queue::FlushQueue;
 use super::leader::{Continuation, LedShard, Replicas};
 use super::{
@@ -23,26 +24,19 @@ use super::{
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// Bounds the memory of the fetches that wait for the disk. Each holds at most `MAX_INLINE_BYTES`.
-const MAX_PENDING_FETCH_COUNT: usize = 128;
-
-/// A fetch that waits for the disk.
-struct PendingFetch {
-    origin: Origin,
-    payloads: Vec<Option<Payload>>,
-    unread_count: usize,
-}
 
 pub(super) struct ShardEngine<S: Service> {
     id: EngineId,
     layout: EngineLayout,
     replicas: Replicas<S>,
-    /// One for each shard that this engine leads.
     control: ControlConfig,
+    /// One for each shard that this engine leads.
     services: BTreeMap<ShardId, S>,
     flushes: FlushQueue,
-    fetches: BTreeMap<u64, PendingFetch>,
-    fetch_count: u64,
+    fetches: PendingFetches,
+    is_evicted: bool,
+    /// For the writes and for the read probes.
+    disk_timers: [DiskTimer; 2],
     is_serving: bool,
     fetched_bytes: u64,
     processed_at: Instant,
@@ -79,8 +73,9 @@ impl<S: Service> ShardEngine<S> {
             },
             services: BTreeMap::new(),
             flushes: FlushQueue::default(),
-            fetches: BTreeMap::new(),
-            fetch_count: 0,
+            fetches: PendingFetches::default(),
+            is_evicted: false,
+            disk_timers: Default::default(),
             is_serving: true,
             fetched_bytes: 0,
             processed_at: now,
@@ -101,10 +96,11 @@ impl<S: Service> ShardEngine<S> {
         }
         // A fetch for another kind of shard goes to the service, which refuses it.
         if request.get_fetch_shard_kind() == Some(shard.kind)
+            && let Request::FetchTuples(_, mode) | Request::FetchChunk(_, mode) = request
             && let Some(state) = host.get_state(shard)
         {
             let payload_ids = S::resolve_fetch(state, &request);
-            self.start_fetch(origin, shard, &payload_ids);
+            self.start_fetch(origin, shard, &payload_ids, mode);
         } else if self.services.contains_key(&shard) && host.get_state(shard).is_some() {
             if let Request::FlushChunk(store, deadline) = request {
                 if let Err(cause) = self.flushes.push_chunk(now, deadline, (origin, shard, store)) {
@@ -121,7 +117,13 @@ impl<S: Service> ShardEngine<S> {
         }
     }
 
-    fn start_fetch(&mut self, origin: Origin, shard: ShardId, payload_ids: &[Option<PayloadId>]) {
+    fn start_fetch(
+        &mut self,
+        origin: Origin,
+        shard: ShardId,
+        payload_ids: &[Option<PayloadId>],
+        mode: FetchMode,
+    ) {
         let host = &mut self.replicas.host;
         let get_cached =
             |id: &Option<PayloadId>| host.get_cached_payload(shard, (*id)?).map(Payload);
@@ -130,39 +132,21 @@ impl<S: Service> ShardEngine<S> {
             .filter(|(index, _)| payloads[*index].is_none())
             .filter_map(|(index, id)| Some((index, (*id)?)))
             .collect();
-        if unread.is_empty() {
-            return self.answer_fetch(shard, origin, payloads);
+        let is_declined =
+            self.is_evicted && mode == FetchMode::Declinable && !self.services.contains_key(&shard);
+        let fetch = Fetch { origin, payloads };
+        if unread.is_empty() || is_declined {
+            return self.answer_fetch(shard, fetch);
         }
-        if self.fetches.len() >= MAX_PENDING_FETCH_COUNT {
-            return self.replicas.reply(shard, origin, Err(Refusal::Busy(BusyCause::Overloaded)));
-        }
-        self.fetch_count += 1;
-        let fetch_number = self.fetch_count;
-        self.fetches
-            .insert(fetch_number, PendingFetch { origin, payloads, unread_count: unread.len() });
-        for (index, id) in unread {
-            host.read_payload(shard, id, Continuation::Read { fetch_number, index });
-        }
-    }
-
-    fn continue_fetch(
-        &mut self,
-        shard: ShardId,
-        fetch_number: u64,
-        index: usize,
-        payload: Option<Bytes>,
-    ) {
-        let fetch = self.fetches.get_mut(&fetch_number).expect("a fetch outlives its reads");
-        fetch.payloads[index] = payload.map(Payload);
-        fetch.unread_count -= 1;
-        if fetch.unread_count == 0
-            && let Some(fetch) = self.fetches.remove(&fetch_number)
-        {
-            self.answer_fetch(shard, fetch.origin, fetch.payloads);
+        match self.fetches.add_fetch(shard, fetch, unread) {
+            Ok(ids) => {
+                ids.into_iter().for_each(|id| host.read_payload(shard, id, Continuation::Read(id)))
+            }
+            Err(cause) => self.replicas.reply(shard, origin, Err(Refusal::Busy(cause))),
         }
     }
 
-    fn answer_fetch(&mut self, shard: ShardId, origin: Origin, payloads: Vec<Option<Payload>>) {
+    fn answer_fetch(&mut self, shard: ShardId, Fetch { origin, payloads }: Fetch) {
         self.fetched_bytes +=
             payloads.iter().flatten().map(|payload| payload.0.len() as u64).sum::<u64>();
         self.replicas.reply(shard, origin, Ok(Response::Payloads(payloads)));
@@ -197,12 +181,10 @@ impl<S: Service> ShardEngine<S> {
                     service.handle_confirmed(leader, origin, request)
                 });
             }
-            Event::PayloadRead {
-                shard,
-                token: Continuation::Read { fetch_number, index },
-                payload,
-            } => {
-                self.continue_fetch(shard, fetch_number, index, payload);
+            Event::PayloadRead { shard, token: Continuation::Read(id), payload } => {
+                for fetch in self.fetches.complete_read(shard, id, payload) {
+                    self.answer_fetch(shard, fetch);
+                }
             }
             Event::Applied { .. } | Event::Confirmed { .. } | Event::PayloadRead { .. } => {
                 unreachable!("the host returns each token in the event of its own operation")
@@ -268,7 +250,8 @@ impl<S: Service> ShardEngine<S> {
             engine: self.id,
             replicas,
             failed_replicas: host.list_failed_replicas(),
-            pending_write: host.get_pending_write(),
+            drive: 0,
+            disk_timings: self.disk_timers.each_mut().map(DiskTimer::take_timing),
             has_stopped_replica: host.has_stopped_replica(),
             verification: VerificationReport {
                 is_latest_copy: false,
@@ -313,7 +296,10 @@ impl<S: Service> Engine for ShardEngine<S> {
             EngineInput::Peer(from, message) => {
                 self.replicas.host.handle_peer_message(from, message)
             }
-            EngineInput::Eviction(cause) => self.replicas.host.set_eviction(cause),
+            EngineInput::Eviction(cause) => {
+                self.is_evicted = cause.is_some();
+                self.replicas.host.set_eviction(cause)
+            }
             EngineInput::PeerUnreachable(store) => {
                 self.replicas.host.handle_peer_unreachable(store)
             }
@@ -328,7 +314,8 @@ impl<S: Service> Engine for ShardEngine<S> {
     }
 
     fn process(&mut self, now: Instant, outputs: &mut Vec<EngineOutput>) {
-        self.processed_at = now;
+        // The timers run a pass in each interval, so a longer gap is a pause of the thread, not of the disk.
+        let elapsed = (now - std::mem::replace(&mut self.processed_at, now)).min(REPORT_INTERVAL);
         let is_due = |service: &S| service.poll_timeout().is_some_and(|timeout| timeout <= now);
         let due_services = self.services.iter().filter(|(_, service)| is_due(service));
         for shard in due_services.map(|(&shard, _)| shard).collect::<Vec<_>>() {
@@ -352,6 +339,9 @@ impl<S: Service> Engine for ShardEngine<S> {
             std::iter::from_fn(|| host.poll_transmit())
                 .map(|(store, message)| EngineOutput::Peer(store, message)),
         );
+        for (timer, progress) in self.disk_timers.iter_mut().zip(host.get_disk_progress()) {
+            timer.record_progress(progress, elapsed);
+        }
         self.flushes.record_replies(now, &self.replicas.outputs);
         outputs.append(&mut self.replicas.outputs);
         // The logs share one disk, so the others must soon learn of each new file.

@@ -199,7 +199,7 @@ impl Service for ChunkService {
 
     fn resolve_fetch(state: &ChunkState, request: &Request) -> Vec<Option<PayloadId>> {
         match request {
-            Request::FetchChunk(chunk) => vec![state.get_payload(*chunk)],
+            Request::FetchChunk(chunk, _) => vec![state.get_payload(*chunk)],
             _ => Vec::new(),
         }
     }

@@ -8,6 +8,7 @@ mod barriers;
 mod clock;
 mod deaths;
 mod decisions;
+mod disk_faults;
 mod flush;
 mod formations;
 mod full_servers;
@@ -34,7 +35,6 @@ mod suspensions;
 #[cfg(test)]
 mod tests;
 mod validation;
-mod write_stalls;
 
 use std::time::{Duration, Instant};
 
@@ -292,7 +292,13 @@ impl ControlService {
             self.lease_usage.inherit_usage(&heartbeat.health, now);
         }
         self.health.handle_heartbeat(heartbeat.server.store, &heartbeat.health, now);
-        for command in self.servers.handle_heartbeat(cluster, leader.store_id(), &heartbeat, now) {
+        for command in self.servers.handle_heartbeat(
+            &self.health.config,
+            cluster,
+            leader.store_id(),
+            &heartbeat,
+            now,
+        ) {
             self.propose_cluster_command(leader, command, None);
         }
         self.flush_monitor.scan_if_due(leader.state(), &self.holders, now);
@@ -318,7 +324,7 @@ impl ControlService {
             checkpoint_reserve_bytes: shares
                 .compute_max_share_bytes(heartbeat.server.store, max_length),
             map: (is_outdated && has_map).then(|| state.build_map()),
-            eviction: self.servers.get_eviction(&self.health, heartbeat.server.store),
+            eviction: self.servers.get_eviction(&self.health, heartbeat.server.store, now),
             penalty_duration: (self.health.get_penalty(Machine::Server(heartbeat.server.store)))
                 .get_duration(now),
             routes: self.servers.list_routes(state.cluster()),

@@ -1,6 +1,7 @@
 //! The changes that operators make to servers, and the guard of a declared loss.
 
 use tuplelog_protocol::control::{ControlResponse, ServerChange};
+use tuplelog_protocol::health::DiskFault;
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_protocol::message::{BusyCause, Refusal};
@@ -50,7 +51,9 @@ fn find_shard_without_majority(
     is_running: bool,
 ) -> Option<ShardId> {
     let is_usable = |server: &&ServerSummary| {
-        server.is_up && server.write_stall.is_none() && server.state != ServerState::Lost
+        server.is_up
+            && !matches!(server.disk_fault, Some(DiskFault::Hung(_)))
+            && server.state != ServerState::Lost
     };
     let is_remaining = |voter: StoreId| {
         voter != store
@@ -92,7 +95,7 @@ mod tests {
             descriptor: ServerDescriptor { store: StoreId(id), name: "".into(), rack: "".into() },
             state: ServerState::Active,
             is_up: true,
-            write_stall: None,
+            disk_fault: None,
             eviction: None,
             copied_bytes: 0,
             disk_used_bytes: 0,

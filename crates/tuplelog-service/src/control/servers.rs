@@ -13,12 +13,12 @@ use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
 use super::clock::Uptime;
+use super::disk_faults::DiskFaults;
 use super::flush::{Capacity, ChunkShares};
 use super::full_servers::FullServers;
-use super::health::HealthTable;
+use super::health::{HealthConfig, HealthTable};
 use super::planner::{self, Health, LoadMonitor, MovementConfig, ServerView, ShardView};
 use super::replacements::ReplacementLimiter;
-use super::write_stalls::WriteStalls;
 
 /// The report of a shard's leader is current for this long.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -64,7 +64,7 @@ pub(super) struct ServerMonitor {
     /// As in [`planner::Outcome`].
     awaited_racks: BTreeMap<ShardId, BTreeSet<String>>,
     full_servers: FullServers,
-    write_stalls: WriteStalls,
+    disk_faults: DiskFaults,
     replacements: ReplacementLimiter,
     loads: LoadMonitor,
 }
@@ -95,6 +95,7 @@ impl ServerMonitor {
     /// Records `heartbeat`, and returns the commands that log what is new in it.
     pub fn handle_heartbeat(
         &mut self,
+        health_config: &HealthConfig,
         cluster: &Cluster,
         leader_store: StoreId,
         heartbeat: &ServerHeartbeat,
@@ -113,12 +114,7 @@ impl ServerMonitor {
             failed_replicas,
         };
         self.servers.insert(store, report);
-        self.write_stalls.record_heartbeat(
-            store,
-            heartbeat.health.write_stall,
-            cluster.servers().len(),
-            now,
-        );
+        self.disk_faults.record_heartbeat(health_config, cluster, store, &heartbeat.health, now);
         let mut converged = Vec::new();
         for status in &heartbeat.replicas {
             let shard = status.route.shard;
@@ -133,7 +129,12 @@ impl ServerMonitor {
             Pressure::Normal | Pressure::High => None,
             _ => self.find_majority_pressure(cluster, store, now),
         };
-        self.full_servers.record_pressure(&self.config, store, pressure, majority_pressure, now);
+        let mut config = self.config.clone();
+        if self.disk_faults.is_slow(store, now) {
+            // Its cleaner is slow too, and its shards would wait for that.
+            config.bypass_delay = Duration::ZERO;
+        }
+        self.full_servers.record_pressure(&config, store, pressure, majority_pressure, now);
         let mut commands = Vec::new();
         if cluster.settings().is_none() && store == leader_store {
             commands.push(ClusterCommand::Bootstrap(heartbeat.settings.clone(), store));
@@ -240,11 +241,17 @@ impl ServerMonitor {
     }
 
     /// Returns why `store` should lead no shard, if it should not.
-    pub fn get_eviction(&self, health: &HealthTable, store: StoreId) -> Option<EvictionCause> {
+    pub fn get_eviction(
+        &self,
+        health: &HealthTable,
+        store: StoreId,
+        now: Uptime,
+    ) -> Option<EvictionCause> {
         self.full_servers
             .is_bypassed(store)
             .then_some(EvictionCause::Full)
             .or(health.get_eviction(store))
+            .or(self.disk_faults.is_slow(store, now).then_some(EvictionCause::SlowDisk))
     }
 
     pub fn list_routes(&self, cluster: &Cluster) -> Vec<ShardRoute> {
@@ -268,7 +275,7 @@ impl ServerMonitor {
         health: &HealthTable,
         now: Uptime,
     ) -> Option<ClusterCommand> {
-        self.write_stalls.retain_stores(|store| health.is_up(store, now));
+        self.disk_faults.drop_stale_reports(cluster, |store| health.is_up(store, now));
         let is_obsolete = |server: &&Server| {
             is_replaced(cluster, health, &server.descriptor, now)
                 && cluster.count_replicas(server.descriptor.store) == 0
@@ -355,7 +362,7 @@ impl ServerMonitor {
         let view_server = |(store, server): (&StoreId, &Server)| ServerView {
             descriptor: server.descriptor.clone(),
             health: self.assess_health(cluster, health, settings, server, now),
-            is_evicted: self.get_eviction(health, *store).is_some(),
+            is_evicted: self.get_eviction(health, *store, now).is_some(),
             pressure: self.servers.get(store).map_or(Pressure::Normal, |report| report.pressure),
             capacity_bytes: self.servers.get(store).map_or(0, |report| report.disk_capacity_bytes),
             memory_limits: (self.servers.get(store))
@@ -387,7 +394,7 @@ impl ServerMonitor {
             true => health.measure_total_silence(store, now),
             false => health.measure_server_silence(store, now),
         };
-        if let Some(stall) = self.write_stalls.measure_own_stall(store, now) {
+        if let Some(stall) = self.disk_faults.measure_own_stall(store, now) {
             let is_dead = server.state == ServerState::Lost
                 || stall >= self.compute_repair_delay(cluster, settings, store);
             return if is_dead { Health::Dead } else { Health::Silent };
@@ -454,8 +461,8 @@ impl ServerMonitor {
                 descriptor: server.descriptor.clone(),
                 state: server.state,
                 is_up: health.is_up(server.descriptor.store, now),
-                write_stall: self.write_stalls.get_stall(server.descriptor.store),
-                eviction: self.get_eviction(health, server.descriptor.store),
+                disk_fault: self.disk_faults.get_fault(server.descriptor.store, now),
+                eviction: self.get_eviction(health, server.descriptor.store, now),
                 copied_bytes: report.map_or(0, |report| report.copied_bytes),
                 disk_used_bytes: report.map_or(0, |report| report.disk_used_bytes),
                 disk_capacity_bytes: report.map_or(0, |report| report.disk_capacity_bytes),

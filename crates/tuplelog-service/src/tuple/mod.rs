@@ -415,7 +415,7 @@ impl Service for TupleService {
     }
 
     fn resolve_fetch(state: &TupleState, request: &Request) -> Vec<Option<PayloadId>> {
-        let Request::FetchTuples(tuples) = request else { return Vec::new() };
+        let Request::FetchTuples(tuples, _) = request else { return Vec::new() };
         let mut total_bytes = 0;
         let payloads = tuples.iter().take(MAX_PAGE_LENGTH).map_while(|&tuple| {
             let length = state.get_payload_length(tuple);

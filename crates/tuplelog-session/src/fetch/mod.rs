@@ -15,7 +15,7 @@ use tuplelog_protocol::chunk::{ChunkId, ChunkedValue};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{Digest, ShardId, TupleId};
 use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH};
-use tuplelog_protocol::message::{Request, Response};
+use tuplelog_protocol::message::{FetchMode, Request, Response};
 
 use crate::context::{Context, Purpose, reject_response};
 use crate::error::Error;
@@ -30,6 +30,8 @@ const SLOT_OVERHEAD_BYTES: usize = 256;
 const BATCH_BYTES: usize = 256 << 10;
 /// How often a missing payload is requested again at once, each time from the next replica.
 const IMMEDIATE_RETRY_COUNT: u32 = 2;
+/// After this many misses, a replica with a slow disk may be the only one that has the payload.
+const MANDATORY_MISS_COUNT: u32 = 5;
 /// After this many misses, a lagging follower is no longer the likely cause.
 const TRIM_CHECK_MISS_COUNT: u32 = 6;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -87,10 +89,10 @@ impl Fetch {
         Self { target, miss_count: 0, started_at: context.now, is_taken_chunk: false }
     }
 
-    /// Only a value that many processes read gains from the bandwidth of the followers. A known
-    /// leader that has missed a chunk may be a former one.
+    /// Only a value that many processes read gains from the bandwidth of the followers. A leader
+    /// neither lags nor declines, but a known leader that has missed a payload may be a former one.
     pub fn prefers_leader(&self) -> bool {
-        self.is_taken_chunk && self.miss_count == 0
+        self.miss_count == u32::from(!self.is_taken_chunk)
     }
 }
 
@@ -357,11 +359,15 @@ fn start_fetch(context: &mut Context, shard: ShardId, target: Target) {
 }
 
 fn send_fetch(context: &mut Context, shard: ShardId, fetch: Fetch) {
+    let mode = match fetch.miss_count {
+        ..MANDATORY_MISS_COUNT => FetchMode::Declinable,
+        _ => FetchMode::Mandatory,
+    };
     let request = match fetch.target {
         Target::Tuples(ref tuples) => {
-            Request::FetchTuples(tuples.iter().map(|(_, tuple)| *tuple).collect())
+            Request::FetchTuples(tuples.iter().map(|(_, tuple)| *tuple).collect(), mode)
         }
-        Target::Chunk(_, chunk) => Request::FetchChunk(chunk),
+        Target::Chunk(_, chunk) => Request::FetchChunk(chunk, mode),
         Target::Matches { position, offset } => {
             Request::ListMatches { process: context.process, position, offset }
         }

@@ -237,7 +237,7 @@ fn download_outlasts_the_deadline_only_while_bytes_arrive() {
     let checkpoint = Some(CheckpointManifest { mark, call_hash, length, digest });
     let opened = Opened { checkpoint, ..create_opened(2) };
     let mut script = Script::start(create_options_with_deadline(), opened);
-    let fetches = script.take_matching(|request| matches!(request, Request::FetchChunk(_)));
+    let fetches = script.take_matching(|request| matches!(request, Request::FetchChunk(..)));
     script.answer_fences(|_| Gathered::default());
     for _ in 0..5 {
         script.advance_time(Duration::from_secs(4));

@@ -9,7 +9,7 @@ use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{Incarnation, TupleId};
 use tuplelog_protocol::limits::CHUNK_BYTES;
-use tuplelog_protocol::message::{Request, Response};
+use tuplelog_protocol::message::{FetchMode, Request, Response};
 use tuplelog_protocol::tuple::{ANY, Tuple};
 use tuplelog_protocol::{template, tuple};
 use tuplelog_session::{Call, CallOutput, Error};
@@ -42,10 +42,10 @@ pub fn accept_chunks(script: &mut Script) -> Chunks {
 pub fn serve_chunks(script: &mut Script, chunks: &Chunks) {
     let mut fetches = Vec::new();
     loop {
-        fetches.extend(script.take_matching(|request| matches!(request, Request::FetchChunk(_))));
+        fetches.extend(script.take_matching(|request| matches!(request, Request::FetchChunk(..))));
         assert!(fetches.len() <= 9, "{} chunks are in flight", fetches.len());
         let Some(sent) = fetches.pop() else { return };
-        let Request::FetchChunk(chunk) = sent.request else { unreachable!() };
+        let Request::FetchChunk(chunk, _) = sent.request else { unreachable!() };
         script.reply(&sent, Response::Payloads(vec![chunks.get(&chunk).cloned()]));
     }
 }
@@ -112,10 +112,33 @@ fn tuples_that_a_replica_lacks_or_leaves_out_are_requested_again() {
     let fetch = script.take_request();
     reply_with_tuples(&mut script, &fetch, &[None, Some(&tuples[1])]);
     for (fetch, index) in script.take_requests().iter().zip([2, 0]) {
-        assert_eq!(fetch.request, Request::FetchTuples(vec![determinant.matches[index].tuple]));
+        assert_eq!(
+            fetch.request,
+            Request::FetchTuples(vec![determinant.matches[index].tuple], FetchMode::Declinable)
+        );
         reply_with_tuples(&mut script, fetch, &[Some(&tuples[index])]);
     }
     assert_eq!(script.take_output(), CallOutput::Tuples(tuples.into()));
+}
+
+#[test]
+fn fetch_that_replicas_keep_declining_becomes_mandatory() {
+    let tuple = tuple!["field", 0];
+    let mut script = Script::open();
+    start_take(&mut script, stored(&tuple));
+    let mut declined_count = 0;
+    loop {
+        let fetch = script.take_request();
+        if matches!(fetch.request, Request::FetchTuples(_, FetchMode::Mandatory)) {
+            reply_with_tuples(&mut script, &fetch, &[Some(&tuple)]);
+            break;
+        }
+        declined_count += 1;
+        assert!(declined_count <= 5);
+        reply_with_tuples(&mut script, &fetch, &[None]);
+        script.advance_time(Duration::from_millis(10));
+    }
+    assert_eq!((declined_count, script.take_output()), (5, CallOutput::Tuple(Some(tuple))));
 }
 
 #[test]

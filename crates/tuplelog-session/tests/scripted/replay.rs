@@ -234,7 +234,7 @@ fn prefetch_is_batched_and_bounded() {
     for call_index in 0..CALL_COUNT {
         script.start_call(take());
         for fetch in script.take_requests() {
-            let Request::FetchTuples(ids) = &fetch.request else { panic!("{fetch:?}") };
+            let Request::FetchTuples(ids, _) = &fetch.request else { panic!("{fetch:?}") };
             request_count += 1;
             fetched_count += ids.len();
             script.reply(&fetch, Response::Payloads(vec![Some(payload.clone()); ids.len()]));

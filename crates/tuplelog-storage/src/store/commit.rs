@@ -8,7 +8,7 @@ use crate::format::record::{Change, Manifest, Record, ReplicaManifest};
 use crate::format::{FileKind, Location};
 use crate::fs::FileSystem;
 use crate::job::{DiskJob, JobQueue};
-use crate::types::{Event, LogMark, Trust, WriteTicket};
+use crate::types::{DiskProgress, Event, LogMark, Trust, WriteTicket};
 use crate::writer::{Frame, FrameQueue, FrameWriter, SegmentSource};
 
 pub(super) struct Commit {
@@ -76,9 +76,13 @@ impl LogStore {
         self.commit.boots.get_last_mark()
     }
 
-    /// Returns the mark of the frame that is being written or synced, if one is.
-    pub fn get_pending_write(&self) -> Option<LogMark> {
-        self.commit.writer.is_none().then_some(self.commit.next_mark)
+    /// Returns the progress of the writes of frames, each with its sync.
+    pub fn get_write_progress(&self) -> DiskProgress {
+        DiskProgress {
+            completed_count: self.commit.next_mark.sync_count - 1,
+            completed_bytes: self.commit.written_bytes,
+            is_pending: self.commit.writer.is_none(),
+        }
     }
 
     /// Returns false if `mark`, which this log once reported, proves that the disk has been rolled

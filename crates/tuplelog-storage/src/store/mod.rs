@@ -8,6 +8,7 @@ mod import;
 mod open;
 mod ownership_checks;
 mod payloads;
+mod read_probe;
 mod reclaim;
 mod recovery_scrub;
 mod reload;
@@ -32,6 +33,7 @@ use self::file_index::FileIndex;
 pub(crate) use self::open::load_replica;
 use self::ownership_checks::OwnershipChecks;
 pub use self::ownership_checks::OwnershipTicket;
+use self::read_probe::ReadProbe;
 use self::reclaim::Reclaim;
 use self::recovery_scrub::RecoveryScrub;
 use self::removals::Removals;
@@ -70,6 +72,7 @@ pub struct LogStore {
     cache: Cache,
     commit: Commit,
     space: Space,
+    read_probe: ReadProbe,
     reclaim: Reclaim,
     file_index: FileIndex,
     cleaner: Cleaner,
@@ -129,6 +132,7 @@ impl LogStore {
         self.repeat_snapshot_requests();
         self.flush_rollback_marker();
         self.measure_free_space();
+        self.start_read_probe();
         self.advance_scrub();
         self.advance_recovery_scrub();
     }

@@ -80,6 +80,7 @@ impl LogStore {
             options,
             ownership,
             ownership_checks: Default::default(),
+            read_probe: Default::default(),
             replicas,
             tombstones,
             retirement: Retirement { salvaged_tails, ..Retirement::default() },

@@ -17,6 +17,7 @@ use tuplelog_protocol::ids::*;
 use tuplelog_protocol::inspect::{Inspection, ProcessFilter, ProcessState, Report};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, JobSpec, Launch, ProcessGroup};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
+use tuplelog_protocol::message::FetchMode;
 use tuplelog_protocol::parts::CommitKind;
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_protocol::tuple::{ANY, Tuple};
@@ -308,7 +309,10 @@ impl TestStore {
         assert_eq!(large.body, MatchBody::Chunked(Box::new(run.build_large_value())));
 
         let matches = determinants.flat_map(|outcome| &outcome.matches).chain([live]);
-        let fetch = Request::FetchTuples(matches.map(|matched| matched.tuple).collect());
+        let fetch = Request::FetchTuples(
+            matches.map(|matched| matched.tuple).collect(),
+            FetchMode::Mandatory,
+        );
         let expected = [
             run.build_tuple("taken").encode(),
             "recorded".into(),
@@ -320,7 +324,8 @@ impl TestStore {
 
     fn verify_chunk_shard(&mut self, run: Run) {
         for (chunk, payload) in run.list_chunks() {
-            let response = self.run_request(CHUNK_SHARD, Request::FetchChunk(chunk));
+            let response =
+                self.run_request(CHUNK_SHARD, Request::FetchChunk(chunk, FetchMode::Mandatory));
             assert_eq!(response, Response::Payloads(vec![Some(payload)]));
         }
     }

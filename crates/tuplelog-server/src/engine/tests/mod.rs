@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use tuplelog_protocol::ids::{FeedVersion, MapVersion};
-use tuplelog_protocol::message::{Refusal, RelayRequest, RequestId, Response};
+use tuplelog_protocol::message::{FetchMode, Refusal, RelayRequest, RequestId, Response};
 use tuplelog_storage::fs::MemoryFileSystem;
 
 use super::*;
@@ -135,6 +135,7 @@ fn fetch_from_another_kind_of_shard_is_refused() {
     let engine = open_engine(now, &file_system, config).unwrap();
     let mut store = TestStore::new(now, vec![(engine, Box::new(file_system))]);
     store.deliver_map(&create_bootstrap_map(STORE));
-    let reply = store.send_request(ShardId::CONTROL, Request::FetchTuples(Vec::new()));
+    let reply = store
+        .send_request(ShardId::CONTROL, Request::FetchTuples(Vec::new(), FetchMode::Mandatory));
     assert!(matches!(reply, Some(Err(Refusal::Invalid(_)))), "{reply:?}");
 }

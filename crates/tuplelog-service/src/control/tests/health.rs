@@ -1,7 +1,7 @@
 //! Blame, from the reports of a modelled network.
 
 use tuplelog_protocol::health::{
-    EvictionCause, HealthReport, LinkQuality, LinkReport, Load, Reporter,
+    DiskLatency, EvictionCause, HealthReport, LinkQuality, LinkReport, Load, Reporter,
 };
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::AssignmentId;
@@ -98,8 +98,11 @@ impl Harness {
             own_report: self.build_link_report(Machine::Server(store)),
             load: self.network.loads.get(&Machine::Server(store)).copied().unwrap_or_default(),
             is_starting: self.network.are_servers_starting,
-            write_stall: (self.write_stall_starts.get(&store))
-                .map_or(Duration::ZERO, |start| self.leader.now - *start),
+            disk_latency: DiskLatency {
+                stall: (self.write_stall_starts.get(&store))
+                    .map_or(Duration::ZERO, |start| self.leader.now - *start),
+                ..self.disk_latencies.get(&store).copied().unwrap_or_default()
+            },
             is_refusing: self.network.refusing_servers.contains(&Machine::Server(store)),
             forwarded_reports: if self.has_network && store == StoreId(0) {
                 reports.collect()

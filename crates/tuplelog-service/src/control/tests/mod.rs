@@ -1,6 +1,7 @@
 //! Tests of the control service, in virtual time, on a replica that commits at once.
 
 mod decisions;
+mod disks;
 mod flushes;
 mod formations;
 mod handovers;
@@ -99,6 +100,7 @@ struct Harness {
     failed_replicas: BTreeMap<StoreId, Vec<(ShardId, ReplicaId)>>,
     /// Since when the disk of each of these servers hangs.
     write_stall_starts: BTreeMap<StoreId, Instant>,
+    disk_latencies: BTreeMap<StoreId, tuplelog_protocol::health::DiskLatency>,
     /// They renew every 2 s, each at its own offset.
     live_holders: BTreeSet<LeaseHolder>,
     /// Whether the agents among them report the links of `network`, every 500 ms.
@@ -196,6 +198,7 @@ impl Harness {
             live_servers: BTreeMap::new(),
             failed_replicas: BTreeMap::new(),
             write_stall_starts: BTreeMap::new(),
+            disk_latencies: BTreeMap::new(),
             live_holders: BTreeSet::new(),
             has_network: false,
             network: health::Network::default(),

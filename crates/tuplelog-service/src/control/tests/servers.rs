@@ -65,8 +65,7 @@ fn server_whose_disk_hangs_is_named_and_repaired_after_the_delay_and_is_used_aga
     let mut harness = Harness::start(4);
     harness.write_stall_starts.insert(StoreId(3), harness.leader.now);
     harness.run_for_seconds(29.0);
-    let stalls =
-        harness.get_status().servers.into_iter().map(|server| server.write_stall.is_some());
+    let stalls = harness.get_status().servers.into_iter().map(|server| server.disk_fault.is_some());
     assert_eq!(Vec::from_iter(stalls), [false, false, false, true]);
     assert!(count_replicas(&harness, 3) >= 18);
     let declaration = ServerChange::DeclareLost { is_running: true };

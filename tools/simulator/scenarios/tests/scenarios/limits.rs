@@ -7,7 +7,7 @@ use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ProcessId, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::limits::{MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_RECORD_BYTES};
-use tuplelog_protocol::message::{Refusal, Request, Response};
+use tuplelog_protocol::message::{FetchMode, Refusal, Request, Response};
 use tuplelog_protocol::tuple;
 use tuplelog_scenarios::{Cluster, Message};
 use tuplelog_session::{Call, CallOutput, Error};
@@ -86,7 +86,10 @@ fn fetch_returns_the_prefix_that_fits_in_a_response() {
     }
     let shard = cluster.list_sent_requests(worker, is_put)[0].shard;
 
-    let result = cluster.send_request(shard, Request::FetchTuples((0..200).map(TupleId).collect()));
+    let result = cluster.send_request(
+        shard,
+        Request::FetchTuples((0..200).map(TupleId).collect(), FetchMode::Mandatory),
+    );
 
     let Ok(Response::Payloads(payloads)) = result else { panic!("{result:?}") };
     assert_eq!(payloads[0], None);
