@@ -235,6 +235,8 @@ pub struct Opened {
     pub stream: StreamPosition,
     /// The new incarnation.
     pub incarnation: Incarnation,
+    /// Whether the process has finished, so that only its retained checkpoint is described.
+    pub is_finished: bool,
     /// The job of the process.
     pub job: Option<JobId>,
     /// The revision of that job, or 0. A suspension with a lower revision has ended.

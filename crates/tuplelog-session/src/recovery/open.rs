@@ -8,6 +8,7 @@ use tuplelog_protocol::message::Response;
 
 use crate::context::{Context, Purpose, expect_control, reject_response};
 use crate::error::Error;
+use crate::options::OpenMode;
 use crate::recovery::program;
 
 /// A compare-and-swap of the incarnation, repeated until it succeeds.
@@ -45,6 +46,12 @@ impl Opening {
         response: Response,
     ) -> Result<Option<Opened>, Error> {
         match expect_control(response)? {
+            // The tuple shards may still have its calls, but its spawns and groups are gone.
+            ControlResponse::Opened(opened)
+                if opened.is_finished && context.options.mode == OpenMode::ReadOnlyReplay =>
+            {
+                Err(Error::AlreadyFinished { process: context.get_name() })
+            }
             ControlResponse::Opened(opened) => Ok(Some(opened)),
             ControlResponse::Program(verdict) => {
                 if program::handle_verdict(context, verdict)? {

@@ -99,6 +99,14 @@ fn start_read_only_replay() -> Script {
     Script::start(options, create_opened(1))
 }
 
+#[test]
+fn read_only_replay_of_a_finished_process_fails_before_it_gathers_the_rest_of_the_log() {
+    let options = SessionOptions { mode: OpenMode::ReadOnlyReplay, ..create_options() };
+    let opened = tuplelog_protocol::control::Opened { is_finished: true, ..create_opened(1) };
+    let mut script = Script::start(options, opened);
+    assert_eq!(script.take_failure(), Error::AlreadyFinished { process: "worker".into() });
+}
+
 fn answer_gathers(script: &mut Script, get_page: impl Fn(ShardId) -> Gathered) {
     for sent in script.take_requests() {
         let Request::Gather { start, .. } = sent.request else { panic!("{sent:?}") };

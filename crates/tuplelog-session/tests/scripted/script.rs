@@ -85,6 +85,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         process: PROCESS,
         incarnation,
         job: None,
+        is_finished: false,
         job_revision: 0,
         resume_count: None,
         accepts_divergence: false,

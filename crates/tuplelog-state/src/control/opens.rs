@@ -181,7 +181,7 @@ impl ControlState {
             checkpoint: Some(checkpoint),
             ..Log::new(process.space, process.name.clone(), stream.index, Groups::default())
         };
-        self.describe_log(id, stream, &log)
+        Ok(Opened { is_finished: true, ..self.describe_log(id, stream, &log)? })
     }
 
     /// Like [`Self::describe_process`], for the `id` that an open has returned.
@@ -229,6 +229,7 @@ impl ControlState {
             process: id,
             stream,
             incarnation: log.incarnation,
+            is_finished: false,
             job: log.job,
             job_revision: job.map_or(0, |job| job.revision),
             uses_standbys: self.get_standby_mode(id) == Some(StandbyMode::Hot),

@@ -145,6 +145,7 @@ fn answer_open(open: Open) -> ControlResponse {
         process: ProcessId(1),
         incarnation: open.expected_incarnation.next(),
         job: Some(JobId(1)),
+        is_finished: false,
         job_revision: 0,
         resume_count: None,
         accepts_divergence: false,
