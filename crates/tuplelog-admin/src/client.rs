@@ -315,7 +315,7 @@ impl Admin {
             let is_in_effect = match change {
                 JobChange::Suspend { requester, .. } => {
                     let is_recorded = requester == SuspensionRequester::Allocation
-                        || current.suspension_requester != Some(SuspensionRequester::Allocation);
+                        || current.suspension_requester.is_none_or(|other| other == requester);
                     current.state != JobState::Running && is_recorded
                 }
                 JobChange::Resume => current.state == JobState::Running,

@@ -86,6 +86,10 @@ pub fn build_rows(events: &[(u64, JobEvent)]) -> Vec<EventRow> {
                 interruptions.entry(&worker.process).or_insert(start);
                 EventRow { cause: Some(cause), ..EventRow::for_worker(event, worker) }
             }
+            JobEventKind::Stalled(worker, shortfall) => EventRow {
+                cause: Some(shortfall.to_string()),
+                ..EventRow::for_worker("stall", worker)
+            },
             JobEventKind::Recovered(worker) => {
                 let (start, cause) = interruptions.remove(&*worker.process).unzip();
                 let lost = start.map(|start| time.saturating_sub(start));

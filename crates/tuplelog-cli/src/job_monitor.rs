@@ -40,6 +40,7 @@ pub struct JobRow<'a> {
     space: &'a str,
     state: String,
     suspended_by: Option<String>,
+    shortfall: Option<String>,
     process_count: u64,
     finished_count: u64,
     pending_count: u64,
@@ -54,6 +55,7 @@ impl<'a> From<&'a JobSummary> for JobRow<'a> {
             space: &job.space,
             state: format_variant(job.state),
             suspended_by: job.suspension_requester.map(format_variant),
+            shortfall: job.shortfall.map(|shortfall| shortfall.to_string()),
             process_count: job.process_count,
             finished_count: job.finished_count,
             pending_count: job.pending_count,
@@ -203,6 +205,9 @@ impl JobMonitor {
              restart count {restart_count}",
             format_variant(job.state)
         );
+        if let Some(shortfall) = job.shortfall {
+            print_notice!("tuplelog: {shortfall}; the job then resumes by itself");
+        }
         if global.json {
             self.filter_write_error(global.print_record(&JobRow::from(job)))?;
         }

@@ -7,7 +7,6 @@ use tuplelog_datagram::{
     ClientOutput, ClientPath, MAX_DATAGRAM_BYTES, PathConfig, ServerInput, ServerPath,
 };
 use tuplelog_protocol::call::{Call, CallHeader, Operation};
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathRequest};
 use tuplelog_protocol::ids::ShardId;
@@ -34,7 +33,7 @@ fn create_call(number: u64, payload_bytes: usize) -> Arc<ClientMessage> {
 
 fn create_reply(number: u64, payload_bytes: usize) -> ServerMessage {
     let result = Ok(Response::Payloads(vec![Some(Payload(vec![8; payload_bytes].into()))]));
-    ServerMessage::Reply { id: RequestId(number), pressure: Pressure::Normal, result }
+    ServerMessage::Reply { id: RequestId(number), reservation: Default::default(), result }
 }
 
 struct TestPath {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tuplelog_protocol::admission::{Available, Budgets};
 use tuplelog_protocol::cluster::{ClusterHistory, Member, Pressure};
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId};
@@ -13,6 +14,10 @@ use crate::event::{Event, StoreFailure};
 use crate::job::{Computation, Computed};
 use crate::message::{Body, PeerMessage};
 use crate::transfer::{ImportSlots, Supplier};
+
+/// The parts of the memory limit that the three priorities of puts may use. The limit is half of what
+/// the machine has by default, and takes may exceed it.
+const MEMORY_PERCENTAGES: [i64; 3] = [85, 100, 125];
 
 /// The sender of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +34,8 @@ pub(crate) struct Resources {
     pub computations: VecDeque<(ShardId, Computation)>,
     /// Counts ticks. Every timeout is in ticks, so a stalled thread expires none by itself.
     pub tick: u64,
-    /// The pressure on the memory at the last tick.
-    pub memory_pressure: Pressure,
+    /// The memory of the states of all replicas at the last tick.
+    pub memory_bytes: u64,
     /// Why the replicas should not lead, if they should not.
     pub eviction: Option<EvictionCause>,
     pub supplier: Supplier,
@@ -76,7 +81,27 @@ impl UnwrittenEntries {
 impl Resources {
     /// Returns the higher of the disk and the memory pressure.
     pub fn get_pressure(&self) -> Pressure {
-        self.memory_pressure.max(self.store.get_pressure())
+        self.get_memory_pressure().max(self.store.get_pressure())
+    }
+
+    pub fn get_memory_pressure(&self) -> Pressure {
+        match self.memory_bytes as f64 / self.config.state_memory_limit_bytes as f64 {
+            1.25.. => Pressure::Depleted,
+            1.10.. => Pressure::Exhausted,
+            0.85.. => Pressure::Full,
+            0.70.. => Pressure::High,
+            _ => Pressure::Normal,
+        }
+    }
+
+    /// Returns what each priority may add to the disk and the memory.
+    pub fn get_available(&self) -> Available {
+        let limit_bytes =
+            self.config.state_memory_limit_bytes.min(Budgets::UNLIMITED_BYTES as u64) as i64;
+        let [backlog, share, drain] = MEMORY_PERCENTAGES
+            .map(|percentage| limit_bytes / 100 * percentage - self.memory_bytes as i64);
+        let memory = Budgets([backlog, share, drain, Budgets::UNLIMITED_BYTES]);
+        Available { disk: self.store.get_budgets(), memory }
     }
 
     /// Frees `value` in the background, because that takes time in proportion to its size.
@@ -97,8 +122,7 @@ impl Resources {
             from: from.replica,
             to: to.replica,
             mark: self.store.get_mark(),
-            pressure: self.get_pressure(),
-            memory_pressure: self.memory_pressure,
+            available: self.get_available(),
             eviction: self.eviction,
             is_trusted: self.store.get_durable_trust() == Trust::Trusted,
             body,

@@ -1,7 +1,8 @@
 //! The messages between the replicas of a shard.
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::cluster::{ClusterHistory, Member, Pressure};
+use tuplelog_protocol::admission::Available;
+use tuplelog_protocol::cluster::{ClusterHistory, Member};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PayloadId, ReplicaId, ShardId};
@@ -19,9 +20,7 @@ pub struct PeerMessage {
     pub(crate) to: ReplicaId,
     /// How far the log of the sender is synced.
     pub(crate) mark: LogMark,
-    pub(crate) pressure: Pressure,
-    /// The part of `pressure` that is due to memory.
-    pub(crate) memory_pressure: Pressure,
+    pub(crate) available: Available,
     /// Why the sender should not lead, if it should not.
     pub(crate) eviction: Option<EvictionCause>,
     /// Whether the sender could restart without waiting for all its peers.

@@ -1,6 +1,7 @@
 //! What a replica knows of the other replicas of its shard.
 
-use tuplelog_protocol::cluster::{Member, Pressure};
+use tuplelog_protocol::admission::Available;
+use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::ReplicaId;
 use tuplelog_storage::WriteTicket;
@@ -37,8 +38,7 @@ pub(crate) struct Peer {
     /// The tick of the last message other than a check, unless the connection has failed since.
     pub heard_tick: Option<u64>,
     pub applied_index: u64,
-    pub pressure: Pressure,
-    pub memory_pressure: Pressure,
+    pub available: Available,
     pub eviction: Option<EvictionCause>,
     pub is_trusted: bool,
     /// Whether a response of the peer has had a conflicting history.
@@ -77,8 +77,7 @@ impl Peers {
                 check_request_tick: None,
                 heard_tick: None,
                 applied_index: 0,
-                pressure: Pressure::Normal,
-                memory_pressure: Pressure::Normal,
+                available: Available::default(),
                 eviction: None,
                 is_trusted: false,
                 has_other_history: false,

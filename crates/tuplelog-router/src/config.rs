@@ -12,29 +12,14 @@ pub struct RouterConfig {
     pub min_backoff: Duration,
     /// The upper limit of that delay.
     pub max_backoff: Duration,
-    /// For a put that a full shard has refused, and that only lengthens a backlog, that limit rises to
-    /// this many times the latency of the refusal. Hundreds of producers then leave a busy server to
-    /// the consumers.
-    pub backlog_backoff_ratio: u32,
-    /// The upper limit of the delay of such a put. It is at least `max_backoff`.
-    pub max_backlog_backoff: Duration,
-    /// Beyond `max_backoff`, that delay is at most the age of the request divided by this. That does
-    /// not apply to a chunk, because the answer to its demand query ends its delay.
-    pub backlog_backoff_age_divisor: u32,
-    /// For a refused large read, the limit rises to this time for each reader that precedes it.
-    pub backoff_per_reader: Duration,
-    /// The upper limit of the delay of such a read. It is at least `max_backoff`.
-    pub max_reader_backoff: Duration,
-    /// A put that a full shard has refused is repeated without its payloads if they have this length.
-    pub min_probed_put_bytes: u64,
     /// How long to wait before trying another server, when any can answer. It doubles with each try.
     pub failover_timeout: Duration,
     /// How long to wait before repeating a request to the same leader. It doubles with each try.
     pub retransmit_timeout: Duration,
     /// The upper limit of both timeouts. Chunks start at it, since repeating one adds to an overload.
     pub max_timeout: Duration,
-    /// How long the pressure in a reply is remembered.
-    pub pressure_duration: Duration,
+    /// How long the reservation in a reply hides the higher ones of other servers.
+    pub reservation_duration: Duration,
 
     /// The lower limit of the interval between route queries, and of their timeout.
     pub min_query_interval: Duration,
@@ -86,16 +71,10 @@ impl Default for RouterConfig {
         Self {
             min_backoff: Duration::from_millis(5),
             max_backoff: Duration::from_millis(250),
-            backlog_backoff_ratio: 200,
-            max_backlog_backoff: Duration::from_secs(4),
-            backlog_backoff_age_divisor: 8,
-            backoff_per_reader: Duration::from_millis(50),
-            max_reader_backoff: Duration::from_secs(1),
-            min_probed_put_bytes: 4 << 10,
             failover_timeout: Duration::from_millis(750),
             retransmit_timeout: Duration::from_secs(4),
             max_timeout: Duration::from_secs(30),
-            pressure_duration: Duration::from_secs(2),
+            reservation_duration: Duration::from_secs(2),
             min_query_interval: Duration::from_millis(250),
             max_query_interval: Duration::from_secs(2),
             max_first_query_delay: Duration::from_millis(750),

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{ProcessId, ShardId, StoreId};
 use tuplelog_protocol::message::{
     Channel, ClientMessage, ClientMessageBody, ForwardedCall, Refusal, Request, RequestId,
@@ -22,8 +21,6 @@ use crate::endpoint::{Endpoint, Transmit};
 pub struct ForwardedReply<T> {
     /// What was passed to [`Forwarder::forward_call`].
     pub token: T,
-    /// The pressure on the leader.
-    pub pressure: Pressure,
     /// The answer.
     pub result: Result<Response, Refusal>,
 }
@@ -122,11 +119,11 @@ impl<T> Endpoint for Forwarder<T> {
     fn handle_servers(&mut self, _: Instant, _: Vec<StoreId>) {}
 
     fn handle_message(&mut self, now: Instant, _: StoreId, message: ServerMessage) {
-        if let ServerMessage::Reply { id, pressure, result } = message
+        if let ServerMessage::Reply { id, result, .. } = message
             && let Some(index) = id.0.checked_sub(self.first_number)
             && let Some(entry) = self.entries.get_mut(index as usize).and_then(Option::take)
         {
-            self.replies.push_back(ForwardedReply { token: entry.token, pressure, result });
+            self.replies.push_back(ForwardedReply { token: entry.token, result });
             self.remove_finished_entries(now);
         }
     }

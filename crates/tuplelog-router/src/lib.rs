@@ -9,7 +9,6 @@ mod failure_detector;
 mod forwarder;
 mod links;
 mod pending;
-mod read_ticket;
 mod relays;
 mod router;
 mod routes;

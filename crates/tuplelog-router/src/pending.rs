@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::admission::{CapacityRequest, Claim, Subject};
 use tuplelog_protocol::call::{Call, Operation};
-use tuplelog_protocol::claim::{Claim, PutPart, PutProbe};
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
@@ -51,10 +50,6 @@ pub(crate) struct PendingRequest {
     /// The last target that answered `NotLeader`.
     pub refused_by: Option<(StoreId, Term)>,
     pub busy_cause: Option<BusyCause>,
-    /// Whether the last transmission was a `ProbePut` in place of the message.
-    pub is_probing: bool,
-    /// Whether that probe has succeeded, so that the next transmission is the message itself.
-    pub is_admissible: bool,
     /// When a healthy leader last refused it for the sake of another client.
     pub postponed_at: Option<Instant>,
     pub failure_count: u32,
@@ -78,8 +73,6 @@ impl PendingRequest {
             healthy_at: now,
             refused_by: None,
             busy_cause: None,
-            is_probing: false,
-            is_admissible: false,
             postponed_at: None,
             failure_count: 0,
             timeout_count: 0,
@@ -176,9 +169,10 @@ impl PendingRequest {
         self.target.is_some_and(|(target, _)| self.relay.unwrap_or(target) == store)
     }
 
-    /// A request that was refused counts as accepted once a repetition has gone unrefused.
+    /// A request that was refused counts as accepted once a repetition has gone unrefused, unless it is queued.
     pub fn is_accepted(&self, config: &RouterConfig, now: Instant) -> bool {
-        self.busy_cause.is_none() || now - self.sent_at > config.min_query_interval
+        self.busy_cause.is_none()
+            || (!self.is_queued() && now - self.sent_at > config.min_query_interval)
     }
 
     pub fn get_timeout(&self, config: &RouterConfig) -> Duration {
@@ -190,39 +184,34 @@ impl PendingRequest {
         (initial_timeout * (1 << self.timeout_count.min(6))).min(config.max_timeout)
     }
 
-    /// Returns what to transmit now: the message, or a probe for a put that is likely to be refused again.
-    pub fn select_message(&mut self, config: &RouterConfig) -> Arc<ClientMessage> {
-        let is_refused = !std::mem::take(&mut self.is_admissible)
-            && matches!(self.busy_cause, Some(BusyCause::Full | BusyCause::NeedsPermit));
-        let probe = is_refused.then(|| self.create_put_probe(config)).flatten();
-        self.is_probing = probe.is_some();
-        probe.map_or_else(|| Arc::clone(&self.message), Arc::new)
+    /// Returns whether the request waits in the queue of a tuple or chunk shard that lacks capacity.
+    pub fn is_queued(&self) -> bool {
+        matches!(self.busy_cause, Some(BusyCause::Full(_)))
+            && self.get_shard() != Some(ShardId::CONTROL)
     }
 
-    fn create_put_probe(&self, config: &RouterConfig) -> Option<ClientMessage> {
-        let ClientMessageBody::Shard(shard, Request::ClaimedPut(claim, part)) = &self.message.body
+    /// Returns what to transmit now: the message, or the request that stands for it in a queue.
+    pub fn select_message(&self, now: Instant, claim: Claim) -> Arc<ClientMessage> {
+        let (true, ClientMessageBody::Shard(shard, request)) =
+            (self.is_queued(), &self.message.body)
         else {
-            return None;
+            return Arc::clone(&self.message);
         };
-        let (part, length) =
-            part.omit_payloads().filter(|(_, length)| *length >= config.min_probed_put_bytes)?;
-        let request = Request::ProbePut(Box::new(PutProbe { claim: *claim, part, length }));
-        Some(ClientMessage { id: self.message.id, body: ClientMessageBody::Shard(*shard, request) })
-    }
-
-    /// Returns whether the request is a chunk whose put lacks a claim to the space of its full shard,
-    /// or a permit.
-    pub fn is_refused_backlog_chunk(&self) -> bool {
-        let ClientMessageBody::Shard(_, Request::ClaimedPut(claim, part)) = &self.message.body
-        else {
-            return false;
-        };
-        matches!(**part, PutPart::Chunk(_))
-            && match self.busy_cause {
-                Some(BusyCause::Full) => claim.get_pressure_limit() == Pressure::Full,
-                Some(BusyCause::NeedsPermit) => !claim.has_permit,
-                _ => false,
+        let request = match (request.get_call(), request.get_chunk()) {
+            (Some(call), _) => CapacityRequest::from_call(call, claim),
+            (_, Some(store)) => {
+                let length = store.payload.0.len() as u64;
+                CapacityRequest::new(store.header, Subject::Chunk(store.chunk), length, claim)
             }
+            (None, None) => return Arc::clone(&self.message),
+        };
+        let request = Request::AwaitCapacity(
+            CapacityRequest { waited: now - self.created_at, ..request }.into(),
+        );
+        Arc::new(ClientMessage {
+            id: self.message.id,
+            body: ClientMessageBody::Shard(*shard, request),
+        })
     }
 
     /// Returns whether the request has now failed again, although a probe had shown that its link works.
@@ -240,43 +229,9 @@ impl PendingRequest {
         failure.echo_at.is_some_and(|time| time + backoff_allowance <= self.sent_at)
     }
 
-    /// Makes the repetitions of a refused read carry `read_ticket`.
-    pub fn attach_read_ticket(&mut self, read_ticket: u64) {
-        if let (Some(call), Some(shard)) = (self.get_call(), self.get_shard()) {
-            let claim = Claim { read_ticket, ..Claim::default() };
-            let request = Request::ClaimedPut(claim, Box::new(PutPart::Call(call.clone())));
-            let body = ClientMessageBody::Shard(shard, request);
-            self.message = Arc::new(ClientMessage { id: self.message.id, body });
-        }
-    }
-
-    fn get_max_backoff(&self, config: &RouterConfig, now: Instant) -> Duration {
-        let age_limit = (now - self.created_at) / config.backlog_backoff_age_divisor;
-        let put_limit = match &self.message.body {
-            _ if self.is_refused_backlog_chunk() => Duration::MAX,
-            ClientMessageBody::Shard(_, Request::QueryDemand(_)) => age_limit,
-            ClientMessageBody::Shard(_, Request::ClaimedPut(claim, _))
-                if claim.get_pressure_limit() == Pressure::Full =>
-            {
-                age_limit
-            }
-            _ => Duration::ZERO,
-        };
-        let backoff = match self.target.and(self.busy_cause) {
-            Some(BusyCause::ReadQueued { position, .. }) => {
-                (config.backoff_per_reader * position).min(config.max_reader_backoff)
-            }
-            Some(BusyCause::Full) => ((now - self.sent_at) * config.backlog_backoff_ratio)
-                .min(put_limit)
-                .min(config.max_backlog_backoff),
-            _ => Duration::ZERO,
-        };
-        backoff.max(config.max_backoff)
-    }
-
     pub fn back_off(&mut self, config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) {
-        let max_backoff = self.get_max_backoff(config, now);
-        let backoff = (config.min_backoff * (1 << self.failure_count.min(10))).min(max_backoff);
+        let backoff =
+            (config.min_backoff * (1 << self.failure_count.min(10))).min(config.max_backoff);
         self.failure_count = self.failure_count.saturating_add(1);
         self.target = None;
         self.send_at = now + backoff.mul_f64(0.5 + random.f64() / 2.0);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{Call, CallHeader, Operation};
-use tuplelog_protocol::cluster::{Pressure, ShardRoute};
+use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
@@ -27,7 +27,7 @@ fn create_route(number: u32, term: u64, leader: StoreId) -> ShardRoute {
 }
 
 fn create_reply(id: RequestId, result: Result<Response, Refusal>) -> ServerMessage {
-    ServerMessage::Reply { id, pressure: Pressure::Normal, result }
+    ServerMessage::Reply { id, reservation: Default::default(), result }
 }
 
 fn create_sample(network_delay: Duration) -> PathSample {

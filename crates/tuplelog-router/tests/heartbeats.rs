@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{LeaseHolder, Pressure, ShardRoute};
+use tuplelog_protocol::cluster::{LeaseHolder, ShardRoute};
 use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, StoreId, Term};
 use tuplelog_protocol::message::{Channel, Response, ServerMessage, ServerRequest};
 use tuplelog_router::{Endpoint, Router};
@@ -25,8 +25,8 @@ fn count_consecutive_losses(seed: u64, faulty_response: Option<Response>) -> u32
             loss_count *= u32::from(!is_healthy);
             if let Some(response) = is_healthy.then_some(Response::Done).or(faulty_response.clone())
             {
-                let (id, pressure) = (transmit.message.id, Pressure::Normal);
-                let reply = ServerMessage::Reply { id, pressure, result: Ok(response) };
+                let (id, reservation) = (transmit.message.id, Default::default());
+                let reply = ServerMessage::Reply { id, reservation, result: Ok(response) };
                 router.handle_message(now, transmit.store, reply);
             }
         }
@@ -56,8 +56,8 @@ fn heartbeats_alternate_between_two_servers_while_a_third_is_suspected() {
             router.send_heartbeat(now, LeaseHolder::Process(ProcessId(1), Incarnation(1)));
             while let Some(transmit) = router.poll_transmit() {
                 receivers.push(transmit.store);
-                let (id, pressure) = (transmit.message.id, Pressure::Normal);
-                let reply = ServerMessage::Reply { id, pressure, result: Ok(Response::Done) };
+                let (id, reservation) = (transmit.message.id, Default::default());
+                let reply = ServerMessage::Reply { id, reservation, result: Ok(Response::Done) };
                 router.handle_message(now, transmit.store, reply);
             }
             // Other requests, such as renewals, advance the rotation too.

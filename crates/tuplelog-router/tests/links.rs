@@ -108,12 +108,12 @@ impl Fixture {
             if let ClientMessageBody::Server(ServerRequest::ReportLinks(_, report)) = body {
                 self.reports.push(report.clone());
             }
-            let (id, pressure) = (transmit.message.id, Default::default());
+            let (id, reservation) = (transmit.message.id, Default::default());
             let result = Ok(Response::RunningServers(self.running_stores.clone()));
             self.replies.push((
                 self.now + delay,
                 store,
-                ServerMessage::Reply { id, pressure, result },
+                ServerMessage::Reply { id, reservation, result },
             ));
         }
     }

@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::admission::{Claim, Priority, Resource, Shortfall};
 use tuplelog_protocol::call::{Call, CallHeader, Fence, Operation};
 use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, StoreChunk};
-use tuplelog_protocol::claim::{Claim, Demand, PutPart};
-use tuplelog_protocol::cluster::{Pressure, ShardRoute};
+use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{
     CheckpointId, Digest, ProcessId, Sequence, ShardId, StoreId, Term, TupleId,
@@ -53,7 +53,7 @@ impl Fixture {
     }
 
     fn reply(&mut self, from: StoreId, id: RequestId, result: Result<Response, Refusal>) {
-        let message = ServerMessage::Reply { id, pressure: Pressure::Normal, result };
+        let message = ServerMessage::Reply { id, reservation: Default::default(), result };
         self.router.handle_message(self.now, from, message);
     }
 
@@ -146,7 +146,8 @@ fn transient_refusals_and_disconnects_are_retried_after_a_backoff() {
     let mut fixture = Fixture::new();
     let id = fixture.send(Request::ListReleases);
     fixture.advance(1);
-    for refusal in [Refusal::Busy(BusyCause::Full), Refusal::NotLeader(Some(fixture.route.clone()))]
+    for refusal in
+        [Refusal::Busy(BusyCause::Overloaded), Refusal::NotLeader(Some(fixture.route.clone()))]
     {
         fixture.reply(STORES[0], id, Err(refusal));
         assert_eq!(fixture.advance(1), []);
@@ -157,26 +158,35 @@ fn transient_refusals_and_disconnects_are_retried_after_a_backoff() {
     assert_eq!(fixture.router.poll_completion(), None);
 }
 
-fn create_chunk_part() -> Box<PutPart> {
+fn create_chunk() -> StoreChunk {
     let (process, sequence) = (ProcessId(1), Sequence(1));
     let (space, incarnation, call_hash) = Default::default();
     let owner = ChunkOwner::Put { sequence, index: 0, digest: Digest([0; 16]) };
-    Box::new(PutPart::Chunk(StoreChunk {
+    StoreChunk {
         header: CallHeader { space, process, incarnation, sequence, call_hash },
         chunk: ChunkId { process, owner, part: 0 },
         payload: Payload(vec![0; 1 << 20].into()),
-    }))
+    }
 }
 
 #[test]
-fn refused_chunk_is_sent_again_only_after_a_successful_probe() {
+fn refused_chunk_waits_without_polling_and_is_sent_again_once_it_is_admissible() {
     let mut fixture = Fixture::new();
-    let id = fixture.send(Request::ClaimedPut(Claim::default(), create_chunk_part()));
-    for _ in 0..10 {
-        assert!((0..=1000).any(|_| !fixture.advance(1).is_empty()));
-        fixture.reply(STORES[0], id, Err(Refusal::Busy(BusyCause::Full)));
-    }
-    assert_eq!(fixture.advance(300), [STORES[0]]);
+    let id = fixture.send(Request::PutChunk(create_chunk(), Claim::default()));
+    fixture.advance(1);
+    let (resource, priority) = (Resource::Disk, Priority::Backlog);
+    let shortfall = Shortfall { resource, priority, needed_bytes: 1, missing_bytes: 1 };
+    fixture.reply(STORES[0], id, Err(Refusal::Busy(BusyCause::Full(shortfall))));
+    assert_eq!(fixture.advance(1), [STORES[0]]);
+    assert_eq!(fixture.advance(3000), []);
+    let stall = fixture.router.get_stall(id).unwrap();
+    assert!(fixture.now - stall.since >= Duration::from_secs(3));
+
+    fixture.router.set_claim(fixture.now, Claim { unreserved_bytes: 1, ..Claim::default() });
+    assert_eq!(fixture.advance(1), [STORES[0]]);
+    fixture.reply(STORES[0], id, Ok(Response::Stalled(shortfall)));
+    assert_eq!(fixture.advance(1), [STORES[0]]);
+    assert_eq!([fixture.router.poll_stall(), fixture.router.poll_stall()], [Some(shortfall), None]);
     assert_eq!(fixture.sent_chunk_count, 1);
 
     for _ in 0..2 {
@@ -184,29 +194,6 @@ fn refused_chunk_is_sent_again_only_after_a_successful_probe() {
         fixture.advance(1);
         assert_eq!((fixture.sent_chunk_count, fixture.router.poll_completion()), (2, None));
     }
-}
-
-#[test]
-fn slow_refusals_lengthen_the_backoff_of_a_chunk_until_its_tuple_is_awaited() {
-    let part = create_chunk_part();
-    let mut fixture = Fixture::new();
-    let id = fixture.send(Request::ClaimedPut(Claim::default(), part.clone()));
-    let measure_refusal_time = |fixture: &mut Fixture, refusal_count, latency_ms| {
-        let started_at = fixture.now;
-        for _ in 0..refusal_count {
-            assert!((0..=4000).any(|_| !fixture.advance(1).is_empty()));
-            fixture.advance(latency_ms);
-            fixture.reply(STORES[0], id, Err(Refusal::Busy(BusyCause::Full)));
-        }
-        fixture.now - started_at
-    };
-    assert!(measure_refusal_time(&mut fixture, 20, 0) < Duration::from_secs(5));
-    assert!(measure_refusal_time(&mut fixture, 11, 30) > Duration::from_secs(20));
-    let claim = Claim { demand: Demand::Awaited, ..Claim::default() };
-    let update = |request: &mut Request| *request = Request::ClaimedPut(claim, part);
-    fixture.router.update_request(fixture.now, id, update);
-    assert_eq!(measure_refusal_time(&mut fixture, 1, 0), Duration::from_millis(1));
-    assert!(measure_refusal_time(&mut fixture, 10, 30) < Duration::from_secs(3));
 }
 
 #[test]
@@ -261,7 +248,7 @@ fn route_queries_reach_every_server_whatever_their_number() {
             while let Some(transmit) = router.poll_transmit() {
                 unasked_stores.retain(|store| *store != transmit.store);
                 let (id, result) = (transmit.message.id, Ok(Response::Routes(Vec::new())));
-                let reply = ServerMessage::Reply { id, pressure: Pressure::Normal, result };
+                let reply = ServerMessage::Reply { id, reservation: Default::default(), result };
                 router.handle_message(now, transmit.store, reply);
             }
             now += Duration::from_millis(1);

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::{ClusterMap, Pressure, ShardRoute};
+use tuplelog_protocol::admission::Reservation;
+use tuplelog_protocol::cluster::{ClusterMap, ShardRoute};
 use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::ids::ShardKind;
@@ -62,7 +63,11 @@ pub fn dispatch_message(
     match body {
         ClientMessageBody::Shard(_, request) if !request.is_allowed_for(role) => {
             let result = Err(Refusal::Forbidden(role));
-            Destination::Refused(ServerMessage::Reply { id, pressure: Pressure::Normal, result })
+            Destination::Refused(ServerMessage::Reply {
+                id,
+                reservation: Reservation::default(),
+                result,
+            })
         }
         ClientMessageBody::Shard(shard, request @ Request::FetchChunk(..)) => Destination::Fetch(
             layout.get_index(shard),
@@ -78,11 +83,11 @@ pub fn dispatch_message(
     }
 }
 
-/// Makes a reply report at least `server_pressure`, because the process that pins the chunks of a
-/// full log may only be talking to tuple shards.
-pub fn raise_pressure(message: &mut ServerMessage, server_pressure: Pressure) {
-    if let ServerMessage::Reply { pressure, .. } = message {
-        *pressure = server_pressure.max(*pressure);
+/// Gives a reply the reservation of its server, because the process that pins the chunks of a full log
+/// may only be talking to other shards.
+pub fn set_reservation(message: &mut ServerMessage, server_reservation: Reservation) {
+    if let ServerMessage::Reply { reservation, .. } = message {
+        *reservation = server_reservation;
     }
 }
 
@@ -94,8 +99,8 @@ pub enum Delivery {
     Reply(ConnectionId, ServerMessage),
     /// A message for every client connection of a channel.
     Announcement(Channel, ServerMessage),
-    /// The new `server_pressure` for [`raise_pressure`].
-    Pressure(Pressure),
+    /// The new `server_reservation` for [`set_reservation`].
+    Reservation(Reservation),
     /// A newer map for the data directory, which must get it before the engines do.
     Map(Arc<ClusterMap>),
     /// The control shard no longer depends on the store that bootstrapped it.
@@ -106,12 +111,14 @@ pub enum Delivery {
 pub struct Dispatcher {
     layout: EngineLayout,
     deliveries: VecDeque<Delivery>,
+    /// The last one that was delivered.
+    reservation: Reservation,
 }
 
 impl Dispatcher {
     /// Creates the dispatcher of a server with the engines of `layout`.
     pub fn new(layout: EngineLayout) -> Self {
-        Self { layout, deliveries: VecDeque::new() }
+        Self { layout, deliveries: VecDeque::new(), reservation: Reservation::default() }
     }
 
     /// Lets `coordinator` answer `request`.
@@ -129,25 +136,29 @@ impl Dispatcher {
         } else {
             Ok(coordinator.handle_request(now, request))
         };
-        let reply = ServerMessage::Reply { id: origin.request, pressure: Pressure::Normal, result };
+        let reply = ServerMessage::Reply {
+            id: origin.request,
+            reservation: Reservation::default(),
+            result,
+        };
         self.deliveries.push_back(Delivery::Reply(origin.connection, reply));
     }
 
-    /// Gives `report` to `coordinator`, and passes on the changes of disk usage and pressure.
+    /// Gives `report` to `coordinator`, and passes on the changes of disk usage and of the reservation.
     pub fn handle_report(
         &mut self,
         now: Instant,
         coordinator: &mut Coordinator,
         report: EngineReport,
     ) {
-        let old_pressure = coordinator.get_pressure();
         let old_usage = coordinator.sum_disk_usage(None);
         coordinator.handle_report(now, report);
         if coordinator.sum_disk_usage(None) != old_usage {
             self.share_disk_usage(coordinator);
         }
-        if coordinator.get_pressure() != old_pressure {
-            self.deliveries.push_back(Delivery::Pressure(coordinator.get_pressure()));
+        let reservation = coordinator.get_reservation();
+        if std::mem::replace(&mut self.reservation, reservation) != reservation {
+            self.deliveries.push_back(Delivery::Reservation(reservation));
         }
     }
 
@@ -165,8 +176,8 @@ impl Dispatcher {
                 CoordinatorEvent::EvictionChanged(cause) => {
                     self.broadcast_input(|| EngineInput::Eviction(cause));
                 }
-                CoordinatorEvent::CheckpointReserveChanged(reserve_bytes) => {
-                    self.broadcast_input(|| EngineInput::CheckpointReserve(reserve_bytes));
+                CoordinatorEvent::CapacityPlanChanged(plan) => {
+                    self.broadcast_input(|| EngineInput::CapacityPlan(plan));
                 }
                 CoordinatorEvent::Refused => self.broadcast_input(|| EngineInput::StopServing),
                 CoordinatorEvent::LeadersChanged(routes) => self.announce_leaders(&routes),
@@ -181,7 +192,7 @@ impl Dispatcher {
         self.deliveries.extend(indexes.map(|index| Delivery::Engine(index, create_input())));
     }
 
-    /// Tells each log of the others, so that all compute one pressure from one budget.
+    /// Tells each log of the others, so that all compute the same budgets.
     fn share_disk_usage(&mut self, coordinator: &Coordinator) {
         let engines = self.layout.engines().enumerate();
         for (index, engine) in engines.filter(|(_, engine)| engine.kind != ShardKind::Control) {

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use crate::control::ControlConfig;
 use bytes::Bytes;
-use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
+use tuplelog_protocol::admission::{Available, Budgets, CapacityPlan};
+use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::ids::{FeedVersion, LogIndex, PayloadId, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::{Refusal, Request, RequestId, Response};
@@ -66,27 +67,24 @@ pub trait Leader<S: Proposer> {
     /// Returns the index of the last entry in [`Self::state`].
     fn applied_index(&self) -> LogIndex;
 
-    /// Returns the highest pressure among the replicas of the shard.
-    fn pressure(&self) -> Pressure;
-
-    /// Returns what may be written to this server before puts need a permit.
-    fn get_put_room_bytes(&self) -> u64 {
-        u64::MAX
+    /// Returns the least that a replica of the shard has left.
+    fn get_available(&self) -> Available {
+        Available::default()
     }
 
-    /// Returns the pressure on the memory of this replica.
-    fn get_memory_pressure(&self) -> Pressure {
-        Pressure::Normal
+    /// Returns the most that a replica of the shard has left on its disk.
+    fn get_largest_disk_budgets(&self) -> Budgets {
+        self.get_available().disk
     }
 
-    /// Returns the highest pressure on the memory of the replicas of the shard.
-    fn get_shard_memory_pressure(&self) -> Pressure {
-        self.get_memory_pressure()
+    /// Returns the length of the entries in flight of all leaders on the same log.
+    fn get_unapplied_bytes(&self) -> u64 {
+        0
     }
 
-    /// Returns by how many bytes the state may grow before the memory of this replica is critical.
-    fn get_memory_room_bytes(&self) -> u64 {
-        u64::MAX
+    /// Returns what the control leader has last told this server.
+    fn get_capacity_plan(&self) -> CapacityPlan {
+        CapacityPlan::default()
     }
 
     /// Returns the limits that a tuple shard should have.

@@ -9,13 +9,13 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::health::Reporter;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId};
 use tuplelog_protocol::job::AssignmentId;
-use tuplelog_protocol::message::{BusyCause, Refusal, Request, RequestId, Response, ServerRequest};
+use tuplelog_protocol::message::{Refusal, Request, RequestId, Response, ServerRequest};
 use tuplelog_router::{Router, Stall};
 
 use crate::agent::AgentRequest;
 use crate::error::{DivergenceCause, Error};
 use crate::event::Event;
-use crate::execution::backpressure::Backpressure;
+use crate::execution::claims::FreedCapacity;
 use crate::fetch::Fetch;
 use crate::options::{OpenMode, SessionOptions};
 use crate::output_sync::OutputSync;
@@ -31,9 +31,11 @@ pub(crate) enum Purpose {
         slot: usize,
     },
     DeclineHint,
-    DemandQuery,
-    /// Asks whether a refused put can ever fit.
-    QuotaCheck,
+    /// Releases the capacity that a put has reserved for its chunks.
+    ReleaseUpload,
+    /// Reports a stalled wait for capacity. A refusal fails the session.
+    ReportStall,
+    ReportProgress,
     Fetch(Fetch),
     /// Asks whether a payload that no replica has was trimmed by someone else.
     TrimCheck,
@@ -69,8 +71,13 @@ pub(crate) enum Purpose {
 /// A request of the step that is executing.
 #[derive(Clone, Copy)]
 pub(crate) enum StepRequest {
-    Chunk { length: usize },
-    Permit,
+    Chunk {
+        length: usize,
+    },
+    /// Waits until a tuple shard gives the chunks a higher priority.
+    Demand,
+    /// Waits until the capacity for all chunks is reserved.
+    Reservation,
     Part,
     Attempt,
     Probe,
@@ -113,7 +120,11 @@ pub(crate) struct Context {
     /// See [`WorkerActivity::is_stoppable`](tuplelog_protocol::cluster::WorkerActivity::is_stoppable).
     pub is_stoppable: bool,
     pub router: Router,
-    pub backpressure: Backpressure,
+    pub freed_capacity: FreedCapacity,
+    /// Whether the process has taken a tuple.
+    pub is_consumer: bool,
+    /// Since when its takes and reads have found no match, and it has put nothing.
+    pub missing_since: Option<Instant>,
     pub rollback_detector: RollbackDetector,
     pub output_sync: OutputSync,
     pub random: fastrand::Rng,
@@ -156,7 +167,9 @@ impl Context {
             is_cooperative: false,
             is_stoppable: false,
             router,
-            backpressure: Backpressure::default(),
+            freed_capacity: FreedCapacity::default(),
+            is_consumer: false,
+            missing_since: None,
             rollback_detector: RollbackDetector::default(),
             output_sync: OutputSync::default(),
             options,
@@ -215,7 +228,7 @@ impl Context {
     pub fn send(&mut self, shard: ShardId, request: Request, purpose: Purpose) {
         let may_block = match &request {
             Request::Call(call) => call.operation.may_block(),
-            Request::FlushChunk(..) => true,
+            Request::FlushChunk(..) | Request::AwaitCapacity(_) => true,
             _ => matches!(
                 purpose,
                 Purpose::Watch { .. }
@@ -340,16 +353,6 @@ impl Context {
     /// Returns whether the timeout of a take or read, which ends at `expires_at`, has expired.
     pub fn is_timeout_expired(&self, expires_at: Instant) -> bool {
         self.are_timeouts_expired || expires_at <= self.now
-    }
-
-    /// Lists the parts of the current step that a full shard has refused, each with the cause.
-    pub fn list_step_requests_without_space(&self) -> Vec<(RequestId, BusyCause)> {
-        let parts = self.pending.iter().filter(|(_, request)| {
-            matches!(request.purpose, Purpose::Step(StepRequest::Chunk { .. } | StepRequest::Part))
-        });
-        (parts.filter_map(|(id, _)| Some((*id, self.router.get_stall(*id)?.cause?))))
-            .filter(|(_, cause)| matches!(cause, BusyCause::Full | BusyCause::NeedsPermit))
-            .collect()
     }
 
     /// Returns the next response. The router has retried the transient refusals, so any that

@@ -157,6 +157,10 @@ impl Process {
         }
     }
 
+    pub fn exceeds_reservation(&self, context: &Context) -> bool {
+        self.checkpointer.schedule.exceeds_reservation(context.router.reservation())
+    }
+
     pub fn complete_restore(&mut self) {
         self.is_restore_complete = true;
     }
@@ -401,17 +405,13 @@ impl Process {
             Purpose::DeclineHint
             | Purpose::FrontierReport
             | Purpose::LiveReport
-            | Purpose::QuotaCheck
+            | Purpose::ReleaseUpload
+            | Purpose::ReportStall
+            | Purpose::ReportProgress
             | Purpose::ReportStrings
             | Purpose::RenewFlush
             | Purpose::ReportSlowRecovery => {}
             Purpose::HealthCheck => context.router.confirm_leader(context.now, shard),
-            Purpose::DemandQuery => {
-                let Response::Demand(demand) = response else {
-                    return Err(reject_response(shard, "the demand for a put"));
-                };
-                context.handle_demand(demand);
-            }
             Purpose::Fetch(fetch) => {
                 self.executor.fetcher.handle_response(context, shard, fetch, response)?;
             }

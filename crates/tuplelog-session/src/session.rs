@@ -401,6 +401,10 @@ impl Session {
             }
             Err(error) => self.fail(error),
         }
+        if let Some(process) = self.process.as_ref().filter(|_| self.failure.is_none()) {
+            self.stall_monitor
+                .report_stall(&mut self.context, |context| process.exceeds_reservation(context));
+        }
         // The checks stop while a restore waits for the agent alone.
         if self.get_stage() == Stage::Restoring {
             self.stall_monitor.start_checking(now);

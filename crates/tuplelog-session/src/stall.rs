@@ -8,12 +8,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::admission::{STALL_TIMEOUT, StallReport};
+use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::inspect::Inspection;
 use tuplelog_protocol::message::{BusyCause, Request};
 use tuplelog_router::Stall;
 
-use crate::context::{Context, Purpose};
+use crate::context::{Context, Purpose, StepRequest};
 use crate::error::Error;
 use crate::execution::executor::CallExecutor;
 
@@ -51,6 +53,8 @@ pub(crate) struct StallMonitor {
     /// `None` while no request is blocked.
     health_check_at: Option<Instant>,
     warning: Option<String>,
+    /// When a wait for capacity was last reported, while that wait lasts.
+    reported_at: Option<Instant>,
     /// When and why a server last refused a connection.
     connection_refusal: Option<(Instant, String)>,
 }
@@ -131,6 +135,46 @@ impl StallMonitor {
         Ok(())
     }
 
+    /// Tells the control leader of a wait for capacity that makes no progress. A shard finds that for the
+    /// requests in its queue, and this does for a flush that the program waits for.
+    pub fn report_stall(
+        &mut self,
+        context: &mut Context,
+        exceeds_reservation: impl FnOnce(&Context) -> bool,
+    ) {
+        let now = context.now;
+        let is_old = |time: &Instant| now >= *time + STALL_TIMEOUT;
+        let awaited_since = self.flush_awaited_since.filter(is_old);
+        let flush_shortfall = awaited_since.and_then(|_| {
+            context.list_stalls().find_map(|(purpose, stall, _)| match (purpose, stall.cause) {
+                (Purpose::Checkpoint(_), Some(BusyCause::Full(shortfall)))
+                    if is_old(&stall.since) =>
+                {
+                    Some(shortfall)
+                }
+                _ => None,
+            })
+        });
+        let is_due = self.reported_at.as_ref().is_none_or(is_old);
+        let shortfall = context.router.poll_stall().or(flush_shortfall.filter(|_| is_due));
+        let has_ended = flush_shortfall.is_none()
+            && self.reported_at.is_some()
+            && !context.router.has_queued_request();
+        if (has_ended || shortfall.is_some()) && self.reported_at.take().is_some() {
+            context.cancel(|purpose| matches!(purpose, Purpose::ReportStall));
+        }
+        // The deadline of an external process replaces the timeout.
+        let has_timeout =
+            context.options.deadline.is_none() || context.options.assignment.is_some();
+        if let Some(shortfall) = shortfall.filter(|_| has_timeout && !has_ended) {
+            let (process, incarnation) = (context.process, context.incarnation);
+            let exceeds_reservation = exceeds_reservation(context);
+            let report = StallReport { process, incarnation, shortfall, exceeds_reservation };
+            context.send_control(ControlRequest::ReportStall(report), Purpose::ReportStall);
+            self.reported_at = Some(now);
+        }
+    }
+
     fn describe_cause(&self, cause: StallCause, since: Instant) -> String {
         match (cause, &self.connection_refusal) {
             (StallCause::NoLeader | StallCause::NoAnswer, Some((refused_at, refusal)))
@@ -192,8 +236,10 @@ fn list_awaited_requests(
     stalls.filter_map(move |(purpose, stall, due_since)| {
         let since = match purpose {
             Purpose::DeclineHint
-            | Purpose::DemandQuery
-            | Purpose::QuotaCheck
+            | Purpose::Step(StepRequest::Demand | StepRequest::Reservation)
+            | Purpose::ReleaseUpload
+            | Purpose::ReportStall
+            | Purpose::ReportProgress
             | Purpose::Lease
             | Purpose::PartsPoll
             | Purpose::Handover
@@ -251,15 +297,5 @@ fn find_longest_stall(
     });
     let miss = executor.and_then(|executor| executor.fetcher.get_oldest_miss());
     let miss = miss.map(|(shard, since)| (since, shard, StallCause::MissingPayload));
-    let (since, shard, cause) =
-        stalls.chain(miss).min_by_key(|(since, shard, _)| (*since, *shard))?;
-    // The chunks of a put have waited longest, but the refusal of its permit has the figures.
-    let mut causes = context.list_stalls().filter_map(|(_, stall, _)| stall.cause);
-    let detail = match cause {
-        StallCause::Busy(BusyCause::Full | BusyCause::NeedsPermit) => {
-            causes.find(|cause| matches!(cause, BusyCause::NoPutRoom { .. }))
-        }
-        _ => None,
-    };
-    Some((since, shard, detail.map_or(cause, StallCause::Busy)))
+    stalls.chain(miss).min_by_key(|(since, shard, _)| (*since, *shard))
 }

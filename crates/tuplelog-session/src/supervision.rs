@@ -4,8 +4,9 @@
 
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::admission::PROGRESS_REPORT_INTERVAL;
 use tuplelog_protocol::cluster::{LeaseHolder, TimeUsage, WorkerActivity};
-use tuplelog_protocol::control::Opened;
+use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::message::ServerRequest;
 
@@ -31,6 +32,8 @@ pub(crate) struct Supervision {
     renewal_interval: Duration,
     /// `None` unless the process gets a standby when its machine is silent.
     heartbeat_at: Option<Instant>,
+    /// When an external consumer next tells the control leader that it is not blocked.
+    report_at: Option<Instant>,
     /// When the program last got control back, or `None` during the open or a call.
     call_ended_at: Option<Instant>,
     call_started_at: Option<Instant>,
@@ -48,6 +51,7 @@ impl Supervision {
             renew_at: may_renew.then_some(context.now),
             renewal_interval: MAX_RENEWAL_INTERVAL.min(opened.lease / MIN_RENEWALS_PER_LEASE),
             heartbeat_at: (opened.uses_standbys && !context.is_read_only()).then_some(context.now),
+            report_at: None,
             call_ended_at: None,
             call_started_at: None,
             time_usage: TimeUsage::default(),
@@ -62,13 +66,22 @@ impl Supervision {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.renew_at.into_iter().chain(self.heartbeat_at).min()
+        self.renew_at.into_iter().chain(self.heartbeat_at).chain(self.report_at).min()
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.discount_pause(context.now);
         self.renew_lease_due_by(context, context.now);
         let Context { now, process, incarnation, .. } = *context;
+        if self.report_at.take_if(|due_at| *due_at <= now).is_some() {
+            self.report_at = Some(now + PROGRESS_REPORT_INTERVAL);
+            // Only the waits on a full cluster depend on this, but one may fill while the program computes.
+            if self.measure_time_without_progress(context) < PROGRESS_REPORT_INTERVAL {
+                context.cancel(|purpose| matches!(purpose, Purpose::ReportProgress));
+                context
+                    .send_control(ControlRequest::ReportProgress(process), Purpose::ReportProgress);
+            }
+        }
         if self.heartbeat_at.is_some_and(|due_at| due_at <= now) {
             self.heartbeat_at = Some(now + HEARTBEAT_INTERVAL);
             context.router.send_heartbeat(now, LeaseHolder::Process(process, incarnation));
@@ -91,6 +104,13 @@ impl Supervision {
         self.update_time_usage(context.now);
         (self.call_started_at, self.call_ended_at) = (None, Some(context.now));
         context.router.set_call_start(None);
+        if context.is_consumer && context.options.assignment.is_none() && !context.is_read_only() {
+            self.report_at.get_or_insert(context.now + PROGRESS_REPORT_INTERVAL);
+        }
+    }
+
+    fn measure_time_without_progress(&self, context: &Context) -> Duration {
+        context.now - context.missing_since.or(self.call_started_at).unwrap_or(context.now)
     }
 
     /// A late renewal timer shows that the whole process was stopped, at some time after the last
@@ -131,6 +151,7 @@ impl Supervision {
             location,
             time_since_call,
             time_in_call,
+            time_without_progress: self.measure_time_without_progress(context),
             is_stoppable: context.is_stoppable,
             time_usage,
         };

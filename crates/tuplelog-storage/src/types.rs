@@ -209,7 +209,7 @@ pub struct DiskUsage {
     pub recyclable_bytes: u64,
     /// What the quota and the file system still allow.
     pub available_bytes: u64,
-    /// The parts of `available_bytes` that may be written before each level of pressure.
+    /// The parts of `available_bytes` that flushes may use.
     pub room: DiskRoom,
     /// What it needs in order to free space. The other logs of its server leave that much.
     pub reserve_bytes: u64,

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_datagram::ServerPath;
-use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
+use tuplelog_protocol::admission::Reservation;
+use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{LogIndex, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::message::{Channel, ServerMessage, ServerRequest};
@@ -18,7 +19,7 @@ use tuplelog_replication::{PeerMessage, RecoveryAction, StoreFailure};
 use tuplelog_router::{Endpoint, ForwardedReply, Forwarder};
 use tuplelog_server::coordinator::Coordinator;
 use tuplelog_server::dispatch::{
-    Delivery, Destination, Dispatcher, dispatch_frame, raise_pressure,
+    Delivery, Destination, Dispatcher, dispatch_frame, set_reservation,
 };
 use tuplelog_server::engine::{
     Engine, EngineConfig, EngineId, EngineInput, EngineLayout, EngineOutput, create_bootstrap_map,
@@ -49,7 +50,7 @@ struct Process {
     engines: Vec<EngineSlot>,
     coordinator: Coordinator,
     dispatcher: Dispatcher,
-    pressure: Pressure,
+    reservation: Reservation,
     /// It shares the address of the coordinator, and each ignores the replies to the other.
     forwarder: Forwarder<Origin>,
     known_store_count: usize,
@@ -273,7 +274,7 @@ impl Server {
             engines,
             coordinator,
             dispatcher: Dispatcher::new(layout),
-            pressure: Pressure::Normal,
+            reservation: Reservation::default(),
             forwarder: Forwarder::new(now, u64::from(self.boot_count + 1) << 32),
             known_store_count: 0,
             connection_ids: BTreeMap::new(),
@@ -470,7 +471,7 @@ impl Server {
         mut message: ServerMessage,
     ) {
         let Some((to, _)) = process.connections[connection.0 as usize] else { return };
-        raise_pressure(&mut message, process.pressure);
+        set_reservation(&mut message, process.reservation);
         let frame = codec::encode(&message);
         environment.transmit_to_endpoint(Node::Server(self.index), to, || {
             EndpointEvent::Message(self.disk.store, frame.clone())
@@ -568,13 +569,11 @@ impl Server {
         environment.advance_endpoint(&mut process.forwarder);
         environment.flush_endpoint(address, &mut process.forwarder);
         let replies: Vec<_> = std::iter::from_fn(|| process.forwarder.poll_reply()).collect();
-        for ForwardedReply { token: Origin { connection, request: id }, pressure, result } in
-            replies
-        {
+        for ForwardedReply { token: Origin { connection, request: id }, result } in replies {
             self.send_message(
                 environment,
                 connection,
-                ServerMessage::Reply { id, pressure, result },
+                ServerMessage::Reply { id, reservation: Reservation::default(), result },
             );
         }
     }
@@ -604,12 +603,12 @@ impl Server {
                         self.send_message(environment, connection, message.clone());
                     }
                 }
-                Delivery::Pressure(pressure) => {
-                    tracing::debug!(?pressure, "the pressure changes");
-                    if process.pressure < Pressure::Full && Pressure::Full <= pressure {
+                Delivery::Reservation(reservation) => {
+                    tracing::debug!(?reservation, "the reservation changes");
+                    if reservation.is_full && !process.reservation.is_full {
                         environment.increment_count("server became full");
                     }
-                    process.pressure = pressure;
+                    process.reservation = reservation;
                 }
                 Delivery::Map(map) => self.disk.record_map(&map),
                 Delivery::Bootstrapped => self.bootstrap_store = None,

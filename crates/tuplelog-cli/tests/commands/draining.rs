@@ -197,7 +197,7 @@ fn put_that_exceeds_the_free_space_waits_with_both_sizes() {
         deadline *= 2;
         let process = options.clone().deadline(deadline).open();
         let error = process.and_then(|mut process| process.put_many(items.clone())).unwrap_err();
-        error.to_string().contains("its remaining 12000").then_some(())
+        error.to_string().contains("needs 12000").then_some(())
     });
 }
 

@@ -100,7 +100,13 @@ fn first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue() {
     run_within_quota(|cluster| {
         // They must wait for as long as the rest takes, so only the drain limits their time.
         let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
-        let open_producer = |index| options.clone().name(format!("producer-{index}")).open();
+        let open_producer = |index| {
+            options
+                .clone()
+                .name(format!("producer-{index}"))
+                .deadline(Duration::from_hours(1))
+                .open()
+        };
         let processes = (0..PRODUCER_COUNT).map(|index| open_producer(index).unwrap()).collect();
         let producers = Producers::start_on(processes, 250, 1 << 20);
         producers.wait_until_blocked(cluster);

@@ -111,6 +111,9 @@ pub enum SuspensionRequester {
     Operator,
     /// A batch allocation that is about to end. The next one continues the job.
     Allocation,
+    /// The control leader, because a worker was stalled on a full cluster. The job continues by itself
+    /// once the servers have capacity.
+    Capacity,
 }
 
 /// What an operator does to a job.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::AgentId;
 use crate::stored::job::{ExitCause, JobState};
+use crate::stored::shortfall::Shortfall;
 
 /// One entry in the history of a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub enum JobEventKind {
     },
     /// The successor of an interrupted worker has reached its frontier.
     Recovered(WorkerSite),
+    /// The worker has waited so long for capacity that the job is suspended.
+    Stalled(WorkerSite, Shortfall),
 }
 
 /// A process, and where it runs.

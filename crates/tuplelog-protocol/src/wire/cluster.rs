@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::admission::{Available, CapacityPlan, Reservation};
 use crate::handover::HandoverSteps;
 use crate::health::{EvictionCause, HealthReport};
 use crate::ids::{
@@ -75,21 +76,20 @@ pub struct LeadershipStatus {
     pub command_count: u64,
 }
 
-/// How close a store is to the limit of its disk or memory.
+/// How close a store is to the limit of its disk or memory. The cleaner, the placement of replicas and
+/// `status` use it. Admission uses [`Available`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pressure {
     /// There is room.
     #[default]
     Normal,
-    /// The soft watermark is passed: checkpoints are due.
+    /// Logs keep less for slow followers, and the store takes no replica for balance.
     High,
     /// The puts that lengthen a backlog wait.
     Full,
-    /// Only the puts of processes that have taken as much continue, and large reads queue.
-    Critical,
-    /// Only overdue puts that have a permit continue, and the store takes no new replica.
+    /// All puts wait, and the store takes no new replica.
     Exhausted,
-    /// Only takes, small reads, small checkpoints and trimming are admitted.
+    /// Large checkpoints wait too.
     Depleted,
 }
 
@@ -99,28 +99,22 @@ impl Pressure {
         match self {
             Self::Normal => (0, "normal"),
             Self::High => (1, "high"),
-            Self::Full | Self::Critical => (2, "full"),
+            Self::Full => (2, "full"),
             Self::Exhausted | Self::Depleted => (3, "exhausted"),
         }
     }
 }
 
-/// What may be written to a store before each level of [`Pressure`] on its disk.
+/// What flushes may write to a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskRoom {
-    /// The room before `High`.
-    pub normal_bytes: u64,
-    /// The room before `Full`.
-    pub backlog_bytes: u64,
-    /// The room before `Critical`.
-    pub demand_bytes: u64,
-    /// The room before `Exhausted`. No put without a permit uses more.
+    /// The room before `Exhausted`. No put uses more.
     pub put_bytes: u64,
     /// The room before `Depleted`.
     pub checkpoint_bytes: u64,
     /// How many freed bytes the cleaner may fail to return.
     pub garbage_bytes: u64,
-    /// The last [`HeartbeatReply::checkpoint_reserve_bytes`], which these figures include.
+    /// The last [`CapacityPlan::checkpoint_reserve_bytes`], which these figures include.
     pub checkpoint_reserve_bytes: u64,
     /// The room before `Depleted` if the store were empty, if it has a quota.
     pub quota_bytes: Option<u64>,
@@ -129,9 +123,6 @@ pub struct DiskRoom {
 impl DiskRoom {
     /// The room of a store that limits nothing.
     pub const UNLIMITED: Self = Self {
-        normal_bytes: u64::MAX,
-        backlog_bytes: u64::MAX,
-        demand_bytes: u64::MAX,
         put_bytes: u64::MAX / 2,
         checkpoint_bytes: u64::MAX,
         garbage_bytes: 0,
@@ -169,6 +160,8 @@ pub struct WorkerActivity {
     pub time_since_call: Duration,
     /// The time since its current call started, or zero between calls.
     pub time_in_call: Duration,
+    /// For how long it has been in one call, or its calls have found no match. Otherwise zero.
+    pub time_without_progress: Duration,
     /// Whether its newest checkpoint is durable, it is in a call or has made none since that
     /// checkpoint, and it has not asked `is_suspend_requested`.
     pub is_stoppable: bool,
@@ -222,6 +215,10 @@ pub struct ServerHeartbeat {
     pub disk_capacity_bytes: u64,
     /// What may be written to the store.
     pub disk_room: DiskRoom,
+    /// What its fullest log has left.
+    pub available: Box<Available>,
+    /// The part of that for each process.
+    pub reservation: Reservation,
     /// The memory limit of each tuple engine, in bytes. Tuple shard `n` is in engine `n` modulo their count.
     pub memory_limits: Box<[u64]>,
     /// What the sender and its clients have measured.
@@ -268,8 +265,12 @@ pub struct HeartbeatReply {
     /// Whether a restore has separated the store of the receiver from the history of the control shard.
     /// Then too the heartbeat had no effect.
     pub has_history_conflict: bool,
-    /// The most that the receiver would store of the largest checkpoint.
-    pub checkpoint_reserve_bytes: u64,
+    /// How the receiver divides its capacity.
+    pub capacity_plan: CapacityPlan,
+    /// The number of unfinished processes, among which it does.
+    pub process_count: u64,
+    /// The lowest reservation of any server that is not bypassed.
+    pub reservation: Reservation,
     /// The current map, if it is newer than the sender's.
     pub map: Option<ClusterMap>,
     /// Present while the receiver should lead no shard.

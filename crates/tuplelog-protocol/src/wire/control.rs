@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::admission::StallReport;
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
@@ -57,6 +58,10 @@ pub enum ControlRequest {
     ReportSlowRecovery(SlowRecovery),
     /// Waits until a flush may start, or renews its admission. It is not logged.
     AdmitFlush(FlushRequest),
+    /// Reports a wait for capacity that makes no progress. The response is `Done`.
+    ReportStall(StallReport),
+    /// Reports that an external process which takes tuples is not blocked. The response is `Done`.
+    ReportProgress(ProcessId),
     /// Commits a checkpoint whose chunks are stored (R3). `manifests` has the part of each stream (R35).
     CommitCheckpoint { process: ProcessId, manifests: Vec<CheckpointManifest>, kind: CommitKind },
     /// Records that holders have every part of the checkpoint `id` of a worker (R34).

@@ -37,7 +37,7 @@ pub struct FlushRequest {
     /// Present if the program is blocked until the flush commits: the bytes that nothing else can
     /// free, which are its committed checkpoint and the tuples that it has taken since.
     pub blocked_bytes: Option<u64>,
-    /// Whether a `finish` waits for the flush, and drops it after `BusyCause::NoCheckpointRoom`.
+    /// Whether a `finish` waits for the flush, and drops it after `BusyCause::NoCheckpointCapacity`.
     pub is_optional: bool,
     /// The time in which the flush should end.
     pub deadline: Duration,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::admission::Shortfall;
 use crate::call::{Access, CheckpointMark, Match};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement, WorkerActivity};
@@ -132,6 +133,8 @@ pub struct JobSummary {
     pub state: JobState,
     /// Who has asked for its suspension, if it is suspending or suspended on request.
     pub suspension_requester: Option<SuspensionRequester>,
+    /// What it waits for, if that requester is `Capacity`.
+    pub shortfall: Option<Shortfall>,
     /// A worker that had called `finish` before control format 8, and had not exited with 0. That had freed
     /// its log, so it cannot run again, and the job can never succeed.
     pub unconfirmed_worker: Option<String>,

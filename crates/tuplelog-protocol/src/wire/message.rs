@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::admission::{CapacityRequest, Claim, Priority, Reservation, Shortfall};
 use crate::call::{
     AttemptResult, Call, Determinant, DeterminantPosition, Fence, Gathered, Match, Probe,
     ProbeResult, Revocation, Watch,
 };
 use crate::chunk::{ChunkId, DiscardChunks, ReleaseBatch, StoreChunk};
-use crate::claim::{Claim, Demand, DemandQuery, PermitRequest, PutPart, PutProbe};
-use crate::cluster::{ClusterHistory, LeaseHolder, Pressure, ShardRoute, WorkerActivity};
+use crate::cluster::{ClusterHistory, LeaseHolder, ShardRoute, WorkerActivity};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
 use crate::datagram::{PathNotice, PathRequest};
@@ -134,6 +134,8 @@ pub enum Request {
 
     /// Chunk shards: stores a chunk.
     StoreChunk(StoreChunk),
+    /// Chunk shards: stores a chunk of a put that has this claim.
+    PutChunk(StoreChunk, Claim),
     /// Chunk shards: stores a chunk of a flush that should end within this time. The leader holds it
     /// until its disk has time for it.
     FlushChunk(StoreChunk, Duration),
@@ -162,32 +164,17 @@ pub enum Request {
     /// The control shard.
     Control(Box<ControlRequest>),
 
-    /// Tuple and chunk shards: repeats a put or a read that was refused for lack of space.
-    ClaimedPut(Claim, Box<PutPart>),
-    /// Tuple shards: returns the `Demand` for tuples whose chunks are refused.
-    QueryDemand(DemandQuery),
+    /// Tuple and chunk shards: waits in the queue of a shard that has refused a request as `Full`.
+    AwaitCapacity(Box<CapacityRequest>),
 
     /// Tuple shards: stops incarnations. The response is `Done`.
     Revoke(Revocation),
-    /// The control shard: reserves room for a put. It is not logged. The response is `Done`.
-    PermitPut(PermitRequest),
     /// Servers only, to tuple shards: withdraws the forwarded call of this process that had the same
     /// request id, unless the process has sent another request since. It has no response.
     WithdrawCall(ProcessId),
-    /// Tuple and chunk shards: stands for a refused `ClaimedPut`, under its request id. It gets the
-    /// refusal that the put would get, or else `Admissible`.
-    ProbePut(Box<PutProbe>),
     /// Servers only: a request of a server that has this history. A server with a conflicting one
     /// refuses it with `NotLeader`.
     InHistory(Box<(ClusterHistory, RelayRequest)>),
-    /// The control shard: refuses a waiting put that can never fit. It is not logged, and reserves
-    /// nothing. The response is `Done`.
-    CheckPutQuota {
-        /// The bytes of the put that are not stored.
-        length: u64,
-        /// The bytes that only a checkpoint after the put can free.
-        pinned_bytes: u64,
-    },
 }
 
 /// The requests with which a server carries data between shards. Each stands for the request of its name.
@@ -221,14 +208,10 @@ impl From<RelayRequest> for Request {
 }
 
 impl Request {
-    /// Returns the call that this request carries, with or without a claim.
+    /// Returns the call that this request carries.
     pub fn get_call(&self) -> Option<&Call> {
         match self {
             Self::Call(call) => Some(call),
-            Self::ClaimedPut(_, part) => match &**part {
-                PutPart::Call(call) => Some(call),
-                PutPart::Chunk(_) => None,
-            },
             _ => None,
         }
     }
@@ -236,11 +219,9 @@ impl Request {
     /// Returns the chunk that this request stores.
     pub fn get_chunk(&self) -> Option<&StoreChunk> {
         match self {
-            Self::StoreChunk(store) | Self::FlushChunk(store, _) => Some(store),
-            Self::ClaimedPut(_, part) => match &**part {
-                PutPart::Call(_) => None,
-                PutPart::Chunk(store) => Some(store),
-            },
+            Self::StoreChunk(store) | Self::PutChunk(store, _) | Self::FlushChunk(store, _) => {
+                Some(store)
+            }
             _ => None,
         }
     }
@@ -271,11 +252,8 @@ impl Request {
             | Self::AcknowledgeReleases(_) => role == Role::Server,
             Self::Control(request) => request.is_allowed_for(role),
             Self::Call(_)
-            | Self::ClaimedPut(..)
-            | Self::ProbePut(_)
-            | Self::QueryDemand(_)
-            | Self::PermitPut(_)
-            | Self::CheckPutQuota { .. }
+            | Self::AwaitCapacity(_)
+            | Self::PutChunk(..)
             | Self::Watch(_)
             | Self::DeclineHint { .. }
             | Self::Probe(_)
@@ -316,6 +294,8 @@ impl ControlRequest {
             | Self::Promote(_)
             | Self::ReportRecovery { .. }
             | Self::AdmitFlush(_)
+            | Self::ReportStall(_)
+            | Self::ReportProgress(_)
             | Self::CommitCheckpoint { .. }
             | Self::CompleteCheckpoint { .. }
             | Self::DiscardCheckpoint { .. }
@@ -364,8 +344,8 @@ pub enum ServerMessage {
     Reply {
         /// The request.
         id: RequestId,
-        /// The pressure on the server.
-        pressure: Pressure,
+        /// What the receiver may retain.
+        reservation: Reservation,
         /// The answer.
         result: Result<Response, Refusal>,
     },
@@ -395,8 +375,8 @@ pub enum Response {
     Contended,
     /// The result of a probe.
     Probed(ProbeResult),
-    /// The answer to `QueryDemand`.
-    Demand(Demand),
+    /// The answer to `AwaitCapacity` for `Subject::Demand`.
+    Priority(Priority),
     /// More matches of a determinant.
     Matches(Vec<Match>),
     /// Payloads in the order of the request; `None` for one that this replica does not have.
@@ -429,8 +409,10 @@ pub enum Response {
     NotForwarded,
     /// The time since the server started. No restore has changed its data since.
     Uptime(Duration),
-    /// The answer to `ProbePut`: the client should now send the part with its payloads.
+    /// The answer to `AwaitCapacity`: the client should now send the refused request again.
     Admissible,
+    /// The answer to `AwaitCapacity` after `STALL_TIMEOUT`: the client should report that, and ask again.
+    Stalled(Shortfall),
 }
 
 impl From<ControlResponse> for Response {
@@ -478,27 +460,17 @@ pub enum FetchMode {
 pub enum BusyCause {
     #[error("the cluster is waiting for its initial servers")]
     Initializing,
-    #[error("the shard is out of disk or memory; take tuples, checkpoint, or add servers")]
-    Full,
+    #[error("{0}")]
+    Full(Shortfall),
     #[error("the server has too many requests in progress")]
     Overloaded,
     #[error("the leader withdrew the call, because a connection of the caller closed")]
     Withdrawn,
     #[error("the machine of the original worker is still heard")]
     OriginalAlive,
-    #[error("the shard is out of disk or memory; take tuples, checkpoint, or add servers")]
-    NeedsPermit,
-    #[error(
-        "the servers are out of disk: a checkpoint of {length} bytes does not fit into the \
-         {room_bytes} bytes that are left; delete a space, raise --disk-quota, or add servers"
-    )]
-    NoCheckpointRoom { length: u64, room_bytes: u64 },
-    #[error(
-        "the servers are out of disk: a put is stored whole before its tuples can be taken, and its \
-         remaining {length} bytes do not fit into the {room_bytes} bytes that are left; take other \
-         tuples, put smaller batches, raise --disk-quota, or add servers"
-    )]
-    NoPutRoom { length: u64, room_bytes: u64 },
+    /// `Full`, for the flush before a `finish`, if no other flush frees capacity.
+    #[error("{0}")]
+    NoCheckpointCapacity(Shortfall),
     #[error("the replay barrier waits for other streams")]
     ReplayBarrier,
     #[error("another worker is sending the list of the files of this program")]
@@ -507,7 +479,4 @@ pub enum BusyCause {
     StandbyReplaying,
     #[error("its new leader waits for a blocked take that matches the put to be repeated")]
     AwaitingTaker,
-    /// `Full`, for a large read that `position` others precede. Its repetition has a `Claim::read_ticket`.
-    #[error("the shard is out of disk or memory; take tuples, checkpoint, or add servers")]
-    ReadQueued { next_ticket: u64, position: u32 },
 }

@@ -2,9 +2,9 @@
 //! with any [`WIRE_VERSION`](crate::version::WIRE_VERSION). Each module also exports the stored types
 //! of its subject.
 
+pub mod admission;
 pub mod call;
 pub mod chunk;
-pub mod claim;
 pub mod cluster;
 pub mod control;
 pub mod datagram;

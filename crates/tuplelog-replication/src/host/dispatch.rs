@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tuplelog_protocol::cluster::{Member, Pressure, ShardPlacement};
+use tuplelog_protocol::cluster::{Member, ShardPlacement};
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{Event as StoreEvent, RetiredReplica, Trust};
@@ -15,8 +15,6 @@ use crate::marks::PeerMarks;
 use crate::membership::Membership;
 use crate::message::{Body, CheckResponse, CheckStage, LogPosition, PeerMessage, ReplicaView};
 use crate::replica::{Replica, build_salvaged_tail, get_tail_end, is_removal_of_retired_replica};
-
-pub(super) const CRITICAL_MEMORY_FRACTION: f64 = 0.9;
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Calls `function` on the running replica of `shard`, if any, and stops it on a fault.
@@ -150,11 +148,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     }
 
     pub(super) fn dispatch_tick(&mut self, now: Instant) {
-        let memory_pressure = self.compute_memory_pressure();
+        let memory_bytes = self.estimate_memory_bytes();
         let resources = &mut self.context.resources;
         resources.tick += 1;
         resources.store.handle_tick(now);
-        resources.memory_pressure = memory_pressure;
+        resources.memory_bytes = memory_bytes;
         self.is_store_active = true;
         self.update_all_replicas(Replica::handle_tick);
         self.reload_stopped_replicas();
@@ -166,18 +164,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         {
             self.context.resources.store.confirm_trust();
             self.context.resources.trust = Trust::Trusted;
-        }
-    }
-
-    fn compute_memory_pressure(&self) -> Pressure {
-        let limit_bytes = self.context.resources.config.state_memory_limit_bytes;
-        match self.estimate_memory_bytes() as f64 / limit_bytes as f64 {
-            1.25.. => Pressure::Depleted,
-            1.10.. => Pressure::Exhausted,
-            CRITICAL_MEMORY_FRACTION.. => Pressure::Critical,
-            0.85.. => Pressure::Full,
-            0.70.. => Pressure::High,
-            _ => Pressure::Normal,
         }
     }
 

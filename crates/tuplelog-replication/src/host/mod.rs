@@ -74,7 +74,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let resources = Resources {
             history: config.stored_history.clone(),
             config,
-            memory_pressure: Default::default(),
+            memory_bytes: 0,
             eviction: None,
             store,
             transmits: VecDeque::new(),

@@ -1,6 +1,7 @@
 //! What a server may read from its host at any time.
 
 use bytes::Bytes;
+use tuplelog_protocol::admission::{Available, Budgets};
 use tuplelog_protocol::cluster::{ClusterHistory, Pressure, ReplicaStatus, ShardRoute};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
 use tuplelog_protocol::verification::UnverifiedReplica;
@@ -8,7 +9,6 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::{DiskProgress, DiskUsage};
 
 use super::ReplicaHost;
-use super::dispatch::CRITICAL_MEMORY_FRACTION;
 use crate::replica::Replica;
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
@@ -64,27 +64,17 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
 
     /// Returns the pressure on the memory of this host at the last tick.
     pub fn get_memory_pressure(&self) -> Pressure {
-        self.context.resources.memory_pressure
+        self.context.resources.get_memory_pressure()
     }
 
-    /// Returns the pressure by which a leader of `shard` admits new data.
-    ///
-    /// No pressure reflects the proposals in flight, here or on other leaders, and their number grows
-    /// with the clients. So they are limited to a small share of the room that each level leaves.
-    pub fn get_admission_pressure(&self, shard: ShardId) -> Pressure {
-        let pressure = self.get_pressure(shard);
-        let divisor = match pressure {
-            Pressure::Normal => 64,
-            Pressure::High => 256,
-            _ => 1024,
-        };
-        let limit_bytes = self.context.resources.store.get_capacity_bytes() / divisor;
-        if self.context.unapplied_bytes > limit_bytes { Pressure::Depleted } else { pressure }
+    /// Returns what this host has left. Its memory is that of the last tick.
+    pub fn get_local_available(&self) -> Available {
+        self.context.resources.get_available()
     }
 
-    /// Returns what may be written to this server before puts need a permit.
-    pub fn get_put_room_bytes(&self) -> u64 {
-        self.context.resources.store.get_room().put_bytes
+    /// Returns the length of the entries that this host has proposed and not applied.
+    pub fn get_unapplied_bytes(&self) -> u64 {
+        self.context.unapplied_bytes
     }
 
     /// Returns the length of the files of the log that do not wait for reuse.
@@ -97,18 +87,23 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         self.context.resources.copied_bytes
     }
 
-    /// Returns the highest pressure among the responding replicas of `shard`.
-    pub fn get_pressure(&self, shard: ShardId) -> Pressure {
-        let tick = self.context.resources.tick;
-        let peer_pressure = self.get_replica(shard).map(|replica| replica.get_peer_pressure(tick));
-        self.get_local_pressure().max(peer_pressure.unwrap_or_default())
+    /// Returns the least that a responding replica of `shard` has left, unless it is bypassed.
+    pub fn get_available(&self, shard: ShardId) -> Available {
+        self.iter_peer_capacities(shard).fold(self.get_local_available(), Available::intersect)
     }
 
-    /// Like [`Self::get_pressure`], for memory alone.
-    pub fn get_shard_memory_pressure(&self, shard: ShardId) -> Pressure {
-        let (replica, tick) = (self.get_replica(shard), self.context.resources.tick);
-        let peer_pressure = replica.map(|replica| replica.get_peer_memory_pressure(tick));
-        self.get_memory_pressure().max(peer_pressure.unwrap_or_default())
+    /// Returns the most that one of those replicas has left on its disk.
+    pub fn get_largest_disk_budgets(&self, shard: ShardId) -> Budgets {
+        let own = self.get_local_available().disk;
+        self.iter_peer_capacities(shard)
+            .fold(own, |largest, peer| largest.zip_with(peer.disk, i64::max))
+    }
+
+    fn iter_peer_capacities(&self, shard: ShardId) -> impl Iterator<Item = Available> {
+        let tick = self.context.resources.tick;
+        self.get_replica(shard)
+            .into_iter()
+            .flat_map(move |replica| replica.iter_peer_capacities(tick))
     }
 
     /// Returns the leader and the voters of `shard`, as its replica here knows them.
@@ -131,15 +126,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Returns the disk space of the log.
     pub fn get_disk_usage(&self) -> DiskUsage {
         self.context.resources.store.get_usage()
-    }
-
-    /// Returns each replica's share of the memory that is left below [`Pressure::Critical`] now. The
-    /// pressure itself is as old as the last tick.
-    pub fn get_memory_room_bytes(&self) -> u64 {
-        let limit_bytes = self.context.resources.config.state_memory_limit_bytes;
-        let critical_bytes = (limit_bytes as f64 * CRITICAL_MEMORY_FRACTION) as u64;
-        critical_bytes.saturating_sub(self.estimate_memory_bytes())
-            / self.replicas.len().max(1) as u64
     }
 
     /// Returns the memory that the states of all replicas may occupy.

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::{Member, Pressure, ShardPlacement};
+use tuplelog_protocol::cluster::{Member, ShardPlacement};
 use tuplelog_protocol::codec::{DecodeError, Payload};
 use tuplelog_protocol::ids::{Digest, PayloadId, PlacementVersion, ReplicaId, ShardId, StoreId};
 use tuplelog_state::{PayloadChange, StateMachine, StateSnapshot};
@@ -120,14 +120,13 @@ fn malformed_messages_do_not_stop_replica() {
         'run: for _ in 0..2_000 {
             let term = host.get_route(shard).expect("the replica is running").term.0;
             let (from, body) = (rng.u64(..5), draw_body(&mut rng, term, mark.boot_id));
-            let (to, pressure) = (ReplicaId(1), Pressure::Normal);
+            let to = ReplicaId(1);
             let message = PeerMessage {
                 shard,
                 from: ReplicaId(from),
                 to,
                 mark,
-                pressure,
-                memory_pressure: pressure,
+                available: Default::default(),
                 eviction: None,
                 is_trusted: true,
                 body,
@@ -159,14 +158,12 @@ fn exchange_messages(
 ) -> Vec<RaftMessage> {
     let mark = host.context.resources.store.get_mark();
     let (shard, from, to) = (ShardId::CONTROL, ReplicaId(2), ReplicaId(1));
-    let pressure = Pressure::Normal;
     let message = PeerMessage {
         shard,
         from,
         to,
         mark,
-        pressure,
-        memory_pressure: pressure,
+        available: Default::default(),
         eviction: None,
         is_trusted: true,
         body,

@@ -43,8 +43,8 @@ impl<M: StateMachine, T> Replica<M, T> {
             resources.send_message(self.address, from, Body::CheckResponse(response));
             return Ok(());
         }
-        (peer.heard_tick, peer.pressure) = (Some(tick), message.pressure);
-        (peer.memory_pressure, peer.eviction) = (message.memory_pressure, message.eviction);
+        (peer.heard_tick, peer.available, peer.eviction) =
+            (Some(tick), message.available, message.eviction);
         if let Body::Raft(message) = &message.body {
             peer.applied_index = message.applied_index;
         }

@@ -18,8 +18,9 @@ mod supply;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use tuplelog_protocol::admission::Available;
 use tuplelog_protocol::cluster::{
-    LeadershipStatus, Member, Pressure, ReplicaStatus, ShardPlacement, ShardRoute,
+    LeadershipStatus, Member, ReplicaStatus, ShardPlacement, ShardRoute,
 };
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ReplicaId, StoreId, Term};
@@ -38,7 +39,7 @@ use crate::job::{ReplicaFault, catch_panic};
 use crate::leadership::Leadership;
 use crate::membership::{Health, Membership};
 use crate::message::LogPosition;
-use crate::peers::{Peer, Peers};
+use crate::peers::Peers;
 use crate::transfer::{Import, SnapshotHeader};
 
 /// Whether a replica can do more without a new input.
@@ -188,23 +189,14 @@ impl<M: StateMachine, T> Replica<M, T> {
         LogIndex(self.applied_index)
     }
 
-    /// Returns the highest pressure that a peer which limits admission has reported.
-    pub fn get_peer_pressure(&self, tick: u64) -> Pressure {
-        self.iter_limiting_peers(tick).map(|peer| peer.pressure).max().unwrap_or_default()
-    }
-
-    /// Like [`Self::get_peer_pressure`], for memory alone.
-    pub fn get_peer_memory_pressure(&self, tick: u64) -> Pressure {
-        self.iter_limiting_peers(tick).map(|peer| peer.memory_pressure).max().unwrap_or_default()
-    }
-
-    /// Iterates over the responsive peers, except those that are evicted as full and not needed for a
+    /// Iterates over what the responsive peers have left, except those that are evicted as full and not needed for a
     /// majority.
-    fn iter_limiting_peers(&self, tick: u64) -> impl Iterator<Item = &Peer> {
+    pub fn iter_peer_capacities(&self, tick: u64) -> impl Iterator<Item = Available> {
         let needs_every_voter = !self.membership.can_commit_without_one_voter();
         (self.peers.iter())
             .filter(move |peer| peer.is_responsive(tick))
             .filter(move |peer| needs_every_voter || peer.eviction != Some(EvictionCause::Full))
+            .map(|peer| peer.available)
     }
 
     pub fn get_route(&self, context: &Context<M, T>) -> ShardRoute {

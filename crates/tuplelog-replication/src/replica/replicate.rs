@@ -1,6 +1,6 @@
 //! Supplies lagging followers with entries from the store, or invites them to catch up.
 
-use tuplelog_protocol::cluster::{Member, Pressure};
+use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::ids::{Digest, LogIndex};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, ReadError, ReadId};
@@ -44,9 +44,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.node.correct_next_index(member.replica);
         // A full follower drops the entries that would free its payloads, and a catch-up frees them.
         let is_dropping_entries = health == Health::Lagging
-            && (self.peers.get_peer(member.replica)).is_some_and(|peer| {
-                self.is_bypassed(peer.eviction) && peer.pressure >= Pressure::Full
-            });
+            && (self.peers.get_peer(member.replica))
+                .is_some_and(|peer| self.is_bypassed(peer.eviction) && peer.available.is_full());
         let (Some(leadership), Some(progress)) =
             (&mut self.leadership, self.node.get_progress(member.replica))
         else {

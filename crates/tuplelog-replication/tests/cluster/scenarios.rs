@@ -1,5 +1,6 @@
 //! One behaviour per test. Times are simulated.
 
+use tuplelog_protocol::admission::Priority;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::ShardId;
@@ -290,13 +291,12 @@ fn corrupt_payload_is_repaired_from_peer() {
 #[test]
 fn leader_reports_memory_pressure_of_follower() {
     let mut simulation = start_shard(3);
-    assert_eq!(simulation.get_host(0).get_pressure(SHARD), Pressure::Normal);
+    assert!(!simulation.get_host(0).get_available(SHARD).is_full());
     simulation.kill_node(2);
     simulation.nodes[2].config.state_memory_limit_bytes = 10;
     simulation.start_node(2);
     simulation.run_for(1_000);
-    assert_eq!(simulation.get_host(0).get_pressure(SHARD), Pressure::Depleted);
-    assert_eq!(simulation.get_host(0).get_shard_memory_pressure(SHARD), Pressure::Depleted);
+    assert!(simulation.get_host(0).get_available(SHARD).memory[Priority::Drain] < 0);
     assert_eq!(simulation.get_host(0).get_local_pressure(), Pressure::Normal);
 }
 

@@ -14,7 +14,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use tuplelog_protocol::cluster::{Pressure, ShardRoute};
+use tuplelog_protocol::admission::{Claim, Reservation, Shortfall};
+use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
@@ -30,7 +31,6 @@ use crate::endpoint::{Endpoint, Transmit};
 use crate::failure_detector::FailureDetector;
 use crate::links::LinkMonitor;
 use crate::pending::{PendingRequest, Stall};
-use crate::read_ticket::ReadTicket;
 use crate::relays::Relays;
 use crate::routes::Routes;
 
@@ -62,10 +62,12 @@ pub struct Router {
     /// No later than the first timer of any request. It is exact only after `handle_timeout`, which
     /// spares a scan of the requests for every reply. It has no meaning while none is pending.
     timeout: Option<Instant>,
-    pressure: Option<(Pressure, Instant)>,
+    /// The lowest reservation in the recent replies, and until when no higher one replaces it.
+    reservation: (Reservation, Option<Instant>),
     /// Whether a shard has refused any of the pending requests. It is exact only after `handle_timeout`.
     has_refusal: bool,
-    read_ticket: ReadTicket,
+    claim: Claim,
+    stall: Option<Shortfall>,
     random: fastrand::Rng,
     transmits: VecDeque<Transmit>,
     completions: VecDeque<Completion>,
@@ -92,9 +94,10 @@ impl Router {
             failure_reports: None,
             config,
             timeout: None,
-            pressure: None,
+            reservation: Default::default(),
             has_refusal: false,
-            read_ticket: ReadTicket::default(),
+            claim: Claim::default(),
+            stall: None,
             random,
             transmits: VecDeque::new(),
             completions: VecDeque::new(),
@@ -148,39 +151,31 @@ impl Router {
         self.routes.get(shard)
     }
 
-    /// Changes the unanswered shard request `id` from its next transmission on. A stronger claim
-    /// shortens its backoff.
-    pub fn update_request(
-        &mut self,
-        now: Instant,
-        id: RequestId,
-        update: impl FnOnce(&mut Request),
-    ) {
-        let Some(mut pending) = self.pending.remove(&id.0) else { return };
-        let was_backlog_chunk = pending.is_refused_backlog_chunk();
-        if let ClientMessageBody::Shard(_, request) = &mut Arc::make_mut(&mut pending.message).body
-        {
-            update(request);
+    /// Sets the claim with which refused requests wait for capacity, and updates those that do.
+    pub fn set_claim(&mut self, now: Instant, claim: Claim) {
+        if std::mem::replace(&mut self.claim, claim) != claim && self.has_refusal {
+            let queued =
+                Vec::from_iter(self.pending.extract_if(.., |_, request| request.is_queued()));
+            for (_, mut request) in queued {
+                self.transmit(now, &mut request);
+                self.insert(request);
+            }
         }
-        if pending.target.is_none() && was_backlog_chunk && !pending.is_refused_backlog_chunk() {
-            pending.send_at = now;
-        }
-        self.insert(pending);
     }
 
-    /// Returns `false`, without a scan of the requests, if none has a [`Stall::cause`].
-    pub fn may_have_refusal(&self) -> bool {
-        self.has_refusal
+    /// Returns whether a request waits in the queue of a shard that lacks capacity.
+    pub fn has_queued_request(&self) -> bool {
+        self.has_refusal && self.pending.values().any(PendingRequest::is_queued)
     }
 
-    /// Makes the next large read that a shard refuses wait behind the other readers.
-    pub fn release_read_ticket(&mut self) {
-        self.read_ticket.release_ticket();
+    /// Returns the shortfall of such a request, once each time that its shard has found it stalled.
+    pub fn poll_stall(&mut self) -> Option<Shortfall> {
+        self.stall.take()
     }
 
-    /// Returns the highest pressure in recent replies.
-    pub fn get_pressure(&self, now: Instant) -> Pressure {
-        self.pressure.filter(|(_, until)| *until > now).map_or(Pressure::Normal, |(level, _)| level)
+    /// Returns the lowest reservation in the last replies.
+    pub fn reservation(&self) -> Reservation {
+        self.reservation.0
     }
 
     /// Returns the unanswered shard request that has been without a healthy leader for longest.
@@ -306,7 +301,7 @@ impl Router {
         };
         request.send_at = now + request.get_timeout(&self.config);
         request.sent_at = now;
-        let message = request.select_message(&self.config);
+        let message = request.select_message(now, self.claim);
         self.transmits.push_back(Transmit { store, channel: request.get_channel(), message });
         // A take that blocks gets no reply, and the periodic queries avoid a suspected server, so
         // nothing else would show in time that the new leader is healthy.
@@ -348,22 +343,27 @@ impl Router {
             }
             Err(Refusal::Busy(cause)) => {
                 (request.busy_cause, self.has_refusal) = (Some(cause), true);
-                if let BusyCause::ReadQueued { next_ticket, .. } = cause {
-                    request.attach_read_ticket(self.read_ticket.acquire_ticket(next_ticket));
-                }
                 if cause == BusyCause::AwaitingTaker {
                     (request.healthy_at, request.postponed_at) = (now, Some(now));
                 }
-                request.back_off(&self.config, now, &mut self.random);
-                request.query_at = request.send_at + self.config.min_query_interval;
+                if request.is_queued() {
+                    self.transmit(now, &mut request);
+                } else {
+                    request.back_off(&self.config, now, &mut self.random);
+                    request.query_at = request.send_at + self.config.min_query_interval;
+                }
                 None
             }
-            // This never completes the put, even if it answers an earlier probe.
             Ok(Response::Admissible) => {
-                if request.is_probing && request.is_sent_to(from) {
-                    request.is_admissible = true;
+                if request.is_queued() && request.is_sent_to(from) {
+                    (request.busy_cause, request.timeout_count) = (None, 0);
                     self.transmit(now, &mut request);
                 }
+                None
+            }
+            Ok(Response::Stalled(shortfall)) => {
+                self.stall = Some(shortfall);
+                self.transmit(now, &mut request);
                 None
             }
             result => {
@@ -379,6 +379,17 @@ impl Router {
         self.insert(request);
         if let Some(route) = route {
             self.handle_routes(now, leader, vec![route]);
+        }
+    }
+
+    fn record_reservation(&mut self, now: Instant, reservation: Reservation) {
+        let (current, expires_at) = self.reservation;
+        if reservation.intersect(current) == reservation
+            || expires_at.is_none_or(|time| time <= now)
+        {
+            self.reservation = (reservation, Some(now + self.config.reservation_duration));
+        } else {
+            self.reservation.0 = reservation.intersect(current);
         }
     }
 
@@ -404,6 +415,9 @@ impl Endpoint for Router {
 
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
         self.detector.record_message(from);
+        if let ServerMessage::Reply { reservation, .. } = message {
+            self.record_reservation(now, reservation);
+        }
         match message {
             ServerMessage::LeadersChanged(routes) => self.handle_routes(now, from, routes),
             ServerMessage::Path(_) => {}
@@ -417,12 +431,7 @@ impl Endpoint for Router {
                 Ok(Response::NotForwarded) => self.handle_heartbeat_reply(from, false),
                 _ => {}
             },
-            ServerMessage::Reply { id, pressure, result } => {
-                if pressure > Pressure::Normal && pressure >= self.get_pressure(now) {
-                    self.pressure = Some((pressure, now + self.config.pressure_duration));
-                }
-                self.handle_reply(now, from, id, result);
-            }
+            ServerMessage::Reply { id, result, .. } => self.handle_reply(now, from, id, result),
         }
     }
 

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::admission::{Available, CapacityPlan, Reservation};
 use tuplelog_protocol::cluster::{
     ClusterMap, ClusterSettings, DiskRoom, HeartbeatReply, HistoryReport, LeaseHolder, Pressure,
     ReplicaStatus, ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
@@ -68,8 +69,8 @@ pub enum CoordinatorEvent {
     LeadersChanged(Vec<ShardRoute>),
     /// Tell every engine why this server should lead no shard, or that it may again.
     EvictionChanged(Option<EvictionCause>),
-    /// Tell every engine to keep this many bytes free for the largest checkpoint.
-    CheckpointReserveChanged(u64),
+    /// Give this plan to every engine.
+    CapacityPlanChanged(CapacityPlan),
     /// Tell every engine to stop serving, because of a [`StoreRefusal`].
     Refused,
 }
@@ -107,7 +108,10 @@ pub struct Coordinator {
     directory: RouteDirectory,
     renewals: BTreeMap<LeaseHolder, Option<WorkerActivity>>,
     is_bootstrapped: bool,
-    checkpoint_reserve_bytes: u64,
+    capacity_plan: CapacityPlan,
+    process_count: u64,
+    /// The lowest reservation in the cluster, and whether that leaves out this server.
+    cluster_reservation: (Reservation, bool),
     handover_steps: HandoverSteps,
     pending_heartbeat: Option<RequestId>,
     last_heartbeat_at: Option<Instant>,
@@ -146,7 +150,9 @@ impl Coordinator {
             unrecorded_losses: BTreeSet::new(),
             started_at: now,
             is_bootstrapped: false,
-            checkpoint_reserve_bytes: 0,
+            capacity_plan: CapacityPlan::default(),
+            process_count: 0,
+            cluster_reservation: Default::default(),
             handover_steps: HandoverSteps::new(),
             pending_heartbeat: None,
             last_heartbeat_at: None,
@@ -313,6 +319,26 @@ impl Coordinator {
         self.reports.values().map(|report| report.pressure).max().unwrap_or_default()
     }
 
+    /// Returns what each process may retain. The capacity of this server is more recent than that of the others.
+    pub fn get_reservation(&self) -> Reservation {
+        match self.cluster_reservation {
+            (reservation, true) => reservation,
+            (reservation, false) => reservation.intersect(self.divide_capacity()),
+        }
+    }
+
+    fn get_available(&self) -> Available {
+        let reports =
+            self.reports.values().filter(|report| report.engine.kind != ShardKind::Control);
+        reports.map(|report| report.available).fold(Available::default(), Available::intersect)
+    }
+
+    fn divide_capacity(&self) -> Reservation {
+        let log_count =
+            self.reports.keys().filter(|engine| engine.kind == ShardKind::Tuple).count();
+        self.capacity_plan.divide(self.get_available(), log_count as u64, self.process_count)
+    }
+
     /// Returns the refusal of the control shard if this server must exit at `now`.
     pub fn get_refusal(&self, now: Instant) -> Option<StoreRefusal> {
         self.refusal.filter(|(_, exit_at)| *exit_at <= now).map(|(refusal, _)| refusal)
@@ -362,6 +388,8 @@ impl Coordinator {
             disk_room: rooms
                 .min_by_key(|room| room.checkpoint_bytes)
                 .unwrap_or(DiskRoom::UNLIMITED),
+            available: self.get_available().into(),
+            reservation: self.divide_capacity(),
             memory_limits: tuple_reports.map(|report| report.memory_limit_bytes).collect(),
             health: self.health.take_report(now, &self.router).into(),
             pressure: self.get_pressure(),
@@ -406,10 +434,11 @@ impl Coordinator {
             self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
             self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));
         }
-        let reserve_bytes = reply.checkpoint_reserve_bytes;
-        if std::mem::replace(&mut self.checkpoint_reserve_bytes, reserve_bytes) != reserve_bytes {
-            self.events.push_back(CoordinatorEvent::CheckpointReserveChanged(reserve_bytes));
+        if std::mem::replace(&mut self.capacity_plan, reply.capacity_plan) != reply.capacity_plan {
+            self.events.push_back(CoordinatorEvent::CapacityPlanChanged(reply.capacity_plan));
         }
+        self.process_count = reply.process_count;
+        self.cluster_reservation = (reply.reservation, reply.eviction == Some(EvictionCause::Full));
         self.handover_steps = reply.handover_steps;
         self.directory.replace_remote_routes(now, reply.routes, reply.silent_stores);
     }

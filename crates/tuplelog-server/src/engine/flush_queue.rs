@@ -100,7 +100,6 @@ impl FlushQueue {
 mod tests {
     use tuplelog_protocol::call::CallHeader;
     use tuplelog_protocol::chunk::{ChunkId, ChunkOwner};
-    use tuplelog_protocol::cluster::Pressure;
     use tuplelog_protocol::codec::Payload;
     use tuplelog_protocol::ids::ProcessId;
     use tuplelog_protocol::message::{RequestId, Response};
@@ -131,8 +130,8 @@ mod tests {
     }
 
     fn send_reply(queue: &mut FlushQueue, now: Instant, number: u64) {
-        let (id, pressure) = (RequestId::default(), Pressure::Normal);
-        let message = ServerMessage::Reply { id, pressure, result: Ok(Response::Done) };
+        let (id, reservation) = (RequestId::default(), Default::default());
+        let message = ServerMessage::Reply { id, reservation, result: Ok(Response::Done) };
         queue.record_replies(now, &[EngineOutput::Reply(ConnectionId(number), message)]);
     }
 

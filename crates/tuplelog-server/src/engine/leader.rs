@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::admission::{Available, Budgets, CapacityPlan, Reservation};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId, StoreId};
 use tuplelog_protocol::message::{Refusal, Request, Response, ServerMessage};
 use tuplelog_replication::ReplicaHost;
@@ -24,6 +24,7 @@ pub(super) enum Continuation {
 pub(super) struct Replicas<S: Service> {
     pub store: StoreId,
     pub tuple_limits: TupleLimits,
+    pub capacity_plan: CapacityPlan,
     /// The last reading of the wall clock: when it was made, and the time since the Unix epoch.
     pub opened_at: (Instant, Duration),
     pub host: ReplicaHost<S::Machine, Continuation>,
@@ -31,9 +32,9 @@ pub(super) struct Replicas<S: Service> {
 }
 
 impl<S: Service> Replicas<S> {
-    pub fn reply(&mut self, shard: ShardId, origin: Origin, result: Result<Response, Refusal>) {
-        let pressure = self.host.get_pressure(shard);
-        let message = ServerMessage::Reply { id: origin.request, pressure, result };
+    pub fn reply(&mut self, origin: Origin, result: Result<Response, Refusal>) {
+        let reservation = Reservation::default();
+        let message = ServerMessage::Reply { id: origin.request, reservation, result };
         self.outputs.push(EngineOutput::Reply(origin.connection, message));
     }
 
@@ -71,24 +72,20 @@ impl<S: Service> Leader<S> for LedShard<'_, S> {
         self.replicas.host.get_applied_index(self.shard).expect("a service runs only on a replica")
     }
 
-    fn pressure(&self) -> Pressure {
-        self.replicas.host.get_admission_pressure(self.shard)
+    fn get_available(&self) -> Available {
+        self.replicas.host.get_available(self.shard)
     }
 
-    fn get_put_room_bytes(&self) -> u64 {
-        self.replicas.host.get_put_room_bytes()
+    fn get_largest_disk_budgets(&self) -> Budgets {
+        self.replicas.host.get_largest_disk_budgets(self.shard)
     }
 
-    fn get_memory_pressure(&self) -> Pressure {
-        self.replicas.host.get_memory_pressure()
+    fn get_unapplied_bytes(&self) -> u64 {
+        self.replicas.host.get_unapplied_bytes()
     }
 
-    fn get_shard_memory_pressure(&self) -> Pressure {
-        self.replicas.host.get_shard_memory_pressure(self.shard)
-    }
-
-    fn get_memory_room_bytes(&self) -> u64 {
-        self.replicas.host.get_memory_room_bytes()
+    fn get_capacity_plan(&self) -> CapacityPlan {
+        self.replicas.capacity_plan
     }
 
     fn get_tuple_limits(&self) -> TupleLimits {
@@ -109,6 +106,6 @@ impl<S: Service> Leader<S> for LedShard<'_, S> {
     }
 
     fn reply(&mut self, origin: Origin, result: Result<Response, Refusal>) {
-        self.replicas.reply(self.shard, origin, result);
+        self.replicas.reply(origin, result);
     }
 }

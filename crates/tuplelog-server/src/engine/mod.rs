@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_bulk::Share;
+use tuplelog_protocol::admission::{Available, CapacityPlan};
 use tuplelog_protocol::call::Call;
 use tuplelog_protocol::cluster::{
     ClusterMap, DiskRoom, Member, Pressure, ReplicaStatus, ShardPlacement,
@@ -57,8 +58,8 @@ pub enum EngineInput {
     Loss(LossDeclaration),
     /// What the other tuple and chunk engines occupy and need of the disk.
     OtherLogs(OtherLogs),
-    /// The disk space to keep free for the largest checkpoint.
-    CheckpointReserve(u64),
+    /// A newer plan of the control leader.
+    CapacityPlan(CapacityPlan),
     /// The store belongs to another history than the control shard, so it answers no further request.
     StopServing,
     /// The share of the disk that its commits leave to bulk transfers.
@@ -122,8 +123,10 @@ pub struct EngineReport {
     pub disk_recyclable_bytes: u64,
     /// The bytes by which its log may still grow.
     pub disk_available_bytes: u64,
-    /// The parts of those bytes that may be written before each level of pressure.
+    /// The parts of those bytes that flushes may use.
     pub disk_room: DiskRoom,
+    /// What each priority may add to its disk and its memory.
+    pub available: Available,
     /// The memory that the states of its replicas may occupy.
     pub memory_limit_bytes: u64,
     /// The bytes that its log needs in order to free space.

@@ -67,6 +67,7 @@ impl<S: Service> ShardEngine<S> {
             replicas: Replicas {
                 store,
                 tuple_limits,
+                capacity_plan: Default::default(),
                 opened_at: (now, unix_time),
                 host,
                 outputs: Vec::new(),
@@ -90,7 +91,7 @@ impl<S: Service> ShardEngine<S> {
         if let Request::InHistory(wrapped) = request {
             let (history, request) = *wrapped;
             return match host.get_history().conflicts_with(&history) {
-                true => self.replicas.reply(shard, origin, Err(Refusal::NotLeader(None))),
+                true => self.replicas.reply(origin, Err(Refusal::NotLeader(None))),
                 false => self.handle_request(now, origin, shard, request.into()),
             };
         }
@@ -104,7 +105,7 @@ impl<S: Service> ShardEngine<S> {
         } else if self.services.contains_key(&shard) && host.get_state(shard).is_some() {
             if let Request::FlushChunk(store, deadline) = request {
                 if let Err(cause) = self.flushes.push_chunk(now, deadline, (origin, shard, store)) {
-                    self.replicas.reply(shard, origin, Err(Refusal::Busy(cause)));
+                    self.replicas.reply(origin, Err(Refusal::Busy(cause)));
                 }
                 return;
             }
@@ -113,7 +114,7 @@ impl<S: Service> ShardEngine<S> {
             });
         } else {
             let refusal = Refusal::NotLeader(host.get_route(shard));
-            self.replicas.reply(shard, origin, Err(refusal));
+            self.replicas.reply(origin, Err(refusal));
         }
     }
 
@@ -136,20 +137,20 @@ impl<S: Service> ShardEngine<S> {
             self.is_evicted && mode == FetchMode::Declinable && !self.services.contains_key(&shard);
         let fetch = Fetch { origin, payloads };
         if unread.is_empty() || is_declined {
-            return self.answer_fetch(shard, fetch);
+            return self.answer_fetch(fetch);
         }
         match self.fetches.add_fetch(shard, fetch, unread) {
             Ok(ids) => {
                 ids.into_iter().for_each(|id| host.read_payload(shard, id, Continuation::Read(id)))
             }
-            Err(cause) => self.replicas.reply(shard, origin, Err(Refusal::Busy(cause))),
+            Err(cause) => self.replicas.reply(origin, Err(Refusal::Busy(cause))),
         }
     }
 
-    fn answer_fetch(&mut self, shard: ShardId, Fetch { origin, payloads }: Fetch) {
+    fn answer_fetch(&mut self, Fetch { origin, payloads }: Fetch) {
         self.fetched_bytes +=
             payloads.iter().flatten().map(|payload| payload.0.len() as u64).sum::<u64>();
-        self.replicas.reply(shard, origin, Ok(Response::Payloads(payloads)));
+        self.replicas.reply(origin, Ok(Response::Payloads(payloads)));
     }
 
     fn handle_map(&mut self, map: &ClusterMap) {
@@ -183,7 +184,7 @@ impl<S: Service> ShardEngine<S> {
             }
             Event::PayloadRead { shard, token: Continuation::Read(id), payload } => {
                 for fetch in self.fetches.complete_read(shard, id, payload) {
-                    self.answer_fetch(shard, fetch);
+                    self.answer_fetch(fetch);
                 }
             }
             Event::Applied { .. } | Event::Confirmed { .. } | Event::PayloadRead { .. } => {
@@ -268,6 +269,7 @@ impl<S: Service> ShardEngine<S> {
             disk_recyclable_bytes: usage.recyclable_bytes,
             disk_available_bytes: usage.available_bytes,
             disk_room: usage.room,
+            available: host.get_local_available(),
             memory_limit_bytes: host.get_memory_limit_bytes(),
             disk_reserve_bytes: usage.reserve_bytes,
             pressure: host.get_local_pressure(),
@@ -279,8 +281,8 @@ impl<S: Service> Engine for ShardEngine<S> {
     fn handle_input(&mut self, now: Instant, input: EngineInput) {
         match input {
             EngineInput::StopServing => self.is_serving = false,
-            EngineInput::Request(origin, shard, _) if !self.is_serving => {
-                self.replicas.reply(shard, origin, Err(Refusal::NotLeader(None)))
+            EngineInput::Request(origin, ..) if !self.is_serving => {
+                self.replicas.reply(origin, Err(Refusal::NotLeader(None)))
             }
             EngineInput::Request(origin, shard, request) => {
                 self.handle_request(now, origin, shard, request)
@@ -306,8 +308,9 @@ impl<S: Service> Engine for ShardEngine<S> {
             EngineInput::Disk(completion) => self.replicas.host.handle_disk_completion(completion),
             EngineInput::Map(map) => self.handle_map(&map),
             EngineInput::Loss(declaration) => self.replicas.host.declare_loss(&declaration),
-            EngineInput::CheckpointReserve(reserve_bytes) => {
-                self.replicas.host.set_checkpoint_reserve_bytes(reserve_bytes)
+            EngineInput::CapacityPlan(plan) => {
+                self.replicas.capacity_plan = plan;
+                self.replicas.host.set_checkpoint_reserve_bytes(plan.checkpoint_reserve_bytes)
             }
             EngineInput::OtherLogs(other_logs) => self.replicas.host.set_other_logs(other_logs),
         }

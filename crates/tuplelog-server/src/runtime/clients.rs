@@ -13,7 +13,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::admission::Reservation;
 use tuplelog_protocol::datagram::PathId;
 use tuplelog_protocol::message::{Channel, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
@@ -26,7 +26,7 @@ use super::mailboxes::{Mailboxes, NetworkMessage};
 use super::metrics::Metrics;
 use super::pacing::{Progress, RoundPacer};
 use super::upload::Upload;
-use crate::dispatch::raise_pressure;
+use crate::dispatch::set_reservation;
 
 /// A connection is not read while it has this many bytes of unsent replies.
 const READ_PAUSE_BYTES: usize = 8 << 20;
@@ -77,7 +77,7 @@ pub(super) struct Clients {
     /// `None` if the server forbids forwarding.
     call_rate_meter: Option<CallRateMeter>,
     metrics: Arc<Metrics>,
-    server_pressure: Pressure,
+    reservation: Reservation,
 }
 
 impl Clients {
@@ -102,7 +102,7 @@ impl Clients {
             datagrams,
             call_rate_meter,
             metrics,
-            server_pressure: Pressure::default(),
+            reservation: Reservation::default(),
         }
     }
 
@@ -136,7 +136,7 @@ impl Clients {
         let has_worked = self.intake.take_has_submitted() || !replies.is_empty();
         let call_rate = self.call_rate_meter.as_ref().map(CallRateMeter::get_rate);
         for (id, message) in &mut replies {
-            raise_pressure(message, self.server_pressure);
+            set_reservation(message, self.reservation);
             if let Some(paths) = &mut self.datagrams
                 && paths.queue_reply(PathId(id.0), call_rate, message)
             {
@@ -186,7 +186,7 @@ impl Clients {
                     self.adopt_connection(connection, role, channel)
                 }
                 NetworkMessage::Replies(mut replies) => self.replies.append(&mut replies),
-                NetworkMessage::Pressure(pressure) => self.server_pressure = pressure,
+                NetworkMessage::Reservation(reservation) => self.reservation = reservation,
                 NetworkMessage::Announcement(channel, message) => {
                     let clients =
                         self.clients.iter().filter(|(_, client)| client.channel == channel);

@@ -185,8 +185,8 @@ impl Coordination<'_> {
                     NetworkMessage::Announcement(channel, message.clone())
                 });
             }
-            Delivery::Pressure(pressure) => {
-                mailboxes.broadcast_to_networks(|| NetworkMessage::Pressure(pressure))
+            Delivery::Reservation(reservation) => {
+                mailboxes.broadcast_to_networks(|| NetworkMessage::Reservation(reservation))
             }
             Delivery::Map(map) => {
                 // Only a control shard with a majority sends a map.

@@ -46,9 +46,9 @@ pub(super) async fn forward_calls(
 
 fn send_replies(forwarder: &mut Forwarder<ForwardOrigin>, mailboxes: &Mailboxes) {
     let mut batches = vec![Vec::new(); mailboxes.count_network_threads()];
-    while let Some(ForwardedReply { token: (origin, _), pressure, result }) = forwarder.poll_reply()
-    {
-        let message = ServerMessage::Reply { id: origin.request, pressure, result };
+    while let Some(ForwardedReply { token: (origin, _), result }) = forwarder.poll_reply() {
+        let message =
+            ServerMessage::Reply { id: origin.request, reservation: Default::default(), result };
         batches[mailboxes.get_network_index(origin.connection)].push((origin.connection, message));
     }
     for (index, batch) in batches.iter_mut().enumerate().filter(|(_, batch)| !batch.is_empty()) {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::admission::Reservation;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
 use tuplelog_protocol::message::{Channel, ForwardedCall, Role, ServerMessage, ServerRequest};
@@ -57,8 +57,8 @@ pub(super) enum NetworkMessage {
     Client(Connection, Role, Channel),
     Replies(Vec<(ConnectionId, ServerMessage)>),
     Announcement(Channel, ServerMessage),
-    /// The highest pressure among the engines has changed.
-    Pressure(Pressure),
+    /// The reservation of each process has changed.
+    Reservation(Reservation),
 }
 
 pub(super) enum ForwarderMessage {

@@ -1,20 +1,20 @@
 //! Tells the puts that lengthen a backlog from those that a consumer needs.
 //!
-//! Every queue may grow to `SHORT_QUEUE_BYTES` on a full shard. In a pipeline of any depth, the
-//! stage after the last long queue therefore has both input and room for its output.
+//! The live tuples of each tag may grow to a share of what is left for such puts. In a pipeline of any
+//! depth, the stage after the last long queue therefore has both input and capacity for its output.
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::claim::{Demand, DemandQuery};
+use tuplelog_protocol::admission::{Available, CapacityRequest, Priority, TUPLE_MEMORY_BYTES};
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_state::tuple::{QueueId, TemplateMap, TupleState};
 
-const SHORT_QUEUE_BYTES: u64 = 128 << 10;
-/// How long a tuple whose chunks are uploading counts toward its queue, if its put does not arrive.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a poll that found no match counts as a blocked call. A refused put is repeated sooner.
-const POLL_DURATION: Duration = Duration::from_secs(5);
+/// A share is this fraction of what is left, so that any number of long queues leave some for a new one.
+const SHARE_DIVISOR: i64 = 32;
+const MIN_SHARE_BYTES: i64 = 128 << 10;
+/// How long a poll without a match counts as a blocked call, and an upload toward its queue.
+const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// With this many uploading tuples, every queue counts as long.
 const MAX_UPLOAD_COUNT: usize = 256;
 
@@ -24,6 +24,7 @@ struct Upload {
     process: ProcessId,
     queue: QueueId,
     length: u64,
+    priority: Priority,
     expires_at: Instant,
 }
 
@@ -36,60 +37,72 @@ pub(crate) struct DemandEstimator {
 }
 
 impl DemandEstimator {
-    /// Returns the highest demand for one of `keys`. `is_watched` tells whether a scatter waits for
-    /// a tuple.
-    pub fn estimate_demand<'a>(
+    /// Returns the highest priority of one of `keys`. `is_watched` tells whether a scatter waits for a tuple.
+    pub fn estimate_priority(
         &mut self,
         now: Instant,
-        state: &TupleState,
-        (space, process): (SpaceId, ProcessId),
-        keys: impl Iterator<Item = &'a TupleKey>,
+        (state, available): (&TupleState, Available),
+        request: &CapacityRequest,
+        keys: &[TupleKey],
         is_watched: impl Fn(&TupleKey) -> bool,
-    ) -> Demand {
+    ) -> Priority {
+        let (space, process) = (request.header.space, request.header.process);
         self.uploads.retain(|upload| now < upload.expires_at);
         let is_polled = |template: &TemplateKey, expires_at: &Instant| {
             now < *expires_at && state.find_oldest_match(space, template).is_none()
         };
+        let [disk_share, memory_share] = [available.disk, available.memory].map(|budgets| {
+            (budgets[Priority::TagShare] / SHARE_DIVISOR).max(MIN_SHARE_BYTES) as u64
+        });
         let estimate = |key: &TupleKey| {
             let queue = QueueId::new(space, key.fields());
-            let uploading_bytes: u64 = (self.uploads.iter())
-                .filter(|upload| upload.queue == queue && upload.process != process)
-                .map(|upload| upload.length)
-                .sum();
-            if uploading_bytes >= SHORT_QUEUE_BYTES || self.uploads.len() >= MAX_UPLOAD_COUNT {
-                Demand::Backlog
-            } else if state.has_waiter(space, key)
+            let uploads = (self.uploads.iter())
+                .filter(|upload| upload.queue == queue && upload.process != process);
+            let (tuple_count, bytes) = state.get_queue_size(queue);
+            if self.uploads.len() >= MAX_UPLOAD_COUNT {
+                Priority::Backlog
+            } else if (state.has_waiter(space, key)
                 || is_watched(key)
-                || self.polls.has_match(space, key, is_polled)
+                || self.polls.has_match(space, key, is_polled))
+                && uploads.clone().all(|upload| upload.priority < Priority::Drain)
             {
-                Demand::Awaited
-            } else if state.get_queue_bytes(queue) + uploading_bytes < SHORT_QUEUE_BYTES {
-                Demand::ShortQueue
+                Priority::Drain
+            } else if bytes + uploads.map(|upload| upload.length).sum::<u64>() < disk_share
+                && tuple_count * TUPLE_MEMORY_BYTES < memory_share
+            {
+                Priority::TagShare
             } else {
-                Demand::Backlog
+                Priority::Backlog
             }
         };
-        keys.map(estimate).max().unwrap_or_default()
+        keys.iter().map(estimate).max().unwrap_or_default()
     }
 
     /// Learns that a process has polled for `template` without a match.
     pub fn record_missed_poll(&mut self, now: Instant, space: SpaceId, template: &TemplateKey) {
-        *self.polls.get_or_insert_with(space, template, || now) = now + POLL_DURATION;
+        *self.polls.get_or_insert_with(space, template, || now) = now + DEMAND_TIMEOUT;
     }
 
     pub fn remove_expired_polls(&mut self, now: Instant) {
         self.polls.retain(|expires_at| now < *expires_at);
     }
 
-    /// Counts the tuples of `query` toward their queues until [`Self::finish_upload`].
-    pub fn start_upload(&mut self, now: Instant, query: &DemandQuery) {
-        self.finish_upload(query.process);
-        self.uploads.extend(query.tuples.iter().map(|(key, length)| Upload {
-            process: query.process,
-            queue: QueueId::new(query.space, key.fields()),
-            length: u64::from(*length),
-            expires_at: now + UPLOAD_TIMEOUT,
-        }));
+    /// Counts the tuples of `request` toward their queues until [`Self::finish_upload`].
+    pub fn start_upload(
+        &mut self,
+        now: Instant,
+        request: &CapacityRequest,
+        keys: &[TupleKey],
+        priority: Priority,
+    ) {
+        let (space, process) = (request.header.space, request.header.process);
+        self.finish_upload(process);
+        let mut queues = Vec::from_iter(keys.iter().map(|key| QueueId::new(space, key.fields())));
+        queues.dedup();
+        let (length, expires_at) = (request.length, now + DEMAND_TIMEOUT);
+        let uploads =
+            queues.into_iter().map(|queue| Upload { process, queue, length, priority, expires_at });
+        self.uploads.extend(uploads);
         self.uploads.truncate(MAX_UPLOAD_COUNT);
     }
 

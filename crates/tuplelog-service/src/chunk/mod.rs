@@ -2,24 +2,22 @@
 
 use std::time::Instant;
 
-use tuplelog_protocol::chunk::{ChunkOwner, StoreChunk};
-use tuplelog_protocol::claim::{Claim, PutPart, PutProbe};
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::admission::Claim;
+use tuplelog_protocol::chunk::StoreChunk;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
-use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
-use crate::admission::{PutAttempt, PutQueue, check_claim, require_pressure_below};
+use crate::admission::ChunkAdmission;
 use crate::validation::{refuse_wrong_shard, validate_discard, validate_store};
-use crate::{Backlog, Leader, Origin, Service};
+use crate::{Backlog, ConnectionId, Leader, Origin, Service};
 
 /// Serves the requests to a chunk shard.
 #[derive(Debug)]
 pub struct ChunkService {
     is_collecting_garbage: bool,
-    refused_puts: PutQueue,
+    admission: ChunkAdmission,
     /// When to look for the garbage that the previous leader left.
     startup_time: Option<Instant>,
 }
@@ -35,15 +33,11 @@ impl ChunkService {
             Request::StoreChunk(store) | Request::FlushChunk(store, _) => {
                 return self.store_chunk(leader, origin, store, Claim::default());
             }
-            Request::ClaimedPut(claim, part) => {
-                let PutPart::Chunk(store) = *part else {
-                    return Err(refuse_wrong_shard(ShardKind::Chunk));
-                };
+            Request::PutChunk(store, claim) => {
                 return self.store_chunk(leader, origin, store, claim);
             }
-            Request::ProbePut(probe) => {
-                self.check_probe(leader, *probe)?;
-                leader.reply(origin, Ok(Response::Admissible));
+            Request::AwaitCapacity(request) => {
+                self.admission.enqueue_request(leader, origin, *request);
                 return Ok(());
             }
             Request::DiscardChunks(request) => {
@@ -82,42 +76,9 @@ impl ChunkService {
             leader.reply(origin, Ok(Response::Done));
             return Ok(());
         }
-        let is_small =
-            store.chunk.part == 0 && store.payload.0.len() as u64 <= SMALL_CHECKPOINT_BYTES;
-        match store.chunk.owner {
-            ChunkOwner::Put { .. } | ChunkOwner::RepeatedPut { .. } => {
-                let (header, length) = (store.header, store.payload.0.len() as u64);
-                self.admit_put(leader, PutAttempt { header, claim, length, is_probe: false })?
-            }
-            ChunkOwner::Checkpoint(_) if is_small => {}
-            ChunkOwner::Checkpoint(_) => {
-                require_pressure_below(leader.pressure(), Pressure::Depleted)?
-            }
-        }
+        self.admission.admit_chunk(leader, origin, &store, claim)?;
         leader.propose(ChunkCommand::Store(store), Some(origin));
         Ok(())
-    }
-
-    fn check_probe(&mut self, leader: &impl Leader<Self>, probe: PutProbe) -> Result<(), Refusal> {
-        let PutProbe { claim, part: PutPart::Chunk(store), length } = probe else {
-            return Err(refuse_wrong_shard(ShardKind::Chunk));
-        };
-        if leader.state().check_store(&store)? == ChunkStatus::AlreadyStored {
-            return Ok(());
-        }
-        self.admit_put(leader, PutAttempt { header: store.header, claim, length, is_probe: true })
-    }
-
-    fn admit_put(
-        &mut self,
-        leader: &impl Leader<Self>,
-        attempt: PutAttempt,
-    ) -> Result<(), Refusal> {
-        let (now, pressure) = (leader.now(), leader.pressure());
-        let adjusted_pressure = self.refused_puts.adjust_pressure(now, pressure, &attempt);
-        let result = check_claim(adjusted_pressure, leader.get_put_room_bytes(), attempt.claim);
-        self.refused_puts.record_result(now, pressure, &attempt, &result);
-        result
     }
 }
 
@@ -127,7 +88,7 @@ impl Service for ChunkService {
     fn new(now: Instant, _seed: u64) -> Self {
         Self {
             is_collecting_garbage: false,
-            refused_puts: PutQueue::default(),
+            admission: ChunkAdmission::default(),
             startup_time: Some(now),
         }
     }
@@ -149,6 +110,7 @@ impl Service for ChunkService {
             self.is_collecting_garbage = false;
         }
         self.collect_garbage(leader);
+        self.admission.queue.handle_applied(origin);
         let Some(origin) = origin else { return };
         let result = output.and_then(|command| match command {
             ChunkCommand::Fence(fence) => (leader.state().sessions())
@@ -188,12 +150,17 @@ impl Service for ChunkService {
         leader.reply(origin, result);
     }
 
+    fn handle_disconnect(&mut self, connection: ConnectionId) {
+        self.admission.queue.handle_disconnect(connection);
+    }
+
     fn poll_timeout(&self) -> Option<Instant> {
-        self.startup_time
+        self.startup_time.or(self.admission.queue.poll_timeout())
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
         self.startup_time = None;
+        self.admission.handle_timeout(leader);
         self.collect_garbage(leader);
     }
 

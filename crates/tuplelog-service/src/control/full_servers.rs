@@ -1,6 +1,6 @@
 //! Decides when the shards of a full server continue without it.
 //!
-//! A leader admits data by the highest pressure among its replicas, so one full server stops every
+//! A leader admits data by the fullest of its replicas, so one full server stops every
 //! shard that it holds. A *bypassed* server is left out of that, and drops new entries. They then
 //! have one copy fewer, which is worth it only while the other voters have more room.
 
@@ -151,11 +151,11 @@ mod tests {
     #[test]
     fn full_server_is_bypassed_while_the_others_have_more_room_and_a_majority() {
         let mut model = Model::default();
-        assert!(model.run_for(6, Pressure::Critical, Some(Pressure::Normal)));
-        assert!(model.run_for(30, Pressure::Critical, Some(Pressure::Full)));
-        assert!(!model.run_for(1, Pressure::Critical, Some(Pressure::Critical)));
-        assert!(!model.run_for(1, Pressure::Critical, None));
-        assert!(model.run_for(1, Pressure::Critical, Some(Pressure::High)));
+        assert!(model.run_for(6, Pressure::Full, Some(Pressure::Normal)));
+        assert!(model.run_for(30, Pressure::Exhausted, Some(Pressure::Full)));
+        assert!(!model.run_for(1, Pressure::Full, Some(Pressure::Full)));
+        assert!(!model.run_for(1, Pressure::Full, None));
+        assert!(model.run_for(1, Pressure::Full, Some(Pressure::High)));
         assert!(model.run_for(29, Pressure::High, Some(Pressure::High)));
         assert!(!model.run_for(1, Pressure::High, Some(Pressure::High)));
     }
@@ -164,7 +164,7 @@ mod tests {
     fn only_a_server_that_stays_depleted_while_it_is_bypassed_is_unusable() {
         let mut model = Model::default();
         model.run_for(30, Pressure::Depleted, Some(Pressure::Normal));
-        model.run_for(60, Pressure::Critical, Some(Pressure::Normal));
+        model.run_for(60, Pressure::Full, Some(Pressure::Normal));
         model.run_for(60, Pressure::Depleted, Some(Pressure::Depleted));
         assert!(!model.servers.is_unusable(STORE));
         model.run_for(1, Pressure::Depleted, Some(Pressure::Normal));

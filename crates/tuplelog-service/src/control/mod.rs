@@ -5,6 +5,7 @@
 //! leader starts without it, and learns from the servers which leases were running out.
 
 mod barriers;
+mod capacity;
 mod clock;
 mod deaths;
 mod decisions;
@@ -51,6 +52,7 @@ use tuplelog_state::control::{
 };
 
 use self::barriers::BarrierWaiters;
+use self::capacity::CapacityMonitor;
 use self::clock::{Clock, Uptime};
 use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
 use self::formations::Formations;
@@ -104,6 +106,7 @@ struct ControlService {
     standbys: Standbys,
     scheduler: Scheduler,
     handovers: Handovers,
+    capacity: CapacityMonitor,
     flushes: FlushAdmission,
     flush_monitor: FlushMonitor,
     suspensions: Suspensions,
@@ -135,6 +138,7 @@ impl ControlService {
             standbys: Standbys::default(),
             scheduler: Scheduler::default(),
             handovers: Handovers::default(),
+            capacity: CapacityMonitor::default(),
             flushes: FlushAdmission::default(),
             flush_monitor: FlushMonitor::default(),
             suspensions: Suspensions::default(),
@@ -152,14 +156,6 @@ impl ControlService {
 
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {
         self.clock.advance_to(leader.now());
-        if let Request::CheckPutQuota { length, pinned_bytes } = request {
-            let result = self.flushes.check_put_quota(length, pinned_bytes);
-            return leader.reply(origin, result.map(|()| Response::Done));
-        }
-        if let Request::PermitPut(request) = request {
-            let result = self.flushes.permit_put(request, self.clock.now());
-            return leader.reply(origin, result.map(|()| Response::Done));
-        }
         let Request::Control(request) = request else {
             let message = "the control shard serves only control requests".to_owned();
             return leader.reply(origin, Err(Refusal::Invalid(message)));
@@ -250,6 +246,7 @@ impl ControlService {
         self.check_standbys(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
+        self.resume_stalled_jobs(leader);
         self.barrier_waiters.answer_fenced(leader);
         self.parts.remove_ended(leader);
         self.formations.handle_tick(leader, now);
@@ -304,14 +301,10 @@ impl ControlService {
         self.flush_monitor.scan_if_due(leader.state(), &self.holders, now);
         let shares = ChunkShares::new(leader.state().cluster());
         let max_length = self.flush_monitor.get_max_length();
-        let capacity = self.servers.measure_capacity(
-            leader.state().cluster(),
-            &self.health,
-            &shares,
-            max_length,
-            now,
-        );
+        let capacity = self.servers.measure_capacity(&self.health, &shares, max_length, now);
         self.flushes.set_capacity(capacity);
+        let store = heartbeat.server.store;
+        self.capacity.record_server(store, *heartbeat.available, heartbeat.reservation);
         if !was_up && !leader.state().cluster().is_initialized() {
             self.plan_placement(leader);
         }
@@ -321,8 +314,13 @@ impl ControlService {
         let reply = HeartbeatReply {
             abandoned_replica: None,
             has_history_conflict: false,
-            checkpoint_reserve_bytes: shares
-                .compute_max_share_bytes(heartbeat.server.store, max_length),
+            capacity_plan: self.plan_capacity(
+                state.cluster(),
+                store,
+                shares.compute_max_share_bytes(store, max_length),
+            ),
+            process_count: state.count_unfinished_processes(),
+            reservation: self.combine_capacities().1,
             map: (is_outdated && has_map).then(|| state.build_map()),
             eviction: self.servers.get_eviction(&self.health, heartbeat.server.store, now),
             penalty_duration: (self.health.get_penalty(Machine::Server(heartbeat.server.store)))

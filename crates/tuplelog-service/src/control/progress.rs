@@ -80,7 +80,7 @@ impl ProgressMonitor {
     }
 
     /// Returns the last report of the current incarnation of the stream `id`, and when that arrived.
-    fn get_activity(
+    pub fn get_activity(
         &self,
         state: &ControlState,
         id: ProcessId,

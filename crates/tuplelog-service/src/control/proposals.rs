@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
+use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, StoreId};
 use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::control::{ControlCommand, ControlMachine, ControlState, EntryOutcome};
@@ -139,10 +139,6 @@ impl<L: Leader<ControlLeader>> Leader<ControlService> for Decider<'_, L> {
 
     fn applied_index(&self) -> LogIndex {
         self.leader.applied_index()
-    }
-
-    fn pressure(&self) -> Pressure {
-        self.leader.pressure()
     }
 
     fn get_cached_payload(&self, payload: PayloadId) -> Option<Bytes> {

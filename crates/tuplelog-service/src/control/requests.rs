@@ -38,6 +38,11 @@ impl ControlService {
                 self.program_lists.handle_check(leader, origin, check, now)
             }
             Request::AdmitFlush(request) => self.handle_flush_request(leader, origin, request),
+            Request::ReportStall(report) => self.handle_stall(leader, origin, report),
+            Request::ReportProgress(process) => {
+                self.capacity.record_progress(process, now);
+                leader.reply(origin, Ok(Response::Done));
+            }
             Request::ReportExit(report, credentials) => {
                 self.handle_exit(leader, origin, report, credentials)
             }

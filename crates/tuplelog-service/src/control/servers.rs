@@ -254,6 +254,10 @@ impl ServerMonitor {
             .or(self.disk_faults.is_slow(store, now).then_some(EvictionCause::SlowDisk))
     }
 
+    pub fn is_bypassed(&self, store: StoreId) -> bool {
+        self.full_servers.is_bypassed(store)
+    }
+
     pub fn list_routes(&self, cluster: &Cluster) -> Vec<ShardRoute> {
         let build_route = |(&shard, record): (&ShardId, &PlacementRecord)| {
             self.shards.get(&shard).map(|report| report.route.clone()).unwrap_or_else(|| {
@@ -475,7 +479,6 @@ impl ServerMonitor {
     /// As in the admission of a leader, a server that is evicted for being full holds up nothing.
     pub fn measure_capacity(
         &self,
-        cluster: &Cluster,
         health: &HealthTable,
         shares: &ChunkShares,
         max_checkpoint_bytes: u64,
@@ -486,19 +489,10 @@ impl ServerMonitor {
         let limiting_rooms = (up_stores.clone())
             .filter(|&store| !self.full_servers.is_bypassed(store))
             .filter_map(|store| Some((store, get_room(store)?)));
-        // Such a server is bypassed once it is full, so a put may fill it.
-        let max_room_bytes = limiting_rooms.clone().map(|(_, room)| room.checkpoint_bytes).max();
-        let is_outlier = |&(store, room): &(StoreId, DiskRoom)| {
-            room.checkpoint_bytes < max_room_bytes.unwrap_or(0) / 2
-                && self.find_majority_pressure(cluster, store, now) == Some(Pressure::Normal)
-        };
-        let majority_rooms = limiting_rooms.clone().filter(|entry| !is_outlier(entry));
         Capacity {
-            majority_room: shares.combine_rooms(majority_rooms, max_checkpoint_bytes),
             server_count: up_stores.count().max(1) as u64,
             room: shares.combine_rooms(limiting_rooms, max_checkpoint_bytes),
             quota_bytes: shares.combine_quotas(get_room),
-            total_quota_bytes: shares.sum_quotas(get_room),
             max_checkpoint_bytes,
         }
     }

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::admission::Priority;
 use tuplelog_protocol::call::{Call, Operation, Selector};
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request};
@@ -26,12 +26,12 @@ const MAX_PREPARED_SELECTOR_COUNT: usize = 32;
 const MAX_SCANNED_STEP_COUNT: usize = 128;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// An index that has been unused for this many intervals is dropped if its queue is short, or if puts
-/// wait and this replica is short of memory.
+/// wait for memory.
 const SHORT_IDLE_INTERVAL_COUNT: usize = 2;
-/// The same if puts wait for another reason, which may be the memory of a follower.
+/// The same if puts wait for the disk.
 const LONG_IDLE_INTERVAL_COUNT: usize = 60;
-/// From `Critical` memory on, each step of a build first reduces each tag to this many indexes.
-const CRITICAL_INDEX_COUNT: usize = 3;
+/// While puts wait for memory, each step of a build first reduces each tag to this many indexes.
+const KEPT_INDEX_COUNT: usize = 3;
 
 #[derive(Debug)]
 pub(super) struct IndexManager {
@@ -81,8 +81,8 @@ impl IndexManager {
         }
         let used_before = *self.deferred_since.get_or_insert(leader.state().command_count());
         if let Some(command) = command.filter(|_| self.unapplied_count == 0) {
-            if leader.get_memory_pressure() >= Pressure::Critical {
-                self.drop_indexes(leader, used_before, CRITICAL_INDEX_COUNT);
+            if leader.get_available().memory[Priority::Backlog] <= 0 {
+                self.drop_indexes(leader, used_before, KEPT_INDEX_COUNT);
             }
             self.unapplied_count += 1;
             leader.propose(command, None);
@@ -172,9 +172,9 @@ impl IndexManager {
         self.command_counts.push_front(leader.state().command_count() + 1);
         self.command_counts.truncate(LONG_IDLE_INTERVAL_COUNT + 1);
         self.drop_indexes(leader, self.get_used_before(SHORT_IDLE_INTERVAL_COUNT), usize::MAX);
-        if leader.pressure() >= Pressure::Full {
-            let interval_count = match leader.get_memory_pressure() {
-                Pressure::Normal => LONG_IDLE_INTERVAL_COUNT,
+        if leader.get_available().is_full() {
+            let interval_count = match leader.get_available().memory[Priority::Backlog] {
+                1.. => LONG_IDLE_INTERVAL_COUNT,
                 _ => SHORT_IDLE_INTERVAL_COUNT,
             };
             self.drop_indexes(leader, self.get_used_before(interval_count), 0);

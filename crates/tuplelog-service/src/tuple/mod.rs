@@ -1,6 +1,5 @@
 //! The leader of a tuple shard.
 
-mod admission;
 mod collection;
 mod indexes;
 mod inherited_waiters;
@@ -17,8 +16,6 @@ mod withdrawals;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{Call, DeterminantPosition, Operation, ProbeResult, Selector};
-use tuplelog_protocol::claim::{Claim, PutPart};
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::limits::{MAX_INLINE_BYTES, MAX_PAGE_LENGTH};
@@ -26,18 +23,17 @@ use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_state::session::Delivery;
 use tuplelog_state::tuple::{TupleCommand, TupleOutput, TupleState};
 
-use self::admission::ExpansionLimit;
 use self::collection::GarbageCollector;
 use self::indexes::IndexManager;
 use self::parking::ParkingLeases;
 use self::probes::ProbeTrackers;
 use self::sampling::Sampler;
 use self::waits::{AwaitedOutcome, BlockedWaits};
-use self::watches::Watches;
+pub(crate) use self::watches::Watches;
 use self::withdrawals::Withdrawals;
-use crate::admission::{DemandEstimator, PutQueue, ReadAdmission};
+use crate::admission::TupleAdmission;
 use crate::validation::{
-    check_part_count, refuse_wrong_shard, validate_call, validate_revocation, validate_watch_slot,
+    refuse_wrong_shard, validate_call, validate_revocation, validate_watch_slot,
 };
 use crate::{Backlog, ConnectionId, Leader, Origin, Service};
 
@@ -53,10 +49,7 @@ pub struct TupleService {
     watches: Watches,
     probes: ProbeTrackers,
     sampler: Sampler,
-    demand: DemandEstimator,
-    expansion: ExpansionLimit,
-    refused_puts: PutQueue,
-    reads: ReadAdmission,
+    admission: TupleAdmission,
     indexes: IndexManager,
     /// The call whose commit latency is being measured, and when it was proposed.
     timed_call: Option<(Origin, Instant)>,
@@ -73,7 +66,6 @@ impl TupleService {
     ) -> Result<(), Refusal> {
         request.get_call().map_or(Ok(()), validate_call)?;
         match &request {
-            Request::QueryDemand(query) => check_part_count(query.tuples.len())?,
             Request::Revoke(revocation) => validate_revocation(revocation)?,
             Request::Watch(watch) => validate_watch_slot(watch.slot)?,
             _ => {}
@@ -82,18 +74,9 @@ impl TupleService {
             return Ok(());
         };
         match request {
-            Request::Call(call) => self.handle_call(leader, origin, call, Claim::default())?,
-            Request::ClaimedPut(claim, part) => match *part {
-                PutPart::Call(call) => self.handle_call(leader, origin, call, claim)?,
-                PutPart::Chunk(_) => return Err(refuse_wrong_shard(ShardKind::Tuple)),
-            },
-            Request::ProbePut(probe) => {
-                self.check_probe(leader, *probe)?;
-                leader.reply(origin, Ok(Response::Admissible));
-            }
-            Request::QueryDemand(query) => {
-                let demand = self.answer_demand_query(leader, &query)?;
-                leader.reply(origin, Ok(Response::Demand(demand)));
+            Request::Call(call) => self.handle_call(leader, origin, call)?,
+            Request::AwaitCapacity(request) => {
+                self.admission.enqueue_request(leader, &self.watches, origin, *request)
             }
             Request::Watch(watch) => self.watches.handle_watch(leader, origin, watch)?,
             Request::DeclineHint { space, template } => {
@@ -139,7 +122,6 @@ impl TupleService {
         leader: &mut impl Leader<Self>,
         origin: Origin,
         call: Call,
-        claim: Claim,
     ) -> Result<(), Refusal> {
         let delivery = leader.state().sessions().check_call(&call.header)?;
         if call.operation.may_block() {
@@ -157,12 +139,12 @@ impl TupleService {
             if tuples.any(|tuple| waiters.has_matching_take(call.header.space, &tuple.key)) {
                 return Err(Refusal::Busy(BusyCause::AwaitingTaker));
             }
-            self.admit_put(leader, &call, claim)?;
+            self.admission.admit_put(leader, &self.watches, origin, &call)?;
         }
         let Some(call) = self.indexes.split_if_unindexed(leader, origin, call) else {
             return Ok(());
         };
-        self.reads.admit_call(leader, origin, &call, claim.read_ticket)?;
+        self.admission.admit_reads(leader, origin, &call)?;
         for tuple in call.operation.get_new_tuples() {
             let invited = self.watches.invite_starved_takers(leader, call.header.space, &tuple.key);
             self.parking.invited_processes.extend(invited);
@@ -197,10 +179,14 @@ impl TupleService {
                 return self.waits.attach_origin(leader, origin, *header, outcome);
             }
             Operation::Try(selector) => {
-                if leader.pressure() >= Pressure::Full
+                if self.admission.queue.has_waiters()
                     && leader.state().has_no_match(header, selector.index)
                 {
-                    self.demand.record_missed_poll(leader.now(), header.space, &selector.template);
+                    self.admission.demand.record_missed_poll(
+                        leader.now(),
+                        header.space,
+                        &selector.template,
+                    );
                 }
                 respond_with_determinant(selector.index)
             }
@@ -274,10 +260,7 @@ impl Service for TupleService {
             watches: Watches::new(random.fork()),
             probes: ProbeTrackers::default(),
             sampler: Sampler::new(now, random),
-            demand: DemandEstimator::default(),
-            expansion: ExpansionLimit::default(),
-            refused_puts: PutQueue::default(),
-            reads: ReadAdmission::default(),
+            admission: TupleAdmission::default(),
             indexes: IndexManager::new(now),
             timed_call: None,
             collector: GarbageCollector::default(),
@@ -344,8 +327,8 @@ impl Service for TupleService {
         {
             self.handle_request(leader, origin, request);
         }
+        self.admission.queue.handle_applied(origin);
         if let Some(origin) = origin {
-            self.reads.handle_applied(origin);
             self.answer_command(leader, origin, result);
         }
     }
@@ -379,6 +362,7 @@ impl Service for TupleService {
     fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.watches.handle_disconnect(connection);
         self.withdrawals.handle_disconnect(connection);
+        self.admission.queue.handle_disconnect(connection);
         self.indexes.remove_requests(|origin| origin.connection == connection);
     }
 
@@ -386,6 +370,7 @@ impl Service for TupleService {
         let timeouts = self.watches.poll_timeout().into_iter().chain(self.parking.poll_timeout());
         timeouts
             .chain(self.withdrawals.poll_timeout())
+            .chain(self.admission.queue.poll_timeout())
             .chain([self.next_housekeeping, self.indexes.poll_timeout()])
             .min()
     }
@@ -395,6 +380,7 @@ impl Service for TupleService {
         self.watches.handle_timeout(leader);
         self.parking.handle_timeout(leader);
         self.indexes.handle_timeout(leader);
+        self.admission.handle_timeout(leader, &self.watches);
         let now = leader.now();
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + HOUSEKEEPING_INTERVAL;
@@ -402,7 +388,7 @@ impl Service for TupleService {
             self.withdrawals.remove_finished(leader.state());
             self.probes.remove_idle();
             self.parking.invited_processes.clear();
-            self.demand.remove_expired_polls(now);
+            self.admission.demand.remove_expired_polls(now);
             if leader.state().limits() != leader.get_tuple_limits() {
                 leader.propose(TupleCommand::SetLimits(leader.get_tuple_limits()), None);
             }

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use tuplelog_protocol::admission::{Available, Priority};
 use tuplelog_protocol::call::{Access, CallHeader, NewTuple, Probe, TupleBody};
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::FeedUpdate;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, SpaceId, StoreId};
@@ -25,7 +25,7 @@ const LIMITS: TupleLimits =
 struct Replica {
     now: Instant,
     state: TupleState,
-    pressure: Pressure,
+    available: Available,
     proposals: VecDeque<(TupleCommand, Option<Origin>)>,
     replies: Vec<Result<Response, Refusal>>,
 }
@@ -47,12 +47,8 @@ impl Leader<TupleService> for Replica {
         LogIndex(self.state.command_count())
     }
 
-    fn pressure(&self) -> Pressure {
-        self.pressure
-    }
-
-    fn get_memory_pressure(&self) -> Pressure {
-        self.pressure
+    fn get_available(&self) -> Available {
+        self.available
     }
 
     fn get_tuple_limits(&self) -> TupleLimits {
@@ -104,7 +100,7 @@ impl Shard {
         let replica = Replica {
             now,
             state: TupleState::default(),
-            pressure: Pressure::Normal,
+            available: Available::default(),
             proposals: VecDeque::new(),
             replies: Vec::new(),
         };
@@ -202,7 +198,7 @@ fn idle_indexes_are_dropped_only_while_puts_wait() {
     (0..5).for_each(|shape| shard.read_with_shape("cell", shape));
     shard.advance_seconds(100);
     assert_eq!(shard.count_indexed_shapes("cell"), 5);
-    shard.replica.pressure = Pressure::Full;
+    shard.replica.available.memory[Priority::Backlog] = 0;
     for _ in 0..3 {
         shard.read_with_shape("cell", 0);
         shard.advance_seconds(1);
@@ -211,20 +207,20 @@ fn idle_indexes_are_dropped_only_while_puts_wait() {
 }
 
 #[test]
-fn new_shapes_replace_indexes_at_critical_memory() {
+fn new_shapes_replace_indexes_at_full_memory() {
     let mut shard = Shard::new();
     shard.put_tuples(SPACE, "cell", 300);
-    shard.replica.pressure = Pressure::Critical;
+    shard.replica.available.memory[Priority::Backlog] = 0;
     (0..20).for_each(|shape| shard.read_with_shape("cell", shape));
     assert_eq!(shard.count_indexed_shapes("cell"), 3);
 }
 
 #[test]
 fn batch_of_many_shapes_makes_no_command_build_a_whole_index() {
-    for pressure in [Pressure::Normal, Pressure::Critical] {
+    for backlog_bytes in [1 << 30, 0] {
         let mut shard = Shard::new();
         shard.put_tuples(SPACE, "cell", 300);
-        shard.replica.pressure = pressure;
+        shard.replica.available.memory[Priority::Backlog] = backlog_bytes;
         let selectors = (0..128).map(|index| create_selector("cell", index, Access::Take));
         let response = shard.run_call(SPACE, Operation::Wait(selectors.collect()));
         let Response::Determinants(determinants) = response else { panic!("{response:?}") };

@@ -80,7 +80,7 @@ struct Escalation {
 
 /// The watches on one shard.
 #[derive(Debug)]
-pub(super) struct Watches {
+pub(crate) struct Watches {
     registrations: FxHashMap<WatchId, Registration>,
     groups: TemplateMap<Group>,
     by_connection: BTreeSet<(ConnectionId, WatchId)>,

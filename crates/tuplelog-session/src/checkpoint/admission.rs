@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::flush::{FLUSH_RENEWAL_INTERVAL, FlushRequest};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
@@ -29,10 +28,9 @@ pub(super) struct FlushGoal {
 
 /// Returns whether the servers refuse the flush for lack of disk space, and no other flush may free that.
 pub(super) fn is_flush_refused(context: &Context) -> bool {
-    let is_depleted = context.router.get_pressure(context.now) == Pressure::Depleted;
     context.list_stalls().any(|(purpose, stall, _)| match (purpose, stall.cause) {
-        (Purpose::Checkpoint(_), Some(BusyCause::NoCheckpointRoom { .. })) => true,
-        (Purpose::Checkpoint(_), Some(BusyCause::Full)) => is_depleted,
+        (Purpose::Checkpoint(_), Some(BusyCause::NoCheckpointCapacity(_))) => true,
+        (Purpose::Checkpoint(CheckpointRequest::Chunk), Some(BusyCause::Full(_))) => true,
         _ => false,
     })
 }

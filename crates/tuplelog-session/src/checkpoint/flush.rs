@@ -57,18 +57,9 @@ impl Flusher {
         self.flush.is_none()
     }
 
-    pub fn is_awaiting_admission(&self) -> bool {
-        !self.is_idle() && !self.is_uploading()
-    }
-
     /// Returns whether a flush has chosen its checkpoint.
     pub fn is_uploading(&self) -> bool {
         self.flush.as_ref().is_some_and(|flush| flush.upload.is_some())
-    }
-
-    /// Returns whether a flush has started to store chunks that a full shard could refuse.
-    pub fn needs_disk_space(&self) -> bool {
-        self.poll_timeout().is_some()
     }
 
     /// Returns when [`Self::advance`] has work.

@@ -2,16 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::flush::MAX_FLUSH_DEADLINE;
 
 use crate::checkpoint::Checkpointer;
 use crate::checkpoint::admission::is_flush_refused;
 use crate::context::Context;
 use crate::error::Error;
-
-/// A call that takes this long while a flush is refused counts as waiting for that flush.
-const BLOCKED_CALL_DURATION: Duration = Duration::from_secs(20);
 
 impl Checkpointer {
     /// Starts to flush the newest checkpoint, which the cluster keeps after the `finish` (R31).
@@ -48,15 +44,6 @@ impl Checkpointer {
         self.parts.as_ref().map_or(!self.flusher.is_idle(), |parts| parts.is_flush_requested())
     }
 
-    /// Returns whether the program waits for the flush, or for room that the flush would free.
-    pub(super) fn is_blocked(&self, context: &Context) -> bool {
-        let duration = self.schedule.get_wait_duration(context.now).unwrap_or_default();
-        self.is_awaited()
-            || (duration >= BLOCKED_CALL_DURATION
-                && (self.schedule.is_trim_due()
-                    || context.router.get_pressure(context.now) >= Pressure::Full))
-    }
-
     pub(super) fn is_flush_awaited(&self) -> bool {
         self.is_awaited() || self.is_finishing || self.schedule.is_trim_due()
     }
@@ -64,11 +51,11 @@ impl Checkpointer {
     /// Returns the time in which the newest checkpoint should be durable, if its flush is due.
     pub(super) fn get_flush_deadline(&self, context: &Context) -> Option<Duration> {
         let (now, schedule) = (context.now, &self.schedule);
-        let (usage, pressure) = (self.get_unflushed()?.usage, context.router.get_pressure(now));
-        let frees_space = schedule.is_flush_due_for_space(now, usage, pressure);
+        let (usage, reservation) = (self.get_unflushed()?.usage, context.router.reservation());
+        let frees_space = schedule.is_flush_due_for_reservation(usage, reservation);
         if self.is_awaiting_sync() {
             None
-        } else if self.is_flush_awaited() || (frees_space && pressure >= Pressure::Full) {
+        } else if self.is_flush_awaited() || (frees_space && reservation.is_full) {
             Some(Duration::ZERO)
         } else if self.requested_counter > self.committed_counter
             || self.get_holder_timeout().is_some_and(|timeout_at| timeout_at <= now)
@@ -117,10 +104,6 @@ impl Checkpointer {
         if let Some(parts) = self.parts.as_mut().filter(|_| retained_bytes > limit_bytes) {
             parts.warn_of_awaited_stream(context);
         }
-        // A blocked take admits overdue puts, which would use up the space of the flush.
-        let must_yield = (self.parts.as_ref())
-            .map_or(self.flusher.needs_disk_space(), |parts| parts.is_uploading())
-            && context.router.get_pressure(context.now) == Pressure::Exhausted;
-        Ok(retained_bytes <= limit_bytes && !must_yield)
+        Ok(retained_bytes <= limit_bytes)
     }
 }

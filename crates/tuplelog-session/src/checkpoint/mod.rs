@@ -197,8 +197,6 @@ impl Checkpointer {
         self.release_newest(context);
         let is_urgent =
             std::mem::take(&mut self.is_due_for_suspension) || durability != Durability::Eventual;
-        context.backpressure.record_checkpoint();
-        context.router.release_read_ticket();
         let usage = self.schedule.record_checkpoint_start(context.now, data.len() as u64);
         let mut checkpoint = self.create_checkpoint(context, last_call, data, usage);
         checkpoint.durability = durability;
@@ -317,17 +315,11 @@ impl Checkpointer {
                     .saturating_sub(self.schedule.measure_freed_bytes(newest.usage)),
                 deadline,
                 is_awaited: self.is_flush_awaited(),
-                blocked_bytes: self
-                    .is_blocked(context)
-                    .then(|| self.schedule.measure_pinned_bytes()),
+                blocked_bytes: self.is_awaited().then(|| self.schedule.measure_pinned_bytes()),
                 is_optional: self.is_finishing,
             };
             self.flusher.request_flush(context, newest, goal);
         }
-        let has_checkpoint_to_flush =
-            !self.is_flushed() || self.restored.is_some() || self.replayed.is_some();
-        let pinned_bytes = self.schedule.get_taken_bytes() + self.schedule.checkpoint_bytes();
-        context.check_put_quota(if has_checkpoint_to_flush { 0 } else { pinned_bytes });
         Ok(())
     }
 
@@ -497,7 +489,7 @@ impl Checkpointer {
     }
 
     pub fn is_due(&self, context: &Context, now: Instant) -> bool {
-        let (schedule, pressure) = (&self.schedule, context.router.get_pressure(now));
+        let schedule = &self.schedule;
         // A flush that still waits for its admission takes a newer checkpoint at no cost.
         let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
         let is_due = self.is_due_for_suspension
@@ -505,8 +497,7 @@ impl Checkpointer {
             || self.was_released()
             || schedule.is_due_for_retention(None)
             || (can_use_newer && schedule.is_due_for_replay(now))
-            || (self.flusher.is_idle() && schedule.is_due_for_space(now, pressure))
-            || (self.flusher.is_awaiting_admission() && schedule.is_due_for_admission(pressure));
+            || schedule.is_due_for_reservation(context.router.reservation());
         if is_due {
             schedule.record_due_answer(now);
         }

@@ -108,10 +108,6 @@ impl Parts {
         self.report.urgency != FlushUrgency::None
     }
 
-    pub fn is_uploading(&self) -> bool {
-        self.upload.is_some() && self.report.manifest.is_none()
-    }
-
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.coordinator.as_ref()?.poll_timeout()
     }
@@ -258,13 +254,9 @@ impl Checkpointer {
 
     fn is_part_due(&self, context: &Context) -> bool {
         let (now, schedule) = (context.now, &self.schedule);
-        let pressure = context.router.get_pressure(now);
         schedule.is_due_for_retention(None)
             || schedule.is_near_replay_limit(now)
-            || match self.is_flush_requested() {
-                true => schedule.is_due_for_admission(pressure),
-                false => schedule.is_due_for_space(now, pressure),
-            }
+            || schedule.is_due_for_reservation(context.router.reservation())
     }
 
     /// Follows the directive, and sends a new poll if this stream has anything new to say.
@@ -354,7 +346,7 @@ impl Checkpointer {
             .filter(|_| self.is_live() && !context.is_barrier_closed)
         {
             None => FlushUrgency::None,
-            Some(_) if self.is_blocked(context) => {
+            Some(_) if self.is_awaited() => {
                 FlushUrgency::Blocked(self.schedule.measure_pinned_bytes())
             }
             Some(Duration::ZERO) => FlushUrgency::Awaited,

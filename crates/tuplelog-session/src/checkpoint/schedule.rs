@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Sub;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::admission::Reservation;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::peer::{CopyHeader, LogSize, TransferCost};
 use tuplelog_protocol::recovery_time::{RECOVERY_DEADLINE, RecoveryEstimate, RecoveryForecast};
@@ -23,10 +23,10 @@ const RECORD_OVERHEAD_BYTES: u64 = 128;
 const MAX_DETERMINANT_COUNT: u64 = 250_000;
 /// The assumed cost of answering one call from the log.
 const REPLAY_SECONDS_PER_CALL: f64 = 5e-6;
-/// How long the shards may take to learn of a checkpoint and to report the pressure after it.
-pub(crate) const TRIM_DELAY: Duration = Duration::from_secs(3);
-/// Under pressure, retaining this much and twice the last checkpoint is worth one without that delay.
-pub(crate) const PRESSURE_RETAINED_BYTES: u64 = 1 << 20;
+/// So much of a flush does not count toward the write budget.
+const CHEAP_FLUSH_BYTES: u64 = 1 << 20;
+/// On a full cluster, a checkpoint may have this many bytes for each that it frees. Otherwise only one.
+const MAX_FULL_WRITE_RATIO: u64 = 16;
 /// A checkpoint is due at a random fraction of each limit, so that processes drift apart.
 const MIN_DUE_FRACTION: f64 = 0.7;
 const MAX_DUE_FRACTION: f64 = 0.95;
@@ -55,12 +55,18 @@ pub(crate) struct Usage {
     wait_time: Duration,
     call_count: u64,
     determinant_count: u64,
+    match_count: u64,
     retained_bytes: u64,
     /// The length of the tuples that it has taken.
     taken_bytes: u64,
 }
 
 impl Usage {
+    fn measure_fraction(self, reservation: Reservation) -> f64 {
+        reservation
+            .measure_fraction(self.retained_bytes, self.match_count.max(self.determinant_count))
+    }
+
     fn estimate_replay_time(self, fetch_rate: &FetchRate) -> Duration {
         self.compute_time
             + fetch_rate.estimate_time(self.retained_bytes)
@@ -77,6 +83,7 @@ impl Sub for Usage {
             wait_time: self.wait_time.saturating_sub(earlier.wait_time),
             call_count: self.call_count - earlier.call_count,
             determinant_count: self.determinant_count - earlier.determinant_count,
+            match_count: self.match_count - earlier.match_count,
             retained_bytes: self.retained_bytes - earlier.retained_bytes,
             taken_bytes: self.taken_bytes - earlier.taken_bytes,
         }
@@ -207,6 +214,7 @@ impl CheckpointSchedule {
     pub fn record_match(&mut self, now: Instant, length: usize) {
         self.fetch_rate.record_payload(now, length);
         self.match_bytes += length as u64;
+        self.usage.match_count += 1;
         self.usage.retained_bytes += length as u64 + RECORD_OVERHEAD_BYTES;
     }
 
@@ -374,7 +382,7 @@ impl CheckpointSchedule {
     /// has been lost. That delay keeps holders that come and go from causing a flush in every period.
     pub fn get_idle_flush_time(&self, usage: Usage) -> Instant {
         let untrimmed = usage - self.committed_usage;
-        let written_bytes = self.checkpoint_bytes.saturating_sub(PRESSURE_RETAINED_BYTES);
+        let written_bytes = self.checkpoint_bytes.saturating_sub(CHEAP_FLUSH_BYTES);
         let min_age = self.limits.replay_budget.mul_f64(self.due_fraction);
         let max_age = self.limits.schedule.max_flush_age.mul_f64(self.due_fraction.midpoint(1.0));
         let is_worthwhile =
@@ -553,32 +561,25 @@ impl CheckpointSchedule {
         self.is_near_retention_limit(untrimmed) || self.is_near_determinant_limit(untrimmed)
     }
 
-    /// Returns whether a checkpoint of the current state would be flushed for space.
-    pub fn is_due_for_space(&self, now: Instant, pressure: Pressure) -> bool {
-        self.is_flush_due_for_space(now, self.usage, pressure)
+    /// Returns whether a checkpoint is due for `reservation`, even if one is uploading. A process that then
+    /// blocks can trim all but half of its reservation without its program.
+    pub fn is_due_for_reservation(&self, reservation: Reservation) -> bool {
+        self.is_near_reservation(self.usage - self.started_usage, reservation)
     }
 
-    /// Returns whether a flush that may be waiting for space would free much more with a new checkpoint.
-    pub fn is_due_for_admission(&self, pressure: Pressure) -> bool {
-        let unsaved_bytes = (self.usage - self.started_usage).retained_bytes;
-        pressure >= Pressure::High
-            && unsaved_bytes >= PRESSURE_RETAINED_BYTES.max(self.checkpoint_bytes / 2)
+    /// Returns whether the flush of a checkpoint that covers `usage` is due for `reservation`.
+    pub fn is_flush_due_for_reservation(&self, usage: Usage, reservation: Reservation) -> bool {
+        self.is_near_reservation(usage - self.committed_usage, reservation)
     }
 
-    /// Returns whether a server is short of space, and the flush of a checkpoint that covers `usage`
-    /// would free more than it writes. It frees the previous checkpoint too, but that counts only
-    /// once calls wait for space.
-    pub fn is_flush_due_for_space(&self, now: Instant, usage: Usage, pressure: Pressure) -> bool {
-        let trimmed_bytes = self.measure_untrimmed_log(usage).retained_bytes;
-        // A consumer can empty a full space within the delay and then block, and pin all of it.
-        let min_bytes = if now < self.committed_at + TRIM_DELAY {
-            PRESSURE_RETAINED_BYTES.max(2 * self.checkpoint_bytes)
-        } else if pressure == Pressure::High {
-            self.checkpoint_bytes
-        } else {
-            0
-        };
-        pressure >= Pressure::High && trimmed_bytes > min_bytes
+    pub fn exceeds_reservation(&self, reservation: Reservation) -> bool {
+        (self.usage - self.committed_usage).measure_fraction(reservation) > 1.0
+    }
+
+    fn is_near_reservation(&self, usage: Usage, reservation: Reservation) -> bool {
+        let write_ratio = if reservation.is_full { MAX_FULL_WRITE_RATIO } else { 1 };
+        usage.retained_bytes > self.checkpoint_bytes / write_ratio
+            && self.is_near(usage.measure_fraction(reservation), 0.5)
     }
 
     /// Returns the replay time at which a checkpoint must start, so that it leaves this machine and

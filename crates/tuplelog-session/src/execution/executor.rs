@@ -361,6 +361,11 @@ impl CallExecutor {
             checkpointer.schedule.fetch_rate.start_timer(context.now);
             current.unfetched_count =
                 limit_matches(&mut determinants, current.expectation, &mut checkpointer.schedule)?;
+            if current.unfetched_count == 0 && current.expectation.determinant_count > 0 {
+                context.missing_since.get_or_insert(context.now);
+            } else if !current.expectation.is_record() {
+                context.missing_since = None;
+            }
             self.fetcher.is_taking = current.expectation.is_take;
             self.fetcher.push_determinants(determinants);
         }
@@ -371,7 +376,8 @@ impl CallExecutor {
             checkpointer.schedule.record_match(context.now, payload.len());
             if (self.tuples.len() as u64) < current.expectation.max_match_count {
                 if current.expectation.is_take {
-                    context.backpressure.record_take(payload.len());
+                    context.freed_capacity.record_take(payload.len());
+                    context.is_consumer = true;
                 }
                 self.statistics.replayed_bytes +=
                     if is_replayed { payload.len() as u64 } else { 0 };

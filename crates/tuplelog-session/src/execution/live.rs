@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::admission::Claim;
 use tuplelog_protocol::call::{
     Batch, Call, CallHeader, Determinant, LastCall, NewTuple, Operation, Selector, TupleBody,
 };
@@ -43,8 +44,6 @@ pub(crate) struct LiveStep {
     reached_shards: Option<Vec<ShardId>>,
     phase: Option<Box<StepPhase>>,
     pending_part_count: usize,
-    /// Whether a permit has arrived since the last poll.
-    has_new_permit: bool,
     determinants: Routed<Determinant>,
 }
 
@@ -66,7 +65,6 @@ impl LiveStep {
             reached_shards,
             phase: None,
             pending_part_count: 0,
-            has_new_permit: false,
             determinants: Routed::new(),
         };
         match step {
@@ -88,7 +86,7 @@ impl LiveStep {
                 }
             }
             Step::Record(value) => {
-                context.backpressure.start_record(value.len() as u64);
+                context.router.set_claim(context.now, Claim::default());
                 live.send_part(context, live.home_shard, Operation::Record(Some(Payload(value))));
             }
             Step::Spawn { name, command, stream_count } => {
@@ -134,10 +132,12 @@ impl LiveStep {
         };
         let tuples: Routed<_> = (0..).zip(tuples).map(encode).collect();
         let length = tuples.iter().map(|(_, tuple)| tuple.body.get_length()).sum();
-        context.backpressure.start_put(length, tuples.len());
+        let priorities = context.freed_capacity.claim_for_put(length, tuples.len() as u64);
         if upload.is_complete() && self.pending_part_count == 0 {
+            context.router.set_claim(context.now, Claim { priorities, unreserved_bytes: 0 });
             self.send_keyed_parts(context, tuples, selectors);
         } else {
+            upload.set_priorities(priorities);
             self.phase = Some(Box::new(StepPhase::Upload { upload, tuples, selectors }));
         }
     }
@@ -222,7 +222,16 @@ impl LiveStep {
                 self.phase = None;
                 self.determinants.extend(determinants.into_iter().map(|entry| (shard, entry)));
             }
-            (StepRequest::Permit, _, Response::Done) => self.has_new_permit = true,
+            (
+                StepRequest::Demand,
+                Some(StepPhase::Upload { upload, .. }),
+                Response::Priority(priority),
+            ) => {
+                upload.claim.record_priority(priority);
+            }
+            (StepRequest::Reservation, Some(StepPhase::Upload { upload, .. }), Response::Done) => {
+                upload.claim.record_reservation();
+            }
             (StepRequest::Chunk { length }, Some(StepPhase::Upload { upload, .. }), response) => {
                 expect_done(shard, &response)?;
                 upload.acknowledge(length);
@@ -249,28 +258,23 @@ impl LiveStep {
         context: &mut Context,
         watches: &mut Watches,
     ) -> Option<Routed<Determinant>> {
-        if std::mem::take(&mut self.has_new_permit) {
-            context.backpressure.record_permit(context.now);
-        }
         self.advance_phase(context, watches);
         if self.phase.is_some() || self.pending_part_count > 0 {
             return None;
         }
-        context.cancel_permit_request();
         self.determinants.sort_by_key(|(_, determinant)| determinant.index);
         Some(std::mem::take(&mut self.determinants))
     }
 
     fn advance_phase(&mut self, context: &mut Context, watches: &mut Watches) {
         match self.phase.as_deref_mut() {
-            None => return context.claim_space(self.header.sequence, &[]),
+            None => return,
             Some(StepPhase::Upload { upload, tuples, selectors }) => {
                 upload.fill_window(context);
                 if !upload.is_complete() || self.pending_part_count > 0 {
-                    return context.claim_space(self.header.sequence, tuples);
+                    return upload.claim.advance(context, self.header, tuples);
                 }
-                context.cancel_demand_queries();
-                context.cancel_permit_request();
+                upload.claim.finish(context, self.header);
                 let (tuples, selectors) = (std::mem::take(tuples), std::mem::take(selectors));
                 self.send_keyed_parts(context, tuples, selectors);
             }

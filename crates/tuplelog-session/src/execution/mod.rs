@@ -1,7 +1,7 @@
 //! How a call of the program becomes steps, and how those run on the shards.
 
 pub(crate) mod abort;
-pub(crate) mod backpressure;
+pub(crate) mod claims;
 pub(crate) mod executor;
 mod groups;
 pub(crate) mod live;

@@ -67,6 +67,12 @@ pub(crate) struct Expectation {
     pub is_take: bool,
 }
 
+impl Expectation {
+    pub fn is_record(self) -> bool {
+        (self.min_match_count, self.max_match_count, self.is_take) == (1, 1, false)
+    }
+}
+
 impl Step {
     pub fn get_expectation(&self) -> Expectation {
         let (determinant_count, may_be_empty, max_match_count) = match self {

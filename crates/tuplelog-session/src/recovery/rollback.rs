@@ -16,7 +16,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::DeterminantPosition;
-use tuplelog_protocol::claim::PutPart;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, RecoveryProgress};
 use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, StoreId};
 use tuplelog_protocol::message::{
@@ -375,11 +374,7 @@ impl Context {
 pub(crate) fn find_logged_sequence(request: &Request, purpose: &Purpose) -> Option<Sequence> {
     match (request, purpose) {
         (Request::Call(call), _) => Some(call.header.sequence),
-        (Request::StoreChunk(store), Purpose::Step(_)) => Some(store.header.sequence),
-        (Request::ClaimedPut(_, part), _) => match &**part {
-            PutPart::Call(call) => Some(call.header.sequence),
-            PutPart::Chunk(store) => Some(store.header.sequence),
-        },
+        (Request::PutChunk(store, _), _) => Some(store.header.sequence),
         (Request::Control(request), _) => match **request {
             ControlRequest::Spawn { header, .. } => Some(header.sequence),
             _ => None,
@@ -408,7 +403,7 @@ fn is_write(body: &ClientMessageBody) -> bool {
             matches!(
                 request,
                 Request::Call(_)
-                    | Request::ClaimedPut(..)
+                    | Request::PutChunk(..)
                     | Request::DiscardChunks(_)
                     | Request::Fence(_)
                     | Request::Revoke(_)

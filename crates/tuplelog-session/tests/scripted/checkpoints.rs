@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tuplelog_protocol::admission::Reservation;
 use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::chunk::CheckpointManifest;
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::ids::{CheckpointId, JobId, Sequence};
@@ -126,20 +126,6 @@ fn flush_renews_its_admission_and_repeats_its_chunk_with_an_earlier_deadline() {
 }
 
 #[test]
-fn take_waits_for_the_chunks_of_its_own_flush_on_exhausted_disks() {
-    let mut script = Script::open();
-    script.pressure = Pressure::Exhausted;
-    start_checkpoint(&mut script, create_bytes(100_000));
-    let admission = script.take_request();
-    script.reply(&admission, Response::Done);
-    start_take(&mut script);
-    let chunk = script.take_request();
-    assert!(matches!(chunk.request, Request::FlushChunk(..)));
-    script.reply(&chunk, Response::Done);
-    complete_take(&mut script, 1);
-}
-
-#[test]
 fn upload_is_followed_by_the_newest_waiting_checkpoint() {
     let mut script = Script::open();
     let first = start_checkpoint(&mut script, "first");
@@ -230,26 +216,41 @@ fn slow_upload_makes_the_next_checkpoint_due_earlier() {
 }
 
 #[test]
-fn pressure_makes_a_checkpoint_due_once_per_trim() {
+fn checkpoint_is_due_at_half_of_the_reservation_even_during_a_flush() {
     let mut script = Script::open();
-    script.advance_time(Duration::from_secs(5));
-    script.pressure = Pressure::High;
-    run_take(&mut script, 1);
+    script.reservation = Reservation::new(1 << 20, u64::MAX, false);
+    run_take(&mut script, 300_000);
+    assert!(!script.is_checkpoint_due());
+    run_take(&mut script, 300_000);
     assert!(script.is_checkpoint_due());
     start_checkpoint(&mut script, "state");
-    commit_checkpoint(&mut script);
-    run_take(&mut script, 1);
+    script.take_request();
     assert!(!script.is_checkpoint_due());
+    run_take(&mut script, 600_000);
+    assert!(script.is_checkpoint_due());
 }
 
 #[test]
-fn pressure_makes_a_checkpoint_due_at_once_when_it_frees_much_more_than_it_stores() {
+fn checkpoint_is_due_at_half_of_the_reserved_matches() {
     let mut script = Script::open();
-    script.pressure = Pressure::High;
-    run_take(&mut script, 600_000);
-    assert!(!script.is_checkpoint_due());
-    run_take(&mut script, 600_000);
-    assert!(script.is_checkpoint_due());
+    script.reservation = Reservation::new(u64::MAX, 64, false);
+    let take_count = (1..).find(|_| {
+        run_take(&mut script, 1);
+        script.is_checkpoint_due()
+    });
+    assert!((22..=32).contains(&take_count.unwrap()), "{take_count:?}");
+}
+
+#[test]
+fn reservation_makes_a_checkpoint_due_that_writes_more_than_it_frees_only_on_a_full_cluster() {
+    for is_full in [false, true] {
+        let mut script = Script::open();
+        start_checkpoint(&mut script, create_bytes(1_000_000));
+        script.take_request();
+        script.reservation = Reservation::new(0, 0, is_full);
+        run_take(&mut script, 100_000);
+        assert_eq!(script.is_checkpoint_due(), is_full);
+    }
 }
 
 #[test]

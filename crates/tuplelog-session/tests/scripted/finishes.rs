@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, OutputState};
@@ -12,7 +11,7 @@ use tuplelog_session::{
 };
 
 use crate::payloads::accept_chunks;
-use crate::script::{Script, create_opened, create_options};
+use crate::script::{SHORTFALL, Script, create_opened, create_options};
 use crate::worker::create_worker_options;
 
 fn save_checkpoint(script: &mut Script, data: impl Into<Bytes>, durability: Durability) {
@@ -64,12 +63,9 @@ fn worker_and_external_process_flush_their_peer_checkpoint_before_their_finish()
 
 #[test]
 fn finish_drops_its_flush_only_if_no_room_can_come() {
-    let no_room = BusyCause::NoCheckpointRoom { length: 2, room_bytes: 1 };
-    for (cause, pressure, is_dropped) in [
-        (no_room, Pressure::Normal, true),
-        (BusyCause::Full, Pressure::Depleted, true),
-        (BusyCause::Full, Pressure::High, false),
-    ] {
+    for (cause, is_dropped) in
+        [(BusyCause::NoCheckpointCapacity(SHORTFALL), true), (BusyCause::Full(SHORTFALL), false)]
+    {
         let mut script = Script::open_with(create_worker_options(0), create_opened(1));
         save_checkpoint(&mut script, vec![0; 1 << 20], Durability::Eventual);
         script.start_call(Call::Finish);
@@ -78,7 +74,6 @@ fn finish_drops_its_flush_only_if_no_room_can_come() {
             matches!(admission.get_control_request(), ControlRequest::AdmitFlush(request) if request.is_optional)
         );
 
-        script.pressure = pressure;
         script.deliver(admission.id, Err(Refusal::Busy(cause)));
 
         assert_eq!(script.session.poll_warning().is_some(), is_dropped);

@@ -10,7 +10,6 @@ mod handovers;
 mod parts;
 mod payloads;
 mod peer_checkpoints;
-mod quota;
 mod read_only;
 mod replay;
 mod rollback;

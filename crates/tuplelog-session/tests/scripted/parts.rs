@@ -307,7 +307,7 @@ fn finish_waits_for_no_checkpoint_that_lacks_a_part_or_does_not_fit() {
         worker.save_complete_checkpoint(LARGE_LENGTH);
         worker.wait_until_due();
         (0..2).for_each(|index| _ = worker.save_held_part(index, LARGE_LENGTH));
-        let cause = BusyCause::NoCheckpointRoom { length: 2, room_bytes: 1 };
+        let cause = BusyCause::NoCheckpointCapacity(crate::script::SHORTFALL);
         worker.admission_refusal = is_disk_full.then_some(Refusal::Busy(cause));
 
         for index in [1, 2, 0] {

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::admission::{Priority, Reservation, Resource, Shortfall};
 use tuplelog_protocol::call::{
     self, CallHeader, Determinant, Gathered, LastCall, Match, MatchBody, Operation,
 };
-use tuplelog_protocol::cluster::{Pressure, ShardRoute};
+use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{
@@ -20,6 +21,12 @@ use tuplelog_protocol::space::{Space, SpaceSettings};
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_session::{Call, CallOutput, Endpoint, Error, Event, Session, SessionOptions};
 
+pub const SHORTFALL: Shortfall = Shortfall {
+    resource: Resource::Disk,
+    priority: Priority::Checkpoint,
+    needed_bytes: 2,
+    missing_bytes: 1,
+};
 pub const TUPLE_SHARD_COUNT: usize = 3;
 pub const PROCESS: ProcessId = ProcessId(7);
 pub const HOME_SHARD: ShardId = ShardId::tuple(1);
@@ -52,7 +59,7 @@ impl Sent {
 pub struct Script {
     pub session: Session,
     pub now: Instant,
-    pub pressure: Pressure,
+    pub reservation: Reservation,
     /// Whether the server answers queries for routes.
     pub is_reachable: bool,
     pub server_uptime: Duration,
@@ -137,7 +144,7 @@ impl Script {
         Self {
             session,
             now,
-            pressure: Pressure::Normal,
+            reservation: Reservation::default(),
             is_reachable: true,
             is_hung: false,
             server_uptime: Duration::ZERO,
@@ -198,6 +205,11 @@ impl Script {
                 {
                     self.deliver(id, Ok(Response::Done));
                 }
+                ClientMessageBody::Shard(_, Request::Control(request))
+                    if matches!(*request, ControlRequest::ReportProgress(_)) =>
+                {
+                    self.deliver(id, Ok(Response::Done));
+                }
                 _ if !self.seen_ids.insert(id.0) => {}
                 ClientMessageBody::Forward(_) | ClientMessageBody::Path(_) => {
                     unreachable!("one server has no relay")
@@ -233,7 +245,7 @@ impl Script {
     }
 
     pub fn deliver(&mut self, id: RequestId, result: Result<Response, Refusal>) {
-        let message = ServerMessage::Reply { id, pressure: self.pressure, result };
+        let message = ServerMessage::Reply { id, reservation: self.reservation, result };
         self.session.handle_message(self.now, SERVER, message);
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::admission::Shortfall;
 use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
@@ -93,6 +94,8 @@ pub enum ControlCommand {
     DeleteJob {
         job: JobId,
     },
+    /// Suspends the job of this stalled stream at once.
+    SuspendForCapacity(ProcessId, Shortfall),
     /// Stops a job that is still suspending at `revision`, because its timeout has passed.
     EndSuspension {
         job: JobId,

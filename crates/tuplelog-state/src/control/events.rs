@@ -72,7 +72,7 @@ impl ControlState {
         }
     }
 
-    fn locate_worker(&self, id: ProcessId) -> Option<(JobId, WorkerSite)> {
+    pub(super) fn locate_worker(&self, id: ProcessId) -> Option<(JobId, WorkerSite)> {
         let agent = self.tables.assignments.get(&id)?.agent;
         let host = self.agents()[&agent].descriptor.name.clone();
         let process = self.tables.logs[&id].name.to_string();

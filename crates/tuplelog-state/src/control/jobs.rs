@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::admission::Shortfall;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::event::JobEventKind;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
 use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup, StandbyMode};
 use tuplelog_protocol::message::Refusal;
@@ -70,6 +72,9 @@ pub(super) struct Job {
     pub programs: Programs,
     /// See `JobSummary::unconfirmed_worker`.
     pub unconfirmed_worker: Option<Arc<str>>,
+    /// What its last stalled worker waited for.
+    #[serde(with = "AddedIn::<9>")]
+    pub shortfall: Option<Shortfall>,
 }
 
 impl Job {
@@ -99,12 +104,18 @@ impl Job {
             opened_groups: BTreeSet::new(),
             programs: Programs::default(),
             unconfirmed_worker: None,
+            shortfall: None,
         }
     }
 
     /// Returns whether its workers are started and restarted.
     pub fn is_active(&self) -> bool {
         matches!(self.state, JobState::Running | JobState::Suspending)
+    }
+
+    /// Returns what it waits for, if it is suspended for lack of capacity.
+    pub fn get_shortfall(&self) -> Option<Shortfall> {
+        self.shortfall.filter(|_| self.suspension_requester == Some(SuspensionRequester::Capacity))
     }
 
     /// Returns whether it can never run again.
@@ -380,8 +391,10 @@ impl ControlState {
         if !matches!(state, JobState::Suspending | JobState::Suspended) {
             record.suspension_requester = None;
         }
-        // The next allocation resumes the job by itself, so no operator would accept a change (R37).
-        let is_requeued = record.suspension_requester == Some(SuspensionRequester::Allocation);
+        // The job resumes without an operator, so none would accept a change (R37).
+        let is_requeued = record
+            .suspension_requester
+            .is_some_and(|requester| requester != SuspensionRequester::Operator);
         if !record.is_active() && !is_requeued {
             record.programs.clear();
         }

@@ -183,6 +183,9 @@ impl ControlState {
                 self.skip_verification(process, incarnation)?;
             }
             Command::DeleteJob { job } => self.delete_job(job)?,
+            Command::SuspendForCapacity(process, shortfall) => {
+                self.suspend_for_capacity(process, shortfall)
+            }
             Command::EndSuspension { job, revision } => self.end_suspension(job, revision),
             Command::SetSpaceLimits { space, limits } => {
                 self.tables.spaces.set_limits(space, limits)?

@@ -1,7 +1,7 @@
 //! The view that joins a log with the rows of its worker.
 
 use tuplelog_protocol::ids::{
-    AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId,
+    AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, SpaceId,
 };
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{StandbyMode, StreamPosition};
@@ -80,6 +80,11 @@ impl<'a> Process<'a> {
 
     fn get_standby_mode(self) -> Option<StandbyMode> {
         self.state.get_standby_mode(self.log.worker?)
+    }
+
+    /// Returns the space of the process.
+    pub fn space(self) -> SpaceId {
+        self.log.space
     }
 
     /// Returns the job of the process.
@@ -165,6 +170,11 @@ impl ControlState {
     /// Returns a process, unless it has finished.
     pub fn get_process(&self, id: ProcessId) -> Option<Process<'_>> {
         Some(Process { state: self, id, log: self.tables.logs.get(&id)? })
+    }
+
+    /// Returns the number of processes that have not finished.
+    pub fn count_unfinished_processes(&self) -> u64 {
+        self.tables.logs.len() as u64
     }
 
     /// Iterates over the processes that have not finished.

@@ -190,6 +190,7 @@ impl ControlState {
             space: self.tables.spaces.get(job.space)?.space.name.clone(),
             state: job.state,
             suspension_requester: job.suspension_requester,
+            shortfall: job.get_shortfall(),
             unconfirmed_worker: job.unconfirmed_worker.as_deref().map(String::from),
             output_directory: job.output_directory.clone(),
             process_count: job.process_count,

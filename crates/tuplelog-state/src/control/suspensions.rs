@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::admission::Shortfall;
+use tuplelog_protocol::control::SuspensionRequester;
+use tuplelog_protocol::event::JobEventKind;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 use tuplelog_protocol::job::JobState;
 
@@ -40,6 +43,26 @@ impl ControlState {
         self.set_job_state(job, JobState::Suspending);
         self.tables.jobs.suspensions.insert(job, Suspension { timeout, awaited });
         self.tables.cluster.advance_map_version();
+    }
+
+    /// Suspends the job of the stalled stream `id`. The logs have everything that a flush would save.
+    pub(super) fn suspend_for_capacity(&mut self, id: ProcessId, shortfall: Shortfall) {
+        let worker = self.tables.logs.get(&id).and_then(|log| self.locate_worker(log.worker?));
+        let is_running =
+            |(job, _): &(JobId, _)| self.tables.jobs.records[job].state == JobState::Running;
+        let Some((job, worker)) = worker.filter(is_running) else { return };
+        self.record_event(job, JobEventKind::Stalled(worker, shortfall));
+        let record = self.get_job_mut(job);
+        (record.suspension_requester, record.shortfall) =
+            (Some(SuspensionRequester::Capacity), Some(shortfall));
+        record.revision += 1;
+        self.complete_suspension(job);
+    }
+
+    /// Iterates over the jobs that are suspended for lack of capacity, each with its revision.
+    pub fn stalled_jobs(&self) -> impl Iterator<Item = (JobId, u64, Shortfall)> {
+        let records = self.tables.jobs.records.iter();
+        records.filter_map(|(&id, job)| Some((id, job.revision, job.get_shortfall()?)))
     }
 
     /// Shortens the suspension of `job`, if that has a longer timeout.

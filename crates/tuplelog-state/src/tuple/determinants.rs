@@ -10,6 +10,7 @@ use crate::PayloadChange;
 
 /// Stands for "no match". Tuple ids start at 1.
 const NO_TUPLE: TupleId = TupleId(0);
+const ROW_BYTES: u64 = size_of::<(RowKey, Row)>() as u64 * 3 / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct RowKey {
@@ -60,7 +61,7 @@ pub(super) struct DeterminantTotals {
 
 impl DeterminantTotals {
     pub fn estimate_memory_bytes(&self) -> u64 {
-        self.row_count * size_of::<(RowKey, Row)>() as u64 * 3 / 2
+        self.row_count * ROW_BYTES
     }
 }
 
@@ -69,8 +70,8 @@ impl DeterminantLog {
         self.determinant_count
     }
 
-    pub fn count_rows(&self) -> u64 {
-        self.rows.len() as u64
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        self.rows.len() as u64 * ROW_BYTES
     }
 
     pub fn pinned_bytes(&self) -> u64 {

@@ -86,24 +86,21 @@ impl TupleState {
         self.indexes.estimate_match_count(space, template, &self.store, max_count as usize) as u64
     }
 
-    /// Returns the number of matches and empty results in the determinants of `process`.
-    pub fn count_determinant_rows(&self, process: ProcessId) -> u64 {
-        self.sessions.get(process).map_or(0, |session| session.data.determinants.count_rows())
+    /// Estimates the memory of the determinants of `process`.
+    pub fn estimate_determinant_bytes(&self, process: ProcessId) -> u64 {
+        self.sessions
+            .get(process)
+            .map_or(0, |session| session.data.determinants.estimate_memory_bytes())
     }
 
-    /// Returns the size of the live tuples of `queue`, with their metadata.
-    pub fn get_queue_bytes(&self, queue: QueueId) -> u64 {
-        self.store.get_queue_bytes(queue)
+    /// Returns the number of the live tuples of `queue`, and their length.
+    pub fn get_queue_size(&self, queue: QueueId) -> (u64, u64) {
+        self.store.get_queue_size(queue)
     }
 
     /// Returns the size of the tuples that were removed since this replica loaded its state.
     pub fn removed_bytes(&self) -> u64 {
         self.store.removed_bytes()
-    }
-
-    /// Returns the number of rows of the determinants that are not trimmed.
-    pub fn count_all_determinant_rows(&self) -> u64 {
-        self.determinant_totals.row_count
     }
 
     /// Returns whether a blocked take or read matches the tuple with `key`.

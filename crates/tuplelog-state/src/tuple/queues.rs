@@ -14,9 +14,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::index_entries::IndexEntries;
 
-/// What a tuple adds to its queue besides its encoding, so that small tuples count for their memory.
-const TUPLE_METADATA_BYTES: u64 = 256;
-
 /// A hash of a space and a tag. The tuples whose first field is not a string share one queue. A
 /// snapshot names its indexes by it, so the hash function is stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,7 +67,7 @@ impl Queues {
             unreachable!("a live tuple is in its queue")
         };
         size.get_mut().tuple_count -= 1;
-        size.get_mut().bytes -= length + TUPLE_METADATA_BYTES;
+        size.get_mut().bytes -= length;
         if size.get().tuple_count == 0 {
             size.remove();
         }
@@ -85,7 +82,7 @@ impl Queues {
     fn count_tuple(&mut self, queue: QueueId, length: u64) {
         let size = self.sizes.entry(queue).or_default();
         size.tuple_count += 1;
-        size.bytes += length + TUPLE_METADATA_BYTES;
+        size.bytes += length;
     }
 }
 

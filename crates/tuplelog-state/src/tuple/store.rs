@@ -163,8 +163,9 @@ impl TupleStore {
         self.queues = tuples.collect();
     }
 
-    pub fn get_queue_bytes(&self, queue: QueueId) -> u64 {
-        self.queues.get_size(queue).bytes
+    pub fn get_queue_size(&self, queue: QueueId) -> (u64, u64) {
+        let size = self.queues.get_size(queue);
+        (size.tuple_count as u64, size.bytes)
     }
 
     /// Returns the number of records that a scan of `scope` visits.

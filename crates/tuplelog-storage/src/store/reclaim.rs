@@ -88,7 +88,7 @@ impl LogStore {
         match self.get_pressure() {
             Pressure::Normal => normal_bytes,
             Pressure::High => (self.get_capacity_bytes() / 32).clamp(least_bytes, normal_bytes),
-            Pressure::Full | Pressure::Critical => least_bytes,
+            Pressure::Full => least_bytes,
             Pressure::Exhausted | Pressure::Depleted => 0,
         }
     }

@@ -5,6 +5,7 @@
 
 use std::io::{self, Read};
 
+use tuplelog_protocol::admission::{Budgets, Priority};
 use tuplelog_protocol::cluster::{DiskRoom, Pressure};
 
 use super::LogStore;
@@ -21,9 +22,8 @@ const MIN_SEGMENT_BYTES: u64 = 4 * BLOCK_BYTES as u64;
 const MAX_SEGMENT_BYTES: u64 = 1 << 30;
 /// About the entries that a leader keeps for a follower. One that is further behind gets a snapshot.
 const MIN_LAG_RESERVE_BYTES: u64 = 256 << 20;
-/// [`Pressure::Full`] and [`Pressure::Critical`] begin when the room is this fraction of the capacity.
-const FULL_ROOM_DIVISOR: u64 = 10;
-const CRITICAL_ROOM_DIVISOR: u64 = 20;
+/// The puts that lengthen a backlog leave this fraction of the capacity. The shares of the tags get half of it.
+const DRAIN_RESERVE_DIVISOR: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Space {
@@ -36,6 +36,7 @@ pub(super) struct Space {
     recyclable_bytes: u64,
     checkpoint_reserve_bytes: u64,
     pressure: Pressure,
+    budgets: Budgets,
     /// What is available beyond the reserve.
     room_bytes: u64,
     head_segment_bytes: u64,
@@ -58,17 +59,21 @@ impl LogStore {
         }
     }
 
-    /// Returns what may be written to the logs of the server before each level of pressure.
+    /// Returns what each priority may write to the logs of the server.
+    pub fn get_budgets(&self) -> Budgets {
+        match self.commit.is_out_of_space {
+            true => self.space.budgets.zip_with(Budgets([0; 4]), i64::min),
+            false => self.space.budgets,
+        }
+    }
+
+    /// Returns what flushes may write to the logs of the server.
     pub fn get_room(&self) -> DiskRoom {
-        let (capacity_bytes, put_bytes) = (self.get_server_capacity_bytes(), self.space.room_bytes);
         let get_empty_room_bytes =
             |quota_bytes: u64| quota_bytes.saturating_sub(self.get_write_reserve_bytes() / 4);
         DiskRoom {
-            normal_bytes: put_bytes.saturating_sub(self.get_headroom_bytes()),
-            backlog_bytes: put_bytes.saturating_sub(capacity_bytes / FULL_ROOM_DIVISOR),
-            demand_bytes: put_bytes.saturating_sub(capacity_bytes / CRITICAL_ROOM_DIVISOR),
-            put_bytes,
-            checkpoint_bytes: self.get_checkpoint_room_bytes(),
+            put_bytes: self.space.room_bytes,
+            checkpoint_bytes: self.get_available_bytes().saturating_sub(self.get_kept_bytes()),
             garbage_bytes: self.get_server_used_bytes() / (FULL_LIVE_PER_GARBAGE + 1)
                 + self.sum_maintenance_reserves() / 8,
             checkpoint_reserve_bytes: self.space.checkpoint_reserve_bytes,
@@ -170,17 +175,24 @@ impl LogStore {
         let capacity_bytes = self.get_server_capacity_bytes();
         let reserve_bytes =
             self.get_reserve_bytes() + self.space.checkpoint_reserve_bytes.min(capacity_bytes / 3);
-        let room_bytes = self.get_available_bytes().checked_sub(reserve_bytes);
-        self.space.room_bytes = room_bytes.unwrap_or(0);
-        let pressure = match room_bytes {
-            None if self.get_checkpoint_room_bytes() == 0 => Pressure::Depleted,
-            None => Pressure::Exhausted,
-            Some(room_bytes) if room_bytes < capacity_bytes / CRITICAL_ROOM_DIVISOR => {
-                Pressure::Critical
-            }
-            Some(room_bytes) if room_bytes < capacity_bytes / FULL_ROOM_DIVISOR => Pressure::Full,
-            Some(room_bytes) if room_bytes < self.get_headroom_bytes() => Pressure::High,
-            Some(_) => Pressure::Normal,
+        let available_bytes =
+            self.get_available_bytes().min(Budgets::UNLIMITED_BYTES as u64) as i64;
+        let put_bytes = available_bytes - reserve_bytes as i64;
+        let drain_bytes = (capacity_bytes / DRAIN_RESERVE_DIVISOR) as i64;
+        let checkpoint_bytes = available_bytes - self.get_kept_bytes() as i64;
+        let budgets = Budgets([
+            put_bytes - drain_bytes,
+            put_bytes - drain_bytes / 2,
+            put_bytes,
+            checkpoint_bytes,
+        ]);
+        (self.space.budgets, self.space.room_bytes) = (budgets, put_bytes.max(0) as u64);
+        let pressure = match self.space.room_bytes {
+            _ if checkpoint_bytes <= 0 => Pressure::Depleted,
+            0 => Pressure::Exhausted,
+            _ if budgets[Priority::Backlog] <= 0 => Pressure::Full,
+            room_bytes if room_bytes < self.get_headroom_bytes() => Pressure::High,
+            _ => Pressure::Normal,
         };
         self.reclaim.is_due |= std::mem::replace(&mut self.space.pressure, pressure) < pressure;
     }
@@ -237,11 +249,10 @@ impl LogStore {
             .max(self.options.in_flight_bytes.min(capacity_bytes / 4))
     }
 
-    /// Returns what may be written before [`Pressure::Depleted`]. Few proposals are in flight by
-    /// then, so a quarter of the write reserve is left for them and for takes.
-    fn get_checkpoint_room_bytes(&self) -> u64 {
-        let kept_bytes = self.sum_maintenance_reserves() + self.get_write_reserve_bytes() / 4;
-        self.get_available_bytes().saturating_sub(kept_bytes)
+    /// Returns what is left at [`Pressure::Depleted`]. Few proposals are in flight by then, so it has a
+    /// quarter of the write reserve for them and for takes.
+    fn get_kept_bytes(&self) -> u64 {
+        self.sum_maintenance_reserves() + self.get_write_reserve_bytes() / 4
     }
 
     /// Returns the length of a full-size segment, the unit of every reserve.

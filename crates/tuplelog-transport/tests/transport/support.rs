@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::task::{JoinHandle, JoinSet};
-use tuplelog_protocol::cluster::{ClusterSettings, Pressure, ShardRoute};
+use tuplelog_protocol::cluster::{ClusterSettings, ShardRoute};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
@@ -117,7 +117,7 @@ async fn answer_requests(
             | ClientMessageBody::Forward(_)
             | ClientMessageBody::Path(_) => continue,
         };
-        connection.queue(&ServerMessage::Reply { id, pressure: Pressure::Normal, result })?;
+        connection.queue(&ServerMessage::Reply { id, reservation: Default::default(), result })?;
     }
 }
 

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tuplelog::OpenOptions;
 use tuplelog_protocol::call::Operation;
-use tuplelog_protocol::cluster::{ClusterSettings, Pressure, ShardRoute};
+use tuplelog_protocol::cluster::{ClusterSettings, ShardRoute};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Open, Opened};
 use tuplelog_protocol::ids::{JobId, ProcessId, ShardId, SpaceId, StoreId, Term};
@@ -97,7 +97,11 @@ async fn answer_requests(
             let _ = observer.send(observation);
         }
         if let Some(result) = response.map(Ok) {
-            connection.queue(&ServerMessage::Reply { id, pressure: Pressure::Normal, result })?;
+            connection.queue(&ServerMessage::Reply {
+                id,
+                reservation: Default::default(),
+                result,
+            })?;
         }
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{ClusterMap, LeaseHolder, Pressure, ShardRoute, WorkerActivity};
+use tuplelog_protocol::admission::{Available, Budgets, CapacityPlan, Priority, Resource};
+use tuplelog_protocol::cluster::{ClusterMap, LeaseHolder, ShardRoute, WorkerActivity};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{LogIndex, ShardId};
 use tuplelog_protocol::message::{
@@ -47,7 +48,7 @@ pub struct Cluster {
     pub(crate) map: ClusterMap,
     /// The lease renewals that the next heartbeat forwards.
     pub(crate) renewals: Vec<(LeaseHolder, Option<WorkerActivity>)>,
-    pressure: Pressure,
+    pub(crate) available: Available,
     in_flight: VecDeque<Message>,
     should_hold: Box<dyn Fn(&Message) -> bool>,
     held: Vec<Message>,
@@ -73,7 +74,7 @@ impl Default for Cluster {
             peer_copies: None,
             map: ClusterMap::default(),
             renewals: Vec::new(),
-            pressure: Pressure::Normal,
+            available: Available::default(),
             min_idle_takers_per_shard: None,
             in_flight: VecDeque::new(),
             should_hold: Box::new(|_| false),
@@ -178,16 +179,19 @@ impl Cluster {
         self.list_shards().into_iter().for_each(|shard| self.change_leader(shard));
     }
 
-    /// Like [`Self::set_pressure`], for a pressure that is due to memory.
-    pub fn set_memory_pressure(&mut self, pressure: Pressure) {
-        self.set_pressure(pressure);
-        self.shards.values_mut().for_each(|shard| shard.set_memory_pressure(pressure));
+    /// Sets what every shard has left. It does not change with what they store.
+    pub fn set_available(&mut self, available: Available) {
+        self.available = available;
+        self.shards.values_mut().for_each(|shard| shard.set_available(available));
     }
 
-    /// Sets the pressure of every shard.
-    pub fn set_pressure(&mut self, pressure: Pressure) {
-        self.pressure = pressure;
-        self.shards.values_mut().for_each(|shard| shard.set_pressure(pressure));
+    /// Uses up the budgets of `resource` up to `priority`, and leaves 8 MiB more to each higher one.
+    pub fn exhaust_budget(&mut self, resource: Resource, priority: Priority) {
+        let budgets = Budgets([0, 1, 2, 3].map(|index| (index - priority as i64) * (8 << 20)));
+        self.set_available(match resource {
+            Resource::Disk => Available { disk: budgets, ..Available::default() },
+            Resource::Memory => Available { memory: budgets, ..Available::default() },
+        });
     }
 
     /// Returns every shard, the control shard first.
@@ -288,8 +292,10 @@ impl Cluster {
     }
 
     fn deliver_reply(&mut self, client: Client, id: RequestId, result: Result<Response, Refusal>) {
+        let reservation =
+            CapacityPlan::default().divide(self.available, 1, self.sessions.len() as u64);
         if let Some(session) = self.sessions.get_mut(&client) {
-            let message = ServerMessage::Reply { id, pressure: self.pressure, result };
+            let message = ServerMessage::Reply { id, reservation, result };
             session.handle_message(self.now, STORE, message);
         }
     }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::admission::Priority;
 use tuplelog_protocol::cluster::{
-    ClusterSettings, HeartbeatReply, LeadershipStatus, Pressure, ReplicaStatus, ServerDescriptor,
-    ServerHeartbeat,
+    ClusterSettings, DiskRoom, HeartbeatReply, LeadershipStatus, Pressure, ReplicaStatus,
+    ServerDescriptor, ServerHeartbeat,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, SpaceTableVersion};
 use tuplelog_protocol::ids::{LogIndex, MapVersion, ShardId};
@@ -152,7 +153,13 @@ impl Cluster {
             copied_bytes: 0,
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
-            disk_room: tuplelog_protocol::cluster::DiskRoom::UNLIMITED,
+            disk_room: DiskRoom {
+                checkpoint_bytes: self.available.disk[Priority::Checkpoint].max(0) as u64,
+                put_bytes: 0,
+                ..DiskRoom::UNLIMITED
+            },
+            available: self.available.into(),
+            reservation: Default::default(),
             memory_limits: [u64::MAX].into(),
             pressure: Pressure::Normal,
         }

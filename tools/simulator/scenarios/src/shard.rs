@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::admission::Available;
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, StoreId, Term};
 use tuplelog_protocol::message::{Refusal, Request, Response};
@@ -23,8 +23,7 @@ pub(crate) trait AnyShard {
     fn handle_disconnect(&mut self, connection: ConnectionId);
     /// Continues from a snapshot with a new service and an empty payload cache.
     fn change_leader(&mut self, now: Instant);
-    fn set_pressure(&mut self, pressure: Pressure);
-    fn set_memory_pressure(&mut self, pressure: Pressure);
+    fn set_available(&mut self, available: Available);
     fn term(&self) -> Term;
     fn applied_index(&self) -> LogIndex;
     fn payload_count(&self) -> usize;
@@ -36,8 +35,7 @@ struct Replica<S: Service> {
     now: Instant,
     state: S::Machine,
     applied_index: LogIndex,
-    pressure: Pressure,
-    memory_pressure: Pressure,
+    available: Available,
     payloads: BTreeMap<PayloadId, Bytes>,
     /// The payloads up to this one were stored under an earlier leader.
     last_uncached_payload: PayloadId,
@@ -68,12 +66,8 @@ impl<S: Service> Leader<S> for Replica<S> {
         self.applied_index
     }
 
-    fn pressure(&self) -> Pressure {
-        self.pressure
-    }
-
-    fn get_memory_pressure(&self) -> Pressure {
-        self.memory_pressure
+    fn get_available(&self) -> Available {
+        self.available
     }
 
     fn get_cached_payload(&self, payload: PayloadId) -> Option<Bytes> {
@@ -123,8 +117,7 @@ impl<S: Service> Shard<S> {
             now,
             state: S::Machine::default(),
             applied_index: LogIndex(1),
-            pressure: Pressure::Normal,
-            memory_pressure: Pressure::Normal,
+            available: Available::default(),
             payloads: BTreeMap::new(),
             last_uncached_payload: PayloadId(0),
             proposals: Vec::new(),
@@ -193,12 +186,8 @@ impl<S: Service> AnyShard for Shard<S> {
         *service = S::new(now, term.0);
     }
 
-    fn set_pressure(&mut self, pressure: Pressure) {
-        self.replica.pressure = pressure;
-    }
-
-    fn set_memory_pressure(&mut self, pressure: Pressure) {
-        self.replica.memory_pressure = pressure;
+    fn set_available(&mut self, available: Available) {
+        self.replica.available = available;
     }
 
     fn term(&self) -> Term {

@@ -247,7 +247,7 @@ fn is_write(request: &Request) -> bool {
         request => matches!(
             request,
             Request::Call(_)
-                | Request::ClaimedPut(..)
+                | Request::PutChunk(..)
                 | Request::StoreChunk(_)
                 | Request::FlushChunk(..)
         ),

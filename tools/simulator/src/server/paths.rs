@@ -4,7 +4,7 @@ use tuplelog_datagram::{ServerInput, ServerPath};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathRequest};
 use tuplelog_protocol::message::{Channel, ServerMessage};
-use tuplelog_server::dispatch::raise_pressure;
+use tuplelog_server::dispatch::set_reservation;
 use tuplelog_service::ConnectionId;
 
 use super::Server;
@@ -81,7 +81,7 @@ impl Server {
     ) -> Option<()> {
         let process = self.process.as_mut()?;
         let (to, _) = process.connections[connection.0 as usize]?;
-        raise_pressure(message, process.pressure);
+        set_reservation(message, process.reservation);
         let path = process.paths.get_mut(&connection)?;
         let datagram = path.seal_reply(environment.now, Some(STATED_CALL_RATE), message)?;
         self.send_datagram(environment, to, &datagram);

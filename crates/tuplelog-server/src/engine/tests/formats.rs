@@ -179,6 +179,8 @@ impl TestStore {
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
                 disk_room: Default::default(),
+                available: Default::default(),
+                reservation: Default::default(),
                 memory_limits: Default::default(),
                 pressure: Pressure::Normal,
             };

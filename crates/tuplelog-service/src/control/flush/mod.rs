@@ -13,7 +13,6 @@ mod throughput;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tuplelog_protocol::claim::PermitRequest;
 use tuplelog_protocol::flush::{FlushRequest, MAX_FLUSH_DEADLINE, MIN_FLUSH_CHARGE_BYTES};
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::limits::CHUNK_BYTES;
@@ -132,7 +131,7 @@ impl FlushAdmission {
         {
         }
         self.end_flushes(|admission| now - admission.renewed_at >= ADMISSION_TIMEOUT);
-        self.budget.handle_tick(self.reserved_bytes, now);
+        self.budget.handle_tick(now);
     }
 
     pub fn is_flushing(&self, process: ProcessId) -> bool {
@@ -143,13 +142,8 @@ impl FlushAdmission {
         self.throughput.last_stored_at()
     }
 
-    /// Reserves the room of the rest of a put, or renews that permit.
-    pub fn permit_put(&mut self, request: PermitRequest, now: Uptime) -> Result<(), Refusal> {
-        self.budget.permit_put(request, self.reserved_bytes, now)
-    }
-
-    pub fn check_put_quota(&self, length: u64, pinned_bytes: u64) -> Result<(), Refusal> {
-        self.budget.check_put_quota(length, pinned_bytes)
+    pub fn get_capacity(&self) -> &Capacity {
+        &self.budget.capacity
     }
 
     /// Returns the next admission or refusal.
@@ -160,7 +154,7 @@ impl FlushAdmission {
             && let Some(WaitingFlush { origin, request, .. }) = self.remove_waiting(process)
         {
             let recent_bytes = self.recent_admissions.len() as u64 * MIN_FLUSH_CHARGE_BYTES;
-            let result = self.budget.permit_flush(&request, self.reserved_bytes, recent_bytes, now);
+            let result = self.budget.admit_flush(&request, self.reserved_bytes, recent_bytes, now);
             if result.is_err() {
                 return Some((origin, result));
             }

@@ -1,6 +1,6 @@
 //! The share of a checkpoint that each server stores.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tuplelog_protocol::cluster::DiskRoom;
 use tuplelog_protocol::ids::{ShardKind, StoreId};
@@ -13,19 +13,11 @@ use super::budget::ClusterRoom;
 pub(in crate::control) struct ChunkShares {
     shard_count: u64,
     replica_counts: BTreeMap<StoreId, u64>,
-    /// The stores of the shards of every kind, and the fewest that one of those shards has.
-    all_stores: BTreeSet<StoreId>,
-    min_replica_count: u64,
 }
 
 impl ChunkShares {
     pub fn new(cluster: &Cluster) -> Self {
-        let records = || cluster.placements().values();
-        let mut shares = Self {
-            all_stores: records().flat_map(|record| record.stores()).collect(),
-            min_replica_count: records().map(|it| it.stores().count() as u64).min().unwrap_or(0),
-            ..Self::default()
-        };
+        let mut shares = Self::default();
         for (_, record) in cluster.placements().iter().filter(|(id, _)| id.kind == ShardKind::Chunk)
         {
             shares.shard_count += 1;
@@ -34,7 +26,7 @@ impl ChunkShares {
         shares
     }
 
-    /// Returns the room at which the first of `rooms` reaches each level.
+    /// Returns the room at which the first of `rooms` is full.
     pub fn combine_rooms(
         &self,
         rooms: impl Iterator<Item = (StoreId, DiskRoom)>,
@@ -44,10 +36,6 @@ impl ChunkShares {
             let scale = |byte_count| self.scale_to_cluster(store, byte_count);
             let share_bytes = self.compute_max_share_bytes(store, max_checkpoint_bytes);
             Some(ClusterRoom {
-                normal_bytes: scale(room.normal_bytes)?,
-                backlog_bytes: scale(room.backlog_bytes)?,
-                demand_bytes: scale(room.demand_bytes)?,
-                put_bytes: scale(room.put_bytes)?,
                 checkpoint_bytes: scale(room.checkpoint_bytes)?,
                 protected_bytes: scale(room.checkpoint_bytes.saturating_sub(room.put_bytes))?,
                 durable_bytes: scale(room.checkpoint_bytes.saturating_sub(room.garbage_bytes))?,
@@ -63,14 +51,6 @@ impl ChunkShares {
         let quotas = (self.replica_counts.keys())
             .map(|&store| self.scale_to_cluster(store, get_room(store)?.quota_bytes?));
         quotas.collect::<Option<Vec<_>>>()?.into_iter().max()
-    }
-
-    /// Like [`Self::combine_quotas`], for data that is in tuple shards too. Those can be on other stores.
-    pub fn sum_quotas(&self, get_room: impl Fn(StoreId) -> Option<DiskRoom>) -> Option<u64> {
-        let quotas = self.all_stores.iter().map(|&store| get_room(store)?.quota_bytes);
-        let max_bytes = quotas.collect::<Option<Vec<_>>>()?.into_iter().max()?;
-        let total_bytes = max_bytes.saturating_mul(self.all_stores.len() as u64);
-        total_bytes.checked_div(self.min_replica_count)
     }
 
     /// Returns the bytes of checkpoints of which `store` gets `byte_count`, unless it gets none.

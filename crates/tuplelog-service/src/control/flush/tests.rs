@@ -1,5 +1,4 @@
-use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::{Incarnation, Sequence};
+use tuplelog_protocol::ids::Incarnation;
 use tuplelog_protocol::message::RequestId;
 
 use super::budget::ClusterRoom;
@@ -14,16 +13,8 @@ fn create_capacity(server_count: u64, room_bytes: u64) -> Capacity {
         protected_bytes: room_bytes,
         durable_bytes: room_bytes,
         has_checkpoint_reserve: true,
-        ..ClusterRoom::default()
     };
-    Capacity {
-        server_count,
-        room,
-        majority_room: room,
-        quota_bytes: None,
-        total_quota_bytes: None,
-        max_checkpoint_bytes: 0,
-    }
+    Capacity { server_count, room, quota_bytes: None, max_checkpoint_bytes: 0 }
 }
 
 struct Fixture {
@@ -73,12 +64,6 @@ impl Fixture {
     fn start_flush(&mut self, number: u64, length: u64) -> bool {
         self.send_request(number, length, None, 0);
         self.take_replies().0 == [number]
-    }
-
-    fn permit_put(&mut self, number: u64, length: u64, pressure_limit: Pressure) -> bool {
-        let (process, sequence) = (ProcessId(number), Sequence(self.now.as_secs()));
-        let request = PermitRequest { process, sequence, length, pressure_limit };
-        self.admission.permit_put(request, self.now).is_ok()
     }
 
     /// Reports servers at `Exhausted`, whose cleaners may keep 5 MiB.
@@ -179,56 +164,6 @@ fn reservation_of_a_silent_process_expires() {
 }
 
 #[test]
-fn overdue_puts_leave_the_room_of_the_largest_checkpoint_and_of_garbage() {
-    let (mut fixture, mut room_bytes) = (Fixture::new(3, 0), 48 * MIB);
-    for _ in 0..30 {
-        fixture.set_room(room_bytes, 24 * MIB);
-        let permits =
-            (0..100).filter(|&number| fixture.permit_put(number, MIB, Pressure::Depleted));
-        room_bytes -= permits.count() as u64 * MIB;
-        if room_bytes == 29 * MIB {
-            break;
-        }
-        fixture.advance_seconds(3);
-    }
-    fixture.advance_seconds(3);
-    fixture.set_room(room_bytes, 24 * MIB);
-    assert_eq!(room_bytes, 29 * MIB);
-    assert!(!fixture.permit_put(0, MIB, Pressure::Depleted));
-    assert!(fixture.start_flush(100, 24 * MIB));
-}
-
-#[test]
-fn overdue_put_enters_the_floor_only_after_no_flush_has_used_it() {
-    let mut fixture = Fixture::new(3, 0);
-    fixture.set_room(29 * MIB, 24 * MIB);
-    assert!(fixture.start_flush(100, 24 * MIB));
-    for second in 0..30 {
-        match second {
-            ..20 => fixture.send_request(100, 24 * MIB, Some(0), 0),
-            _ => fixture.admission.handle_commit(ProcessId(100), fixture.now),
-        }
-        assert!(!fixture.permit_put(0, MIB, Pressure::Depleted), "after {second} s");
-        fixture.advance_seconds(1);
-    }
-    let permits = (0..100).filter(|&number| fixture.permit_put(number, MIB, Pressure::Depleted));
-    assert_eq!(permits.count(), 2);
-}
-
-#[test]
-fn put_of_several_chunks_is_permitted_whole_and_below_its_level() {
-    let (mut fixture, mut capacity) = (Fixture::new(3, 0), create_capacity(3, 100 * MIB));
-    (capacity.room.backlog_bytes, capacity.room.demand_bytes) = (50 * MIB, 62 * MIB);
-    capacity.majority_room = capacity.room;
-    fixture.admission.set_capacity(capacity);
-    assert!(fixture.permit_put(0, 30 * MIB, Pressure::Full));
-    assert!(!fixture.permit_put(1, 30 * MIB, Pressure::Full));
-    assert!(fixture.permit_put(1, 30 * MIB, Pressure::Critical));
-    fixture.advance_seconds(3);
-    assert!(fixture.permit_put(2, 30 * MIB, Pressure::Full));
-}
-
-#[test]
 fn first_flush_leaves_room_for_garbage_and_for_a_larger_checkpoint() {
     let mut fixture = Fixture::new(3, 0);
     fixture.set_room(49 * MIB, 24 * MIB);
@@ -262,35 +197,6 @@ fn awaited_small_flushes_that_free_nothing_leave_the_room_of_garbage() {
 }
 
 #[test]
-fn put_does_not_wait_for_a_small_server_that_its_shards_can_do_without() {
-    let (mut fixture, mut capacity) = (Fixture::new(3, 0), create_capacity(3, 60 * MIB));
-    (capacity.room.backlog_bytes, capacity.majority_room.backlog_bytes) = (10 * MIB, 1000 * MIB);
-    fixture.admission.set_capacity(capacity);
-    assert!(fixture.permit_put(0, 80 * MIB, Pressure::Full));
-}
-
-#[test]
-fn put_fails_only_without_room_and_if_its_process_pins_the_quota() {
-    for (room_bytes, total_quota_bytes, pinned_bytes, is_refused) in [
-        (0, Some(512 * MIB), 224 * MIB, false),
-        (0, Some(256 * MIB), 224 * MIB, true),
-        (0, Some(256 * MIB), u64::MAX, true),
-        (0, Some(256 * MIB), 223 * MIB, false),
-        (MIB, Some(256 * MIB), 224 * MIB, false),
-        (0, None, 224 * MIB, false),
-    ] {
-        let mut admission = FlushAdmission::default();
-        let quota_bytes = Some(256 * MIB);
-        admission.set_capacity(Capacity {
-            quota_bytes,
-            total_quota_bytes,
-            ..create_capacity(3, room_bytes)
-        });
-        assert_eq!(admission.check_put_quota(MIB, pinned_bytes).is_err(), is_refused);
-    }
-}
-
-#[test]
 fn flush_before_a_finish_is_told_whether_room_can_come() {
     let refuse = |fixture: &mut Fixture, length| {
         let request = FlushRequest {
@@ -310,13 +216,14 @@ fn flush_before_a_finish_is_told_whether_room_can_come() {
         let replies = std::iter::from_fn(|| fixture.admission.poll_reply(fixture.now));
         replies.last().unwrap().1.unwrap_err()
     };
-    let (may_fit, is_final) = (Refusal::Busy(BusyCause::Full), |refusal| {
-        matches!(refusal, Refusal::Busy(BusyCause::NoCheckpointRoom { .. }))
-    });
-    assert_eq!(refuse(&mut Fixture::new(0, 0), 50 * MIB), may_fit);
+    let (may_fit, is_final) = (
+        |refusal| matches!(refusal, Refusal::Busy(BusyCause::Full(_))),
+        |refusal| matches!(refusal, Refusal::Busy(BusyCause::NoCheckpointCapacity(_))),
+    );
+    assert!(may_fit(refuse(&mut Fixture::new(0, 0), 50 * MIB)));
     let mut fixture = Fixture::new(3, 60 * MIB);
     assert!(is_final(refuse(&mut fixture, 70 * MIB)));
     fixture.send_request(1, 30 * MIB, Some(0), 0);
-    assert_eq!(refuse(&mut fixture, 50 * MIB), may_fit);
+    assert!(may_fit(refuse(&mut fixture, 50 * MIB)));
     assert!(is_final(refuse(&mut fixture, 70 * MIB)));
 }

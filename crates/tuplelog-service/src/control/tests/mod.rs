@@ -66,10 +66,6 @@ impl Leader<ControlService> for TestLeader {
         LogIndex(0)
     }
 
-    fn pressure(&self) -> Pressure {
-        Pressure::Normal
-    }
-
     fn get_cached_payload(&self, _: PayloadId) -> Option<Bytes> {
         None
     }
@@ -163,6 +159,7 @@ fn build_activity(seconds: u64) -> WorkerActivity {
         time_since_call: Duration::from_secs(seconds),
         location: Default::default(),
         time_in_call: Duration::ZERO,
+        time_without_progress: Duration::ZERO,
         is_stoppable: false,
         time_usage: Default::default(),
     }
@@ -365,6 +362,8 @@ impl Harness {
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             disk_room: tuplelog_protocol::cluster::DiskRoom::UNLIMITED,
+            available: Default::default(),
+            reservation: Default::default(),
             memory_limits: [u64::MAX].into(),
             pressure: Pressure::Normal,
         }

@@ -320,6 +320,7 @@ fn failing_process_without_a_free_slot_fails_its_job_once_the_others_are_blocked
             location,
             time_since_call,
             time_in_call,
+            time_without_progress: Duration::ZERO,
             is_stoppable: false,
             time_usage,
         });
@@ -476,6 +477,7 @@ fn progress_timeout_fails_a_worker_that_reports_its_hang_although_its_agent_is_d
         location: Default::default(),
         time_since_call: Duration::from_secs(5),
         time_in_call: Duration::ZERO,
+        time_without_progress: Duration::ZERO,
         is_stoppable: false,
         time_usage: Default::default(),
     };

@@ -1,8 +1,8 @@
 //! Invalid requests, and shards that are short of space.
 
+use tuplelog_protocol::admission::{Priority, Resource};
 use tuplelog_protocol::call::{self, NewTuple, Operation, TupleBody};
 use tuplelog_protocol::chunk::ChunkedValue;
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ProcessId, ShardId, SpaceId, TupleId};
@@ -102,7 +102,7 @@ fn exhausted_cluster_recovers_a_process_and_drains() {
     let mut cluster = Cluster::default();
     let worker = cluster.open_process("worker");
     cluster.put_tuple(worker, &make_large_tuple(1));
-    cluster.set_pressure(Pressure::Exhausted);
+    cluster.exhaust_budget(Resource::Disk, Priority::Drain);
 
     let worker = cluster.open_process("worker");
     cluster.put_tuple(worker, &make_large_tuple(1));
@@ -126,7 +126,7 @@ fn exhausted_cluster_admits_the_takes_of_a_replayed_put_and_take_each() {
     cluster.crash_client(worker);
     let worker = cluster.open_process("worker");
     cluster.put_tuple(producer, &incoming);
-    cluster.set_pressure(Pressure::Exhausted);
+    cluster.exhaust_budget(Resource::Disk, Priority::Drain);
 
     cluster.start_call(worker, call);
 

@@ -17,6 +17,7 @@ mod resumes;
 mod retention;
 mod rules;
 mod schedule;
+mod stalls;
 mod standbys;
 mod support;
 mod suspensions;

@@ -1,0 +1,164 @@
+//! Divides the capacity of the cluster among its processes, and ends the waits that nothing else would.
+//!
+//! A stalled worker suspends its job, which needs only an entry of the control log. The job resumes once
+//! the servers have what it waited for. A stalled external process gets an error instead.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tuplelog_protocol::admission::{
+    Available, CapacityPlan, PROGRESS_REPORT_INTERVAL, Priority, Reservation, STALL_TIMEOUT,
+    Shortfall, StallReport,
+};
+use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::ids::{ProcessId, ShardKind, StoreId};
+use tuplelog_protocol::message::{Refusal, Response};
+use tuplelog_state::control::{Cluster, ControlCommand, ControlState};
+
+use super::ControlService;
+use super::clock::Uptime;
+use crate::{Leader, Origin};
+
+/// A process that has made progress within this time may yet free capacity.
+const IDLE_TIMEOUT: Duration = STALL_TIMEOUT.checked_div(2).unwrap();
+/// The same for a stream that makes no call while another of its worker is blocked. It may be waiting for
+/// that one, as an MPI rank does.
+const SIBLING_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(10);
+
+#[derive(Default)]
+pub(super) struct CapacityMonitor {
+    /// What each server has last reported.
+    servers: BTreeMap<StoreId, (Available, Reservation)>,
+    /// When each external consumer has last reported progress.
+    consumers: BTreeMap<ProcessId, Uptime>,
+}
+
+impl CapacityMonitor {
+    pub fn record_server(
+        &mut self,
+        store: StoreId,
+        available: Available,
+        reservation: Reservation,
+    ) {
+        self.servers.insert(store, (available, reservation));
+    }
+
+    pub fn record_progress(&mut self, process: ProcessId, now: Uptime) {
+        self.consumers.insert(process, now);
+    }
+}
+
+/// Returns the thousandths of the tuple or chunk shards of which `store` has a replica, whichever is more.
+fn measure_stored_share(cluster: &Cluster, store: StoreId) -> u64 {
+    let measure = |kind| {
+        let records = cluster.placements().iter().filter(|(shard, _)| shard.kind == kind);
+        let own = records.clone().filter(|(_, record)| record.stores().any(|other| other == store));
+        (1000 * own.count()).div_ceil(records.count().max(1)) as u64
+    };
+    measure(ShardKind::Tuple).max(measure(ShardKind::Chunk))
+}
+
+impl ControlService {
+    /// Returns the least that a server has, apart from those without which the shards continue.
+    pub(super) fn combine_capacities(&self) -> (Available, Reservation) {
+        let is_limiting =
+            |store| self.health.is_up(store, self.clock.now()) && !self.servers.is_bypassed(store);
+        let reports = self.capacity.servers.iter().filter(|(store, _)| is_limiting(**store));
+        reports.fold(Default::default(), |(available, reservation), (_, other)| {
+            (other.0.intersect(available), other.1.intersect(reservation))
+        })
+    }
+
+    pub(super) fn plan_capacity(
+        &self,
+        cluster: &Cluster,
+        store: StoreId,
+        checkpoint_reserve_bytes: u64,
+    ) -> CapacityPlan {
+        CapacityPlan {
+            checkpoint_reserve_bytes,
+            stored_per_mille: measure_stored_share(cluster, store),
+            max_put_bytes: self.flushes.get_capacity().get_max_put_bytes(),
+        }
+    }
+
+    pub(super) fn handle_stall(
+        &mut self,
+        leader: &mut impl Leader<Self>,
+        origin: Origin,
+        report: StallReport,
+    ) {
+        let (state, shortfall) = (leader.state(), report.shortfall);
+        let is_current = state.get_lease_owner(report.process, report.incarnation).is_some();
+        let process = state.get_process(report.process).filter(|_| is_current);
+        // A new leader has yet to hear from the others.
+        let Some(process) = process.filter(|_| {
+            self.clock.now() >= IDLE_TIMEOUT && !self.has_active_process(state, &report)
+        }) else {
+            return leader.reply(origin, Ok(Response::Done));
+        };
+        tracing::warn!(process = %report.process, %shortfall, "a process is stalled");
+        if process.agent().is_some() {
+            let command = ControlCommand::SuspendForCapacity(report.process, shortfall);
+            return leader.propose(command, Some(origin));
+        }
+        let message = format!(
+            "nothing was freed for {STALL_TIMEOUT:?}, and {shortfall}; then open the process again, with \
+             a deadline if it should wait longer"
+        );
+        leader.reply(origin, Err(Refusal::Invalid(message)));
+    }
+
+    /// Returns whether another process in the space of the sender of `report` may yet free capacity.
+    fn has_active_process(&self, state: &ControlState, report: &StallReport) -> bool {
+        let now = self.clock.now();
+        // What such a process lacks is its own checkpoint, and no consumer of a backlog provides that.
+        let awaits_consumers =
+            !report.exceeds_reservation || report.shortfall.priority == Priority::Backlog;
+        let get_activity = |id| self.progress.get_activity(state, id).map(|(activity, _)| activity);
+        let is_idle = |id| {
+            get_activity(id).is_some_and(|activity| activity.time_without_progress >= IDLE_TIMEOUT)
+        };
+        let space = state.get_process(report.process).map(|process| process.space());
+        let mut processes =
+            state.unfinished_processes().filter(|(_, other)| Some(other.space()) == space);
+        processes.any(|(id, process)| {
+            if process.agent().is_none() {
+                let reported_at = self.capacity.consumers.get(&id).filter(|_| id != report.process);
+                return awaits_consumers
+                    && reported_at.is_some_and(|&time| now - time < IDLE_TIMEOUT);
+            }
+            let stream = process.get_stream();
+            if !process.is_open() {
+                return process.is_finishing() || (process.is_starting() && stream.count > 0);
+            }
+            let awaits_sibling = || {
+                get_activity(id).is_some_and(|activity| activity.time_since_call >= SIBLING_TIMEOUT)
+                    && state.list_streams(stream.worker).into_iter().any(is_idle)
+            };
+            id != report.process && !is_idle(id) && !awaits_sibling()
+        })
+    }
+
+    pub(super) fn resume_stalled_jobs(&mut self, leader: &mut impl Leader<Self>) {
+        let now = self.clock.now();
+        self.capacity.consumers.retain(|_, time| now - *time < IDLE_TIMEOUT);
+        // A new leader has yet to hear from every server.
+        if now < PROGRESS_REPORT_INTERVAL {
+            return;
+        }
+        let is_met = |Shortfall { resource, priority, needed_bytes, .. }| match priority {
+            Priority::Checkpoint => {
+                needed_bytes <= self.flushes.get_capacity().room.checkpoint_bytes
+            }
+            _ => needed_bytes <= self.combine_capacities().0[resource][priority].max(0) as u64,
+        };
+        let jobs = leader.state().stalled_jobs().filter(|&(_, _, shortfall)| is_met(shortfall));
+        for (job, revision, _) in Vec::from_iter(jobs) {
+            leader.propose(
+                ControlCommand::ChangeJob { job, revision, change: JobChange::Resume },
+                None,
+            );
+        }
+    }
+}
