@@ -7,7 +7,7 @@ pub const WIRE_VERSION: u32 = 10;
 pub const CONTROL_FORMAT_VERSION: u8 = 9;
 
 /// The format in which a tuple shard writes its commands and snapshots.
-pub const TUPLE_FORMAT_VERSION: u8 = 5;
+pub const TUPLE_FORMAT_VERSION: u8 = 6;
 
 /// The format in which a chunk shard writes its commands and snapshots.
 pub const CHUNK_FORMAT_VERSION: u8 = 2;

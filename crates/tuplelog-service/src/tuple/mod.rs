@@ -395,6 +395,9 @@ impl Service for TupleService {
             if !leader.state().has_partitioned_indexes() {
                 leader.propose(TupleCommand::PartitionIndexes, None);
             }
+            if !leader.state().has_match_blocks() {
+                leader.propose(TupleCommand::EnableMatchBlocks, None);
+            }
             self.sampler.start_window(now);
             self.collector.propose_if_needed(leader);
         }

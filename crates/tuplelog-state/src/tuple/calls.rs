@@ -73,7 +73,7 @@ impl TupleState {
         effects: &mut Effects<'_>,
     ) -> Result<(), Refusal> {
         let delivery = self.begin_call(header, effects)?;
-        let previous_row_count = self.determinant_totals.row_count;
+        let previous_match_count = self.determinant_totals.match_count;
         match operation {
             Operation::Put(tuples) => {
                 tuples.retain(|tuple| self.put_tuple(header.space, tuple, delivery, effects));
@@ -115,7 +115,7 @@ impl TupleState {
             Operation::Record(_) if self.has_determinant(header, 0) => {}
             Operation::Record(value) => self.record_value(header, value.take(), effects),
         }
-        self.trim_after_call(self.determinant_totals.row_count - previous_row_count, effects);
+        self.trim_after_call(self.determinant_totals.match_count - previous_match_count, effects);
         Ok(())
     }
 
@@ -314,7 +314,14 @@ impl TupleState {
             }
         }
         let (call, totals) = (session.row.last_call, &mut self.determinant_totals);
-        session.data.determinants.record(call, index, matches, &mut self.store, totals);
+        let block_length = if self.has_match_blocks { self.limits.collection_budget } else { 1 };
+        session.data.determinants.record(
+            call,
+            index,
+            (matches, block_length),
+            &mut self.store,
+            totals,
+        );
         self.visited_row_count += matches.len() as u64;
         self.operation_count += 1;
     }

@@ -1,15 +1,21 @@
 //! The determinant log of one process on one shard.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tuplelog_collections::PagedMap;
 use tuplelog_protocol::call::{DeterminantPosition, LastCall};
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{CallHash, Sequence, TupleId};
 
+use super::match_block::MatchBlock;
 use super::store::TupleStore;
 use crate::PayloadChange;
 
 /// Stands for "no match". Tuple ids start at 1.
 const NO_TUPLE: TupleId = TupleId(0);
+/// A shorter list of matches has a row for each.
+const MIN_BLOCK_LENGTH: usize = 32;
 const ROW_BYTES: u64 = size_of::<(RowKey, Row)>() as u64 * 3 / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,24 +50,35 @@ pub(super) struct DeterminantSummary {
     pub last_match: TupleId,
 }
 
-/// One row per matched tuple, which it pins, and one per "no match".
+/// One row per matched tuple, which it pins, and one per "no match". In a long list of matches, a row
+/// after the first also has the block of the matches between the previous row and itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct DeterminantLog {
     rows: PagedMap<RowKey, Row>,
     determinant_count: u64,
     pinned_bytes: u64,
+    #[serde(with = "AddedIn::<6>")]
+    blocks: BTreeMap<RowKey, MatchBlock>,
+    #[serde(with = "AddedIn::<6>")]
+    block_bytes: u64,
 }
 
 /// The size of the determinant logs of all processes.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct DeterminantTotals {
     pub determinant_count: u64,
-    pub row_count: u64,
+    /// The rows, and the matches in blocks.
+    pub match_count: u64,
+    /// The part of `match_count` that is in blocks, and the memory of those.
+    #[serde(with = "AddedIn::<6>")]
+    pub block_match_count: u64,
+    #[serde(with = "AddedIn::<6>")]
+    pub block_bytes: u64,
 }
 
 impl DeterminantTotals {
     pub fn estimate_memory_bytes(&self) -> u64 {
-        self.row_count * ROW_BYTES
+        (self.match_count - self.block_match_count) * ROW_BYTES + self.block_bytes
     }
 }
 
@@ -71,20 +88,31 @@ impl DeterminantLog {
     }
 
     pub fn estimate_memory_bytes(&self) -> u64 {
-        self.rows.len() as u64 * ROW_BYTES
+        self.rows.len() as u64 * ROW_BYTES + self.block_bytes
     }
 
     pub fn pinned_bytes(&self) -> u64 {
         self.pinned_bytes
     }
 
-    pub fn row_count(&self) -> u64 {
-        self.rows.len() as u64
+    /// Recomputes the part of this log in the totals, and adds that to `totals`.
+    pub fn add_to_totals(&self, totals: &mut DeterminantTotals) {
+        let block_match_count: u64 =
+            self.blocks.values().map(|block| block.iter().count() as u64).sum();
+        assert_eq!(
+            self.block_bytes,
+            self.blocks.values().map(MatchBlock::estimate_memory_bytes).sum::<u64>()
+        );
+        totals.determinant_count += self.determinant_count;
+        totals.match_count += self.rows.len() as u64 + block_match_count;
+        totals.block_match_count += block_match_count;
+        totals.block_bytes += self.block_bytes;
     }
 
     /// Iterates over the tuples that the log pins, once for each pin.
     pub fn iter_pins(&self) -> impl Iterator<Item = TupleId> {
-        self.rows.iter().map(|(_, row)| row.tuple).filter(|tuple| *tuple != NO_TUPLE)
+        let tuples = self.rows.iter().map(|(_, row)| row.tuple).filter(|tuple| *tuple != NO_TUPLE);
+        tuples.chain(self.blocks.values().flat_map(MatchBlock::iter))
     }
 
     pub fn assert_counters(&self, store: &TupleStore) {
@@ -125,32 +153,54 @@ impl DeterminantLog {
         position: DeterminantPosition,
         offset: u32,
     ) -> impl Iterator<Item = TupleId> {
-        self.rows.iter_from(RowKey::new(position, offset)).map_while(move |(key, row)| {
-            (key.position() == position && row.tuple != NO_TUPLE).then_some(row.tuple)
+        let rows = self.rows.iter_from(RowKey::new(position, offset));
+        let rows =
+            rows.take_while(move |(key, row)| key.position() == position && row.tuple != NO_TUPLE);
+        rows.flat_map(move |(key, row)| {
+            let earlier = self.blocks.get(key).into_iter().flat_map(move |block| {
+                let skipped_count =
+                    block.iter().count().saturating_sub((key.offset - offset) as usize);
+                block.iter().skip(skipped_count)
+            });
+            earlier.chain([row.tuple])
         })
     }
 
-    /// Records `matches` as the outcome of operation `index` of `call`, and pins them.
+    /// Records `matches` as the outcome of operation `index` of `call`, and pins them. A block and its row
+    /// have at most `block_length` matches.
     pub fn record(
         &mut self,
         call: LastCall,
         index: u32,
-        matches: &[TupleId],
+        (matches, block_length): (&[TupleId], usize),
         store: &mut TupleStore,
         totals: &mut DeterminantTotals,
     ) {
         let LastCall { sequence, call_hash } = call;
         self.pinned_bytes += store.pin_all(matches);
         let tuples = if matches.is_empty() { &[NO_TUPLE] } else { matches };
-        for (&tuple, offset) in tuples.iter().zip(0..) {
-            self.rows.insert(RowKey { sequence, index, offset }, Row { call_hash, tuple });
+        let block_length =
+            if tuples.len() > MIN_BLOCK_LENGTH.min(block_length) { block_length } else { 1 };
+        let mut end = 0;
+        for group in [&tuples[..1]].into_iter().chain(tuples[1..].chunks(block_length)) {
+            end += group.len() as u32;
+            let (&tuple, earlier) = group.split_last().expect("no group is empty");
+            let key = RowKey { sequence, index, offset: end - 1 };
+            self.rows.insert(key, Row { call_hash, tuple });
+            if !earlier.is_empty() {
+                let block = MatchBlock::new(earlier);
+                self.block_bytes += block.estimate_memory_bytes();
+                totals.block_bytes += block.estimate_memory_bytes();
+                totals.block_match_count += earlier.len() as u64;
+                self.blocks.insert(key, block);
+            }
         }
         self.determinant_count += 1;
         totals.determinant_count += 1;
-        totals.row_count += tuples.len() as u64;
+        totals.match_count += tuples.len() as u64;
     }
 
-    /// Drops at most `budget` rows of the calls up to `sequence`, and unpins their tuples. Returns
+    /// Drops `budget` matches, or up to a block more, of the calls up to `sequence`, and unpins their tuples. Returns
     /// the rest of the budget.
     pub fn trim(
         &mut self,
@@ -164,7 +214,17 @@ impl DeterminantLog {
             && let Some((key, row)) = self.rows.pop_first_if(|key| key.sequence <= sequence)
         {
             budget -= 1;
-            totals.row_count -= 1;
+            totals.match_count -= 1;
+            if let Some(block) = self.blocks.remove(&key) {
+                self.block_bytes -= block.estimate_memory_bytes();
+                totals.block_bytes -= block.estimate_memory_bytes();
+                for tuple in block.iter() {
+                    budget = budget.saturating_sub(1);
+                    totals.match_count -= 1;
+                    totals.block_match_count -= 1;
+                    self.pinned_bytes -= store.unpin(tuple, payload_changes);
+                }
+            }
             if key.offset == 0 {
                 self.determinant_count -= 1;
                 totals.determinant_count -= 1;

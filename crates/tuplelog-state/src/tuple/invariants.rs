@@ -5,20 +5,19 @@ use std::collections::BTreeMap;
 use tuplelog_protocol::call::DeterminantPosition;
 
 use super::TupleState;
+use super::determinants::DeterminantTotals;
 
 impl TupleState {
     pub(super) fn assert_pins_and_counters(&self) {
         let live_logs = self.sessions.iter().map(|(_, session)| &session.data.determinants);
         let mut pin_counts = BTreeMap::new();
-        let (mut determinant_count, mut row_count) = (0, 0);
+        let mut totals = DeterminantTotals::default();
         for log in live_logs.chain(&self.garbage.finished_logs) {
             log.assert_counters(&self.store);
             log.iter_pins().for_each(|tuple| *pin_counts.entry(tuple).or_default() += 1);
-            determinant_count += log.determinant_count();
-            row_count += log.row_count();
+            log.add_to_totals(&mut totals);
         }
-        assert_eq!(self.determinant_totals.determinant_count, determinant_count);
-        assert_eq!(self.determinant_totals.row_count, row_count);
+        assert_eq!(self.determinant_totals, totals);
         self.store.assert_invariants(&pin_counts);
     }
 

@@ -8,6 +8,7 @@ mod index_entries;
 mod index_table;
 mod invariants;
 mod limits;
+mod match_block;
 mod queries;
 mod queues;
 mod scope;
@@ -27,6 +28,7 @@ use smallvec::SmallVec;
 use tuplelog_protocol::call::{Call, Fence, Revocation};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::FeedUpdate;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{AttemptNumber, OutboxPosition, ProcessId, SpaceId, TupleId};
 use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::message::Refusal;
@@ -81,6 +83,8 @@ pub enum TupleCommand {
     SweepTuples(Option<TupleId>),
     /// A `Call` that scans where it lacks an index, instead of building one.
     ScanCall(Call),
+    /// Stores long lists of matches in blocks, for the commands that follow.
+    EnableMatchBlocks,
 }
 
 /// The result of a [`TupleCommand`]. It holds no determinants: the leader reads those from the
@@ -118,6 +122,8 @@ pub struct TupleState {
     determinant_totals: DeterminantTotals,
     operation_count: u64,
     attempt_count: u64,
+    #[serde(with = "AddedIn::<6>")]
+    has_match_blocks: bool,
     /// A snapshot has them after the other fields, except in format 1.
     #[serde(skip)]
     limits: TupleLimits,
@@ -160,6 +166,7 @@ impl TupleState {
                 );
             }
             TupleCommand::PartitionIndexes => self.indexes.partition(),
+            TupleCommand::EnableMatchBlocks => self.has_match_blocks = true,
             TupleCommand::DropIndexes(selection) => {
                 self.indexes.drop_indexes(*selection, &self.store, &self.limits)
             }

@@ -81,6 +81,11 @@ impl TupleState {
         self.indexes.is_partitioned()
     }
 
+    /// Returns whether an `EnableMatchBlocks` command was applied.
+    pub fn has_match_blocks(&self) -> bool {
+        self.has_match_blocks
+    }
+
     /// Counts the live tuples that `template` matches, up to `max_count`. It is rarely too high.
     pub fn count_matches(&self, space: SpaceId, template: &TemplateKey, max_count: u64) -> u64 {
         self.indexes.estimate_match_count(space, template, &self.store, max_count as usize) as u64

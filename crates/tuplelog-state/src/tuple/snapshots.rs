@@ -11,7 +11,7 @@ use super::index_table::QueueIndexes;
 use super::store::{DecodedRowChanges, TupleStore};
 use super::{TupleLimits, TupleState};
 use crate::StateSnapshot;
-use crate::versioned::{VersionedSnapshot, decode_snapshot};
+use crate::versioned::{VersionedSnapshot, decode_any_format};
 
 /// The version of the changed rows. The snapshot after them has its own.
 const INCREMENT_FORMAT_VERSION: u8 = 1;
@@ -61,10 +61,11 @@ impl TupleState {
 
     fn decode_without_derived_data(snapshot: &Bytes) -> Result<Self, DecodeError> {
         let (mut state, limits, queue_indexes): (Self, _, _) = match snapshot.first() {
-            Some(1) => (decode_snapshot(snapshot, 1)?, TupleLimits::INITIAL, None),
-            Some(2) => decode_snapshot(snapshot, 2).map(|(state, limits)| (state, limits, None))?,
-            Some(&version @ (3 | 4)) => decode_snapshot(snapshot, version)?,
-            _ => decode_snapshot(snapshot, TUPLE_FORMAT_VERSION)?,
+            Some(1) => (decode_any_format(snapshot, 1)?, TupleLimits::INITIAL, None),
+            Some(2) => {
+                decode_any_format(snapshot, 2).map(|(state, limits)| (state, limits, None))?
+            }
+            _ => decode_any_format(snapshot, TUPLE_FORMAT_VERSION)?,
         };
         (state.limits, state.indexes.queues) = (limits, queue_indexes);
         Ok(state)

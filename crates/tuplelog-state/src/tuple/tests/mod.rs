@@ -64,6 +64,10 @@ impl Replica {
                     sequence: determinant.sequence,
                     index: determinant.index,
                 };
+                for offset in 0..=determinant.matches.len() {
+                    let page = self.state.list_matches(process, position, offset as u64);
+                    assert_eq!(page, determinant.matches[offset..]);
+                }
                 let tuples = determinant.matches.iter().map(|matched| matched.tuple).collect();
                 determinants.insert((process, position), tuples);
             }

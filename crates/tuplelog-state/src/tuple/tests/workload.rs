@@ -64,7 +64,8 @@ impl Workload {
             81..85 => TupleCommand::CollectGarbage,
             85..90 => TupleCommand::BuildIndex(space, self.generate_template()),
             90..95 => TupleCommand::Unpark(vec![self.processes[rank].header.process]),
-            95 | 96 => TupleCommand::PartitionIndexes,
+            95 => TupleCommand::PartitionIndexes,
+            96 => TupleCommand::EnableMatchBlocks,
             97 => TupleCommand::DropIndexes(crate::tuple::IndexSelection {
                 used_before: self.random.u64(..=self.history.len() as u64),
                 kept_count: self.random.usize(..3),
