@@ -11,7 +11,7 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_gettime, timerfd_settime,
 };
-use tuplelog_protocol::health::HEARTBEAT_INTERVAL;
+use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 
 /// It leaves the shims over half of the heartbeat timeout to connect.
 const TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);

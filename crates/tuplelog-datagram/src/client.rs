@@ -7,14 +7,19 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 use tuplelog_protocol::call::Call;
 use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathRequest, PathSample};
+use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use tuplelog_protocol::message::{
-    ClientMessage, ClientMessageBody, Request, RequestId, ServerMessage,
+    ClientMessage, ClientMessageBody, Request, RequestId, ServerMessage, ServerRequest,
 };
 
 use crate::cipher::Cipher;
 use crate::config::PathConfig;
 use crate::packet::{Packet, TimedReply, WINDOW_CALL_COUNT};
 use crate::timeout::TimeoutEstimator;
+
+/// Heartbeats use the connection after this long without a datagram. A home answers every other one.
+const HEARTBEAT_FALLBACK_TIMEOUT: Duration =
+    HEARTBEAT_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
 
 /// Something to send to the server.
 #[derive(Debug)]
@@ -67,6 +72,8 @@ pub struct ClientPath {
     id: PathId,
     keys: Keys,
     validation: Validation,
+    /// The arrival of the last authentic datagram.
+    received_at: Instant,
     estimator: TimeoutEstimator,
     /// The calls that await a datagram.
     calls: SentCalls,
@@ -84,6 +91,7 @@ impl ClientPath {
             id,
             keys: Keys::Absent,
             validation: Validation::Probing { probe_at: now, interval: config.min_probe_interval },
+            received_at: now,
             estimator: TimeoutEstimator::default(),
             calls: SentCalls::new(),
             overdue_calls: SentCalls::new(),
@@ -91,12 +99,16 @@ impl ClientPath {
         }
     }
 
-    /// Sends `message` in a datagram if it is a small call and the path works, and otherwise on the
+    /// Sends `message` in a datagram if it is a small call or a heartbeat and the path works, and otherwise on the
     /// connection.
     pub fn send_message(&mut self, now: Instant, message: Arc<ClientMessage>) {
         if get_call(&message).is_some() {
             self.request_keys_if_needed();
             self.send_probe_if_due(now);
+        } else if let ClientMessageBody::Server(ServerRequest::Heartbeat(_)) = message.body
+            && let Some(datagram) = self.seal_heartbeat(now, &message)
+        {
+            return self.outputs.push_back(ClientOutput::Datagram(datagram));
         }
         let datagram = self.seal_call(now, &message);
         self.outputs
@@ -143,7 +155,9 @@ impl ClientPath {
     /// Opens `datagram`. Returns `None` if it is an echo, or is forged, damaged or replayed.
     pub fn handle_datagram(&mut self, now: Instant, datagram: &mut [u8]) -> Option<DatagramReply> {
         let Keys::Present(cipher) = &mut self.keys else { return None };
-        let Packet::Message(TimedReply { message, load }) = cipher.open_packet(datagram)? else {
+        let packet = cipher.open_packet(datagram)?;
+        self.received_at = now;
+        let Packet::Message(TimedReply { message, load }) = packet else {
             self.validation = Validation::Valid;
             return None;
         };
@@ -223,6 +237,20 @@ impl ClientPath {
                 interval: (2 * interval).min(self.config.max_probe_interval),
             };
         }
+    }
+
+    /// A lost heartbeat is not recovered, so only the missing replies show that the path has failed.
+    fn seal_heartbeat(&mut self, now: Instant, message: &ClientMessage) -> Option<Vec<u8>> {
+        if matches!(self.validation, Validation::Valid)
+            && now - self.received_at >= HEARTBEAT_FALLBACK_TIMEOUT
+        {
+            let interval = self.config.min_probe_interval;
+            self.validation = Validation::Probing { probe_at: now, interval };
+        }
+        self.request_keys_if_needed();
+        self.send_probe_if_due(now);
+        matches!(self.validation, Validation::Valid).then_some(())?;
+        self.get_sealing_cipher()?.seal_packet(&Packet::Message(message))
     }
 
     /// Returns the latency of the call `id`, if it was sent in a datagram and not repeated.

@@ -11,6 +11,8 @@
 //!    as on a take that blocks, it will reply there. Otherwise a datagram was lost: the client
 //!    repeats the call on the connection, and probes the path again.
 //!
+//! The heartbeats of agents use a path too, and are never repeated.
+//!
 //! This crate does no I/O, and depends only on `tuplelog-protocol`.
 
 mod cipher;

@@ -7,6 +7,7 @@ mod config;
 mod endpoint;
 mod failure_detector;
 mod forwarder;
+mod homes;
 mod links;
 mod pending;
 mod relays;

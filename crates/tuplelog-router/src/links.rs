@@ -2,8 +2,9 @@
 //!
 //! Only the echo of a probe shows that a link works, so a small reply never excuses a large request
 //! that is stuck. A link gets no new probe while one is unanswered. Agents and servers probe all servers in
-//! turn, at a rate that does not grow with the cluster. Workers are too many for that, and probe a
-//! server only after a connection to it has failed.
+//! turn, at a rate that does not grow with the cluster. The heartbeats of an agent add frequent samples of two
+//! links, so it probes less often. Workers are too many for any of that, and probe a server only after a
+//! connection to it has failed.
 //!
 //! A sample counts from when its probe was due, so it includes the pauses of this machine.
 
@@ -40,9 +41,8 @@ impl Default for ProbeConfig {
 const STUCK_WINDOW_COUNT: u32 = 8;
 /// The samples of a link that is probed in every other turn of a window.
 const FULL_SAMPLE_COUNT: usize = 5;
-/// The probe rate after none, one and more losses in the window, as multiples of the usual one. The further
-/// probes are empty. They find further losses, and so continue, only above a loss of about 2%.
-const RATE_RATIOS: [u32; 3] = [1, 6, 12];
+/// An agent sends a full-size probe once in this many ticks.
+const PROBE_TICK_COUNT: u64 = 5;
 
 #[derive(Debug)]
 struct PendingProbe {
@@ -66,9 +66,12 @@ pub(crate) struct Probe {
 #[derive(Debug)]
 struct Sample {
     echo_at: Instant,
+    expires_at: Instant,
     delay: Duration,
     /// It may have measured the queues of this machine. It is then not reported, and only steers the probes.
     is_saturated: bool,
+    /// Whether the link is probed again if this is slow. A slow server allows that only to some probers.
+    allows_retry: bool,
 }
 
 #[derive(Debug, Default)]
@@ -85,11 +88,9 @@ struct Link {
 #[derive(Debug)]
 struct Rotation {
     stores: VecDeque<StoreId>,
-    turn_at: Instant,
-    /// The last two losses: samples of an interval or more whose retry was prompt, unlike one in a queue.
-    losses: [Option<(StoreId, Instant)>; 2],
-    /// Whether the last turn probed a slow link again, which every other one may do.
-    was_retry: bool,
+    /// `None` if the turns are taken in the ticks of an agent.
+    turn_at: Option<Instant>,
+    turn_count: u64,
 }
 
 #[derive(Debug)]
@@ -100,21 +101,34 @@ pub(crate) struct LinkMonitor {
     /// Whether the machine was saturated between the last two calls of `set_saturation`, and the last call.
     saturation: Option<(bool, Instant)>,
     echo_at: Option<Instant>,
+    /// When a heartbeat last had no reply.
+    loss_at: Option<Instant>,
 }
 
 impl LinkMonitor {
     pub fn new(config: ProbeConfig) -> Self {
-        Self { config, links: BTreeMap::new(), rotation: None, saturation: None, echo_at: None }
+        Self {
+            config,
+            links: BTreeMap::new(),
+            rotation: None,
+            saturation: None,
+            echo_at: None,
+            loss_at: None,
+        }
     }
 
-    /// Probes `stores` in turn from now on.
-    pub fn set_rotation(&mut self, now: Instant, stores: Vec<StoreId>, random: &mut fastrand::Rng) {
+    /// Probes `stores` in turn from now on. The first call decides whether the turns have a timer.
+    pub fn set_rotation(
+        &mut self,
+        turn_at: Option<Instant>,
+        stores: Vec<StoreId>,
+        random: &mut fastrand::Rng,
+    ) {
         self.links.retain(|store, _| stores.contains(store));
-        let rotation = self.rotation.get_or_insert_with(|| Rotation {
+        let rotation = self.rotation.get_or_insert(Rotation {
             stores: VecDeque::new(),
-            turn_at: now,
-            losses: [None; 2],
-            was_retry: false,
+            turn_at,
+            turn_count: 0,
         });
         rotation.stores.retain(|store| stores.contains(store));
         for store in stores {
@@ -152,29 +166,57 @@ impl LinkMonitor {
             && self.list_links(now).iter().any(|(_, quality)| *quality >= LinkQuality::Overdue)
     }
 
-    pub fn record_echo(&mut self, now: Instant, store: StoreId, is_repetition: bool) {
+    pub fn record_echo(
+        &mut self,
+        now: Instant,
+        store: StoreId,
+        is_repetition: bool,
+        allows_retry: bool,
+    ) {
         self.echo_at = Some(now);
-        let is_saturated = self.is_saturated();
         let Some(link) = self.links.get_mut(&store) else { return };
         let Some(probe) = link.probe.take_if(|probe| probe.is_repeated || !is_repetition) else {
             return;
         };
-        let Some(rotation) = &mut self.rotation else {
-            return self.links.retain(|own, link| *own != store || link.is_stuck(now));
-        };
-        if is_repetition {
-            return;
+        if self.rotation.is_none() {
+            self.links.retain(|own, link| *own != store || link.is_stuck(now));
+        } else if !is_repetition {
+            let sample = Sample { allows_retry, ..self.create_sample(now, now - probe.started_at) };
+            self.add_sample(store, sample);
         }
-        let (delay, interval) = (now - probe.started_at, self.config.interval);
-        // One faulty server does not keep the rate high.
-        let is_new_store = rotation.losses[0].is_none_or(|(last_store, _)| last_store != store);
-        if is_new_store
-            && delay < MIN_SLOW_DELAY
-            && link.samples.back().is_some_and(|last| last.delay >= interval)
+    }
+
+    pub fn record_heartbeat_delay(&mut self, now: Instant, store: StoreId, delay: Duration) {
+        self.add_sample(store, self.create_sample(now, delay));
+    }
+
+    /// Records a heartbeat without a reply. One window has too few samples to show a loss of 10%, so a loss
+    /// that follows another counts for two. Those of one outage are consecutive, and do not.
+    pub fn record_heartbeat_loss(&mut self, now: Instant, store: StoreId) {
+        let ProbeConfig { interval, window, .. } = self.config;
+        let mut sample = self.create_sample(now, interval);
+        if (self.loss_at.replace(now))
+            .is_some_and(|time| (2 * interval..2 * window).contains(&(now - time)))
         {
-            rotation.losses = [Some((store, now)), rotation.losses[0]];
+            sample.expires_at += window;
         }
-        link.samples.push_back(Sample { echo_at: now, delay, is_saturated });
+        self.add_sample(store, sample);
+    }
+
+    /// Returns whether a further loss would count for two windows.
+    pub fn has_recent_loss(&self, now: Instant) -> bool {
+        self.loss_at.is_some_and(|time| now - time < 2 * self.config.window)
+    }
+
+    fn create_sample(&self, now: Instant, delay: Duration) -> Sample {
+        let (expires_at, is_saturated) = (now + self.config.window, self.is_saturated());
+        Sample { echo_at: now, expires_at, delay, is_saturated, allows_retry: false }
+    }
+
+    fn add_sample(&mut self, store: StoreId, sample: Sample) {
+        if self.is_in_rotation(store) {
+            self.links.entry(store).or_default().samples.push_back(sample);
+        }
     }
 
     /// Probes `store` after a pause. A probe that is stuck blocks its connection, so the pause lets
@@ -217,48 +259,57 @@ impl LinkMonitor {
 
     /// Returns the probes that are due. One lost probe is repeated before its link counts as unreachable.
     pub fn take_probes(&mut self, now: Instant, random: &mut fastrand::Rng) -> Vec<Probe> {
-        let ProbeConfig { payload_bytes, window, .. } = self.config;
+        let ProbeConfig { payload_bytes, interval, window } = self.config;
         let mut probes = Vec::new();
         for (&store, link) in &mut self.links {
-            while link.samples.pop_front_if(|row| now - row.echo_at >= window).is_some() {}
+            link.samples.retain(|sample| now < sample.expires_at);
             if let Some(probe) = link.probe.as_mut().filter(|probe| probe.repeat_at <= now) {
                 (probe.repeat_at, probe.is_repeated, probe.is_paused) = (now + window, true, false);
                 probes.push(Probe { store, payload_bytes, is_repetition: true });
             }
         }
-        probes.extend(self.take_turn(now, random));
+        self.links.retain(|_, link| link.has_state(now));
+        if let Some(turn_at) = self.rotation.as_mut().and_then(|rotation| rotation.turn_at.as_mut())
+            && *turn_at <= now
+        {
+            // The interval varies, so that a periodic stall is sampled in every phase.
+            let due_at = std::mem::replace(turn_at, now + interval.mul_f64(0.5 + random.f64()));
+            probes.extend(self.take_turn(now, now - (now - due_at).min(interval), 1));
+        }
         probes
     }
 
-    /// The interval varies, so that a periodic stall is sampled in every phase.
-    fn take_turn(&mut self, now: Instant, random: &mut fastrand::Rng) -> Option<Probe> {
-        let due_at = self.rotation.as_ref().map(|row| row.turn_at).filter(|time| *time <= now)?;
+    /// Returns the probe for the tick of an agent that was due at `due_at`.
+    pub fn take_tick_probe(&mut self, now: Instant, due_at: Instant) -> Option<Probe> {
+        self.take_turn(now, due_at, PROBE_TICK_COUNT)
+    }
+
+    /// Every other turn may repeat a slow probe. Once in `period` turns, the next server gets a full-size one.
+    fn take_turn(&mut self, now: Instant, started_at: Instant, period: u64) -> Option<Probe> {
         let slow_store = self.find_slow_link(now);
-        let Rotation { stores, turn_at, losses, was_retry } = self.rotation.as_mut()?;
-        let slow_store = slow_store.filter(|_| !*was_retry);
-        *was_retry = slow_store.is_some();
-        let losses = losses.iter().flatten().filter(|(_, time)| now - *time < self.config.window);
-        let rate_ratio = RATE_RATIOS[losses.count()];
-        *turn_at = now + self.config.interval.mul_f64(0.5 + random.f64()) / rate_ratio;
+        let Rotation { stores, turn_count, .. } = self.rotation.as_mut()?;
+        *turn_count += 1;
+        let slow_store = slow_store.filter(|_| turn_count.is_multiple_of(2));
         let is_idle = |store: &StoreId| self.links.get(store).is_none_or(|link| link.is_idle(now));
         let store = slow_store.or_else(|| {
-            let store = stores.remove(stores.iter().position(is_idle)?)?;
+            let index =
+                stores.iter().position(is_idle).filter(|_| turn_count.is_multiple_of(period))?;
+            let store = stores.remove(index)?;
             stores.push_back(store);
             Some(store)
         })?;
-        let started_at = now - (now - due_at).min(self.config.interval);
         self.links.entry(store).or_default().start_probe(started_at, now + self.config.window / 2);
         // Full-size probes of all machines would keep the link of a slow server saturated.
-        let is_full_size = slow_store.is_none() && random.u32(..rate_ratio) == 0;
-        let payload_bytes = if is_full_size { self.config.payload_bytes } else { 0 };
+        let payload_bytes = if slow_store.is_none() { self.config.payload_bytes } else { 0 };
         Some(Probe { store, payload_bytes, is_repetition: false })
     }
 
     /// Among many servers, a slow link would leave the window before its next turn.
     fn find_slow_link(&self, now: Instant) -> Option<StoreId> {
         let slow_links = self.links.iter().filter_map(|(&store, link)| {
-            let &Sample { echo_at, delay, .. } = link.samples.back()?;
-            (delay >= MIN_SLOW_DELAY && link.is_idle(now)).then_some((echo_at, store))
+            let &Sample { echo_at, delay, allows_retry, .. } = link.samples.back()?;
+            (allows_retry && delay >= MIN_SLOW_DELAY && link.is_idle(now))
+                .then_some((echo_at, store))
         });
         slow_links.min().map(|(_, store)| store)
     }
@@ -266,7 +317,7 @@ impl LinkMonitor {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let repetitions =
             self.links.values().filter_map(|link| Some(link.probe.as_ref()?.repeat_at));
-        repetitions.chain(self.rotation.as_ref().map(|rotation| rotation.turn_at)).min()
+        repetitions.chain(self.rotation.as_ref().and_then(|rotation| rotation.turn_at)).min()
     }
 
     /// Returns the links that have an overdue probe or a recent sample.
@@ -322,6 +373,10 @@ impl Link {
 
     fn is_idle(&self, now: Instant) -> bool {
         self.probe.is_none() && self.ignored_until.is_none_or(|end| end <= now)
+    }
+
+    fn has_state(&self, now: Instant) -> bool {
+        !self.samples.is_empty() || !self.is_idle(now) || self.is_stuck(now)
     }
 
     fn is_stuck(&self, now: Instant) -> bool {

@@ -36,6 +36,10 @@ impl Routes {
         Some((route.leader?, route.term))
     }
 
+    pub fn get_servers(&self) -> &[StoreId] {
+        &self.servers
+    }
+
     pub fn set_servers(&mut self, servers: Vec<StoreId>) {
         self.servers = servers;
     }
@@ -92,19 +96,6 @@ impl Routes {
     pub fn choose_server(&mut self, detector: &FailureDetector, now: Instant) -> Option<StoreId> {
         self.server_rotation = self.server_rotation.wrapping_add(1);
         Self::choose_among(detector, now, &self.servers, self.server_rotation)
-    }
-
-    /// Like [`Self::choose_server`], but returns `excluded` only if no other server is known.
-    pub fn choose_other_server(
-        &mut self,
-        detector: &FailureDetector,
-        now: Instant,
-        excluded: Option<StoreId>,
-    ) -> Option<StoreId> {
-        self.server_rotation = self.server_rotation.wrapping_add(1);
-        let mut others = self.servers.to_vec();
-        others.retain(|store| Some(*store) != excluded);
-        Self::choose_among(detector, now, &others, self.server_rotation).or(excluded)
     }
 
     fn choose_among(

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::ShardRoute;
+use tuplelog_protocol::cluster::{LeaseHolder, ShardRoute};
 use tuplelog_protocol::health::{LinkQuality, LinkReport, MIN_SLOW_DELAY, Reporter};
-use tuplelog_protocol::ids::{ShardId, StoreId, Term};
+use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, HomeStatus, ListedServer, ServerList};
+use tuplelog_protocol::ids::{AgentId, ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
     Channel, ClientMessageBody, Request, Response, ServerMessage, ServerRequest,
 };
@@ -16,7 +17,8 @@ const STEP: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
     Delay(Duration),
-    DelaysEveryTenthMessage,
+    /// On average. TCP repeats the message, and a heartbeat is lost.
+    LosesEveryTenthMessage,
     DropsLargeMessages,
     DropsBulkMessages,
     /// Each bulk message fails at once, as during the backoff of its connection.
@@ -31,8 +33,12 @@ struct Fixture {
     faults: BTreeMap<StoreId, Fault>,
     running_stores: Vec<StoreId>,
     replies: Vec<(Instant, StoreId, ServerMessage)>,
+    /// When the next heartbeat of an agent is due.
+    tick_at: Option<Instant>,
+    random: fastrand::Rng,
     /// Counts only full-size probes.
     probe_count: usize,
+    /// Counts no heartbeats.
     message_count: usize,
     reports: Vec<LinkReport>,
     isolation_count: usize,
@@ -51,6 +57,8 @@ impl Fixture {
             faults,
             running_stores,
             replies,
+            tick_at: None,
+            random: fastrand::Rng::with_seed(0),
             probe_count: 0,
             message_count: 0,
             reports,
@@ -58,13 +66,20 @@ impl Fixture {
         }
     }
 
+    fn start_server(peer_count: u64) -> Self {
+        let mut fixture = Self { router: Router::new(0), ..Self::start_worker(peer_count) };
+        fixture.router.probe_servers(fixture.now, fixture.running_stores.clone());
+        fixture.run_for(5_000);
+        fixture
+    }
+
     fn start_agent(server_count: u64) -> Self {
         let mut fixture = Self { router: Router::new(0), ..Self::start_worker(server_count) };
         // Discovery has found only the first server.
         fixture.router.handle_servers(fixture.now, vec![StoreId(0)]);
-        fixture.router.probe_servers(fixture.now, Vec::new());
-        fixture.router.send_link_report(fixture.now, Reporter::Client(0), LinkReport::default());
-        fixture.run_for(5_000);
+        fixture.router.probe_in_ticks();
+        fixture.tick_at = Some(fixture.now);
+        fixture.run_for(15_000);
         fixture
     }
 
@@ -77,6 +92,11 @@ impl Fixture {
             if self.router.poll_timeout().is_some_and(|time| time <= self.now) {
                 self.router.handle_timeout(self.now);
             }
+            if let Some(due_at) = self.tick_at.filter(|time| *time <= self.now) {
+                self.tick_at = Some(self.now + HEARTBEAT_INTERVAL);
+                self.router.handle_timeout(self.now);
+                self.router.send_heartbeat(self.now, due_at, LeaseHolder::Agent(AgentId(1)), None);
+            }
             self.isolation_count += usize::from(self.router.poll_isolation());
             self.answer_transmits();
         }
@@ -87,12 +107,18 @@ impl Fixture {
             let (store, body) = (transmit.store, &transmit.message.body);
             let is_probe = matches!(body, ClientMessageBody::Server(ServerRequest::Echo(payload)) if !payload.0.is_empty());
             self.probe_count += usize::from(is_probe);
-            self.message_count += 1;
+            let heartbeat = match body {
+                ClientMessageBody::Server(ServerRequest::Heartbeat(heartbeat)) => Some(heartbeat),
+                _ => None,
+            };
+            self.message_count += usize::from(heartbeat.is_none());
             let delay = match self.faults.get(&store) {
                 Some(Fault::Delay(delay)) => *delay,
-                Some(Fault::DelaysEveryTenthMessage) if self.message_count.is_multiple_of(10) => {
-                    205 * STEP
-                }
+                Some(Fault::LosesEveryTenthMessage) if self.random.u8(..10) == 0 => match heartbeat
+                {
+                    Some(_) => continue,
+                    None => 205 * STEP,
+                },
                 Some(Fault::DropsLargeMessages) if is_probe => continue,
                 Some(Fault::DropsBulkMessages) if transmit.channel == Channel::Bulk => continue,
                 Some(Fault::FailsBulkMessages) if transmit.channel == Channel::Bulk => {
@@ -109,7 +135,22 @@ impl Fixture {
                 self.reports.push(report.clone());
             }
             let (id, reservation) = (transmit.message.id, Default::default());
-            let result = Ok(Response::RunningServers(self.running_stores.clone()));
+            let result = Ok(match heartbeat {
+                Some(heartbeat) if !heartbeat.needs_reply => continue,
+                Some(_) => {
+                    let list_server =
+                        |&store| ListedServer { store, rack_index: 0, has_control_replica: false };
+                    let list = ServerList {
+                        digest: 1,
+                        servers: self.running_stores.iter().map(list_server).collect(),
+                    };
+                    Response::HomeStatus(
+                        HomeStatus { is_forwarding: true, control_route: None, list: Some(list) }
+                            .into(),
+                    )
+                }
+                None => Response::RunningServers(self.running_stores.clone()),
+            });
             self.replies.push((
                 self.now + delay,
                 store,
@@ -211,22 +252,49 @@ fn worker_that_reaches_no_server_signals_isolation_while_a_call_is_stalled() {
 
 #[test]
 fn slow_link_among_many_stays_measured_at_a_bounded_rate() {
-    let mut fixture = Fixture::start_agent(20);
-    fixture.faults.insert(StoreId(7), Fault::Delay(Duration::from_millis(50)));
-    fixture.run_for(5_000);
-    for _ in 0..20 {
-        fixture.run_for(500);
-        assert_eq!(fixture.list_bad_links(), [7]);
+    for (mut fixture, round_ms) in
+        [(Fixture::start_server(20), 5_000), (Fixture::start_agent(20), 21_000)]
+    {
+        fixture.faults.insert(StoreId(7), Fault::Delay(Duration::from_millis(50)));
+        fixture.run_for(round_ms);
+        for _ in 0..20 {
+            fixture.run_for(500);
+            assert_eq!(fixture.list_bad_links(), [7]);
+        }
+        fixture.faults.extend((0..20).map(|store| (StoreId(store), Fault::Delay(MIN_SLOW_DELAY))));
+        fixture.probe_count = 0;
+        fixture.run_for(10_000);
+        assert!(fixture.probe_count <= 55, "{} probes", fixture.probe_count);
     }
-    fixture.faults.extend((0..20).map(|store| (StoreId(store), Fault::Delay(MIN_SLOW_DELAY))));
-    fixture.probe_count = 0;
-    fixture.run_for(10_000);
-    assert!(fixture.probe_count <= 55, "{} probes", fixture.probe_count);
+}
+
+#[test]
+fn agent_that_pauses_repeatedly_has_stalls_on_several_links() {
+    let mut fixture = Fixture::start_agent(20);
+    for _ in 0..3 {
+        fixture.now += Duration::from_millis(450);
+        fixture.run_for(50);
+    }
+    assert!(fixture.list_stalled_links().len() >= 2);
+}
+
+#[test]
+fn outage_of_an_agent_leaves_its_report_after_one_window() {
+    let mut fixture = Fixture::start_agent(20);
+    fixture
+        .faults
+        .extend((0..20).map(|store| (StoreId(store), Fault::Delay(Duration::from_secs(60)))));
+    fixture.run_for(900);
+    fixture.faults.clear();
+    fixture.run_for(500);
+    assert!(fixture.list_stalled_links().len() >= 2);
+    fixture.run_for(1_900);
+    assert_eq!(fixture.list_stalled_links(), []);
 }
 
 #[test]
 fn one_lost_probe_is_no_fault_and_a_delay_beyond_its_repetition_is_one() {
-    let mut fixture = Fixture::start_agent(3);
+    let mut fixture = Fixture::start_server(3);
     fixture.faults.insert(StoreId(0), Fault::DropsLargeMessages);
     fixture.run_for(900);
     fixture.faults.clear();
@@ -245,7 +313,7 @@ fn one_lost_probe_is_no_fault_and_a_delay_beyond_its_repetition_is_one() {
 
 #[test]
 fn repeated_pauses_make_every_link_slow_and_one_long_pause_does_not() {
-    let mut fixture = Fixture::start_agent(3);
+    let mut fixture = Fixture::start_server(3);
     fixture.now += Duration::from_secs(60);
     fixture.run_for(1_000);
     assert_eq!((fixture.list_bad_links().len(), fixture.list_stalled_links().len()), (0, 1));
@@ -259,26 +327,27 @@ fn repeated_pauses_make_every_link_slow_and_one_long_pause_does_not() {
 #[test]
 fn loss_of_every_tenth_packet_shows_on_several_of_many_links() {
     let mut fixture = Fixture::start_agent(100);
-    fixture.faults.extend((0..100).map(|store| (StoreId(store), Fault::DelaysEveryTenthMessage)));
-    fixture.run_for(4_000);
-    for index in 0..40 {
+    fixture.faults.extend((0..100).map(|store| (StoreId(store), Fault::LosesEveryTenthMessage)));
+    fixture.run_for(8_000);
+    let shows_loss = |_: &u32| {
         fixture.run_for(500);
-        // Checkpoints saturate the machine for half of the time.
-        fixture.router.set_saturation(fixture.now, index % 4 == 3);
-        assert!(fixture.list_stalled_links().len() >= 2, "report {index}");
-    }
+        fixture.list_stalled_links().len() >= 2
+    };
+    // The suspicion of a machine rises if most decisions name it.
+    let report_count = (0..1000).filter(shows_loss).count();
+    assert!(report_count >= 600, "{report_count} reports");
 }
 
 #[test]
-fn loss_during_a_burst_starts_the_search_and_is_not_reported() {
+fn loss_during_a_burst_is_not_reported() {
     let mut fixture = Fixture::start_agent(20);
     fixture.router.set_saturation(fixture.now, true);
-    fixture.faults.extend((0..20).map(|store| (StoreId(store), Fault::DelaysEveryTenthMessage)));
-    fixture.run_for(4_000);
+    fixture.faults.extend((0..20).map(|store| (StoreId(store), Fault::LosesEveryTenthMessage)));
+    fixture.run_for(8_000);
     assert_eq!(fixture.list_stalled_links(), []);
     fixture.router.set_saturation(fixture.now, false);
-    fixture.run_for(700);
-    assert!(fixture.list_stalled_links().len() >= 2);
+    fixture.run_for(2_000);
+    assert_ne!(fixture.list_stalled_links(), []);
 }
 
 #[test]
@@ -289,13 +358,13 @@ fn probe_rate_does_not_grow_with_the_servers_or_with_their_delay() {
         fixture.faults.extend((0..slow_count).map(|store| (StoreId(store), fault)));
         fixture.message_count = 0;
         fixture.run_for(100_000);
-        assert!(fixture.message_count <= 560, "{} probes", fixture.message_count);
+        assert!(fixture.message_count <= 310, "{} probes", fixture.message_count);
     }
 }
 
 #[test]
 fn saturated_machine_reports_only_the_samples_between_its_bursts() {
-    let mut fixture = Fixture::start_agent(3);
+    let mut fixture = Fixture::start_server(3);
     fixture.router.set_saturation(fixture.now, false);
     fixture.faults.extend((0..3).map(|store| (StoreId(store), Fault::Delay(150 * STEP))));
     for _ in 0..2 {
@@ -313,7 +382,7 @@ fn saturated_machine_reports_only_the_samples_between_its_bursts() {
 
 #[test]
 fn saturated_machine_is_not_cut_off_by_the_loss_of_one_server() {
-    let mut fixture = Fixture::start_agent(3);
+    let mut fixture = Fixture::start_server(3);
     fixture.router.set_saturation(fixture.now, true);
     fixture.inject_fault(0, Fault::Disconnects);
     fixture.run_for(5_000);
@@ -373,7 +442,7 @@ fn worker_reports_a_link_that_passes_probes_while_an_upload_keeps_failing() {
 
 #[test]
 fn late_failures_of_connections_do_not_prolong_an_outage() {
-    let mut fixture = Fixture::start_agent(3);
+    let mut fixture = Fixture::start_server(3);
     fixture.inject_fault(0, Fault::Disconnects);
     fixture.run_for(4_000);
     assert_eq!(fixture.list_bad_links(), [0]);

@@ -134,7 +134,8 @@ impl Dispatcher {
         let result = if is_premature {
             Err(Refusal::Busy(BusyCause::Initializing))
         } else {
-            Ok(coordinator.handle_request(now, request))
+            let Some(response) = coordinator.handle_request(now, request) else { return };
+            Ok(response)
         };
         let reply = ServerMessage::Reply {
             id: origin.request,

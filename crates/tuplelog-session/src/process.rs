@@ -441,9 +441,6 @@ impl Process {
                 expect_done(shard, &response)?;
                 self.complete_finish(context);
             }
-            Purpose::Lease if response == Response::NotForwarded => {
-                self.supervision.handle_unforwarded_renewal(context.now);
-            }
             Purpose::Lease => {
                 let Response::LeaseRenewed { suspension_revision, handover_step } = response else {
                     return Ok(());

@@ -18,8 +18,6 @@ const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_RENEWALS_PER_LEASE: u32 = 5;
 /// A timer of a process that runs is not later than this.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(500);
-/// The agent sends heartbeats too. Those of its workers show that only the agent has died.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 /// Each renewal scales the time usage down to this sum, so that older time decays.
 const TIME_USAGE_WINDOW: Duration = Duration::from_secs(60);
 
@@ -27,11 +25,9 @@ pub(crate) struct Supervision {
     job: Option<JobId>,
     /// `None` for a process that no agent supervises.
     renew_at: Option<Instant>,
-    /// The mean interval. A quarter of it is the range of the jitter, the delay of a retry, and the time
+    /// The mean interval. A quarter of it is the range of the jitter, and the time
     /// by which a call sends a renewal early, which spares the process a wakeup.
     renewal_interval: Duration,
-    /// `None` unless the process gets a standby when its machine is silent.
-    heartbeat_at: Option<Instant>,
     /// When an external consumer next tells the control leader that it is not blocked.
     report_at: Option<Instant>,
     /// When the program last got control back, or `None` during the open or a call.
@@ -50,7 +46,6 @@ impl Supervision {
             job,
             renew_at: may_renew.then_some(context.now),
             renewal_interval: MAX_RENEWAL_INTERVAL.min(opened.lease / MIN_RENEWALS_PER_LEASE),
-            heartbeat_at: (opened.uses_standbys && !context.is_read_only()).then_some(context.now),
             report_at: None,
             call_ended_at: None,
             call_started_at: None,
@@ -66,13 +61,13 @@ impl Supervision {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.renew_at.into_iter().chain(self.heartbeat_at).chain(self.report_at).min()
+        self.renew_at.into_iter().chain(self.report_at).min()
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.discount_pause(context.now);
         self.renew_lease_due_by(context, context.now);
-        let Context { now, process, incarnation, .. } = *context;
+        let Context { now, process, .. } = *context;
         if self.report_at.take_if(|due_at| *due_at <= now).is_some() {
             self.report_at = Some(now + PROGRESS_REPORT_INTERVAL);
             // Only the waits on a full cluster depend on this, but one may fill while the program computes.
@@ -82,15 +77,6 @@ impl Supervision {
                     .send_control(ControlRequest::ReportProgress(process), Purpose::ReportProgress);
             }
         }
-        if self.heartbeat_at.is_some_and(|due_at| due_at <= now) {
-            self.heartbeat_at = Some(now + HEARTBEAT_INTERVAL);
-            context.router.send_heartbeat(now, LeaseHolder::Process(process, incarnation));
-        }
-    }
-
-    /// Renews again soon, at the next server.
-    pub fn handle_unforwarded_renewal(&mut self, now: Instant) {
-        self.renew_at = self.renew_at.min(Some(now + self.renewal_interval / 4));
     }
 
     pub fn handle_call_start(&mut self, context: &mut Context) {

@@ -121,6 +121,11 @@ impl Dialer {
         self.book().list_stores().len()
     }
 
+    /// Lists the stores whose address is known.
+    pub fn list_known_stores(&self) -> Vec<StoreId> {
+        self.book().list_stores()
+    }
+
     /// Reads the rendezvous directory, asks the seeds, and returns every store that is known. Some
     /// may be down. Fails only with a permanent error.
     pub async fn discover_stores(&self) -> Result<Vec<StoreId>, ConnectError> {

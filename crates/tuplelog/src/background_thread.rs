@@ -22,7 +22,7 @@ use crate::host_program::{block_signals, compute_stack_size, spawn_isolated_thre
 const MIN_DELAY: Duration = Duration::from_millis(10);
 /// An upload or a declined hint is late by at most this much.
 const MAX_DELAY: Duration = Duration::from_millis(40);
-/// The delay without background work. A lease renewal or a heartbeat is late by at most this much.
+/// The delay without background work. A lease renewal is late by at most this much.
 const IDLE_DELAY: Duration = Duration::from_millis(200);
 /// How long the runtime keeps the thread that has read the rendezvous directory.
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(100);

@@ -119,6 +119,9 @@ impl StoreHost {
 
     /// Executes the actions of the store, whose control requests go through `agent`.
     pub fn execute_actions(&mut self, environment: &mut Environment, agent: &mut Agent) {
+        if agent.poll_report_request() {
+            self.store.request_report(environment.now);
+        }
         self.store.handle_timeout(environment.now);
         while let Some(action) = self.store.poll_action() {
             self.execute_action(environment, agent, action);

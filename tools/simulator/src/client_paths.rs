@@ -1,4 +1,4 @@
-//! The workers' ends of datagram paths.
+//! The clients' ends of datagram paths.
 //!
 //! Simulated connections lose, duplicate and reorder messages, which is more than a path meets on TCP.
 
@@ -65,6 +65,7 @@ impl ClientPaths {
                 inspect_request(request);
             }
             match transmit.channel {
+                _ if environment.is_heartbeat_lost(from.node, &transmit.message) => {}
                 Channel::Interactive => (self.0.entry(transmit.store))
                     .or_insert_with(|| ClientPath::new(now, PathId(0), config))
                     .send_message(now, transmit.message),

@@ -30,6 +30,7 @@ mod replica_states;
 mod scenario;
 mod script;
 mod server;
+mod shim;
 mod stability;
 mod submitter;
 mod supervision;

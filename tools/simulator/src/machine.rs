@@ -11,7 +11,9 @@ use tuplelog_protocol::job::{
 };
 
 use crate::checkpoint_store::{StoreHost, refuse_connection};
+use crate::client_paths::ClientPaths;
 use crate::environment::{Address, Environment, Event, Node};
+use crate::shim::Shims;
 use crate::worker::{Job, SIGKILL, SIGTERM};
 use crate::{Violation, ensure};
 
@@ -48,6 +50,8 @@ pub(crate) struct Machine {
     agent: Option<Agent>,
     /// Present while `agent` is.
     store: Option<StoreHost>,
+    paths: ClientPaths,
+    shims: Shims,
     boot_count: u32,
     known_store_count: usize,
     /// No agent starts before this time.
@@ -67,6 +71,8 @@ impl Machine {
             agent_id: AgentId(environment.random.u64(1..)),
             agent: None,
             store: None,
+            paths: ClientPaths::default(),
+            shims: Shims::new(environment.now, index),
             boot_count: 0,
             known_store_count: 0,
             start_at: environment.now,
@@ -172,7 +178,7 @@ impl Machine {
             (Event::Endpoint { boot_count, event }, Some(agent))
                 if boot_count == self.boot_count =>
             {
-                event.deliver(now, agent);
+                self.paths.deliver_event(now, event, agent);
             }
             _ => {}
         }
@@ -182,6 +188,9 @@ impl Machine {
         if let Some(agent) = &mut self.agent {
             environment.discover_stores(agent, &mut self.known_store_count);
             environment.advance_endpoint(agent);
+            if agent.poll_tick().is_some() {
+                self.shims.restart_watchdog(environment);
+            }
         }
         while let Some(action) = self.poll_action(environment) {
             tracing::debug!(?action, "agent action");
@@ -189,10 +198,25 @@ impl Machine {
         }
         let address = self.get_address();
         match &mut self.agent {
-            Some(agent) => environment.flush_endpoint(address, agent),
+            Some(agent) => self.paths.flush_endpoint(environment, address, agent, |_| {}),
             None => environment.set_timer(address.node, self.start_at),
         }
         Ok(())
+    }
+
+    pub fn handle_shim_event(
+        &mut self,
+        environment: &mut Environment,
+        event: Event,
+        is_paused: impl Fn(Node) -> bool,
+    ) {
+        let is_running = |record: &&Record| {
+            record.exit.is_none()
+                && record.executions.clone().any(|index| !is_paused(Node::Worker(index)))
+        };
+        let records = self.records.values().filter(is_running);
+        let workers = Vec::from_iter(records.map(|record| record.worker));
+        self.shims.handle_event(environment, event, &workers);
     }
 
     fn start_agent(&mut self, environment: &mut Environment) {
@@ -212,7 +236,7 @@ impl Machine {
         self.boot_count += 1;
         self.spares.clear();
         self.store = Some(StoreHost::start(environment, self.index, self.agent_id));
-        self.known_store_count = 0;
+        (self.known_store_count, self.paths) = Default::default();
     }
 
     /// Tells the agent of new exits, and returns its next action.

@@ -21,6 +21,8 @@ pub struct StoreConfig {
     pub stale_copy_age: Duration,
     /// The time between reports to the control leader.
     pub report_interval: Duration,
+    /// The same for a store without copies and workers, whose report has not changed.
+    pub idle_report_interval: Duration,
     /// A copy is lost if its holder has not reported it this long after the transfer.
     pub confirmation_timeout: Duration,
     /// How long reports name a problem after it last occurred.
@@ -64,6 +66,7 @@ impl StoreConfig {
             restart_timeout: Duration::from_secs(60),
             stale_copy_age: Duration::from_secs(600),
             report_interval: Duration::from_secs(1),
+            idle_report_interval: Duration::from_secs(30),
             confirmation_timeout: Duration::from_secs(3),
             problem_duration: Duration::from_secs(60),
             max_push_count: 4,

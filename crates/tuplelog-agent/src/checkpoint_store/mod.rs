@@ -36,6 +36,9 @@ use self::replication::Replicator;
 use self::search::Search;
 use crate::core::ControlResult;
 
+/// An idle store reports a change of its quota by more than this fraction.
+const QUOTA_CHANGE_DIVISOR: u64 = 8;
+
 /// The peer checkpoints of one machine.
 pub struct CheckpointStore<D> {
     context: Context<D>,
@@ -49,6 +52,8 @@ pub struct CheckpointStore<D> {
     /// When the report that is in flight was sent.
     pending_report: Option<Instant>,
     report_at: Instant,
+    /// The last report and its time, unless a plan with processes or a request has followed.
+    last_report: Option<(CopyReport, Instant)>,
     /// The last problem, and until when it is reported unless it is permanent.
     problem: Option<(String, Option<Instant>)>,
 }
@@ -67,6 +72,7 @@ impl<D: Clone> CheckpointStore<D> {
             last_search: SearchId(0),
             pending_report: None,
             report_at: now,
+            last_report: None,
             problem: None,
         }
     }
@@ -259,6 +265,8 @@ impl<D: Clone> CheckpointStore<D> {
         result: ControlResult,
     ) {
         self.context.now = now;
+        let is_idle = matches!(&result, Ok(Some(ControlResponse::HolderPlan(plan))) if plan.processes.is_empty());
+        self.last_report.take_if(|_| !is_idle);
         let reported_at = self.pending_report.take_if(|_| purpose == StorePurpose::Report);
         match (purpose, result, reported_at) {
             (_, Ok(Some(ControlResponse::HolderPlan(plan))), Some(reported_at)) => {
@@ -271,6 +279,12 @@ impl<D: Clone> CheckpointStore<D> {
             }
             _ => {}
         }
+        self.advance_state(now);
+    }
+
+    /// Makes the store report now, even if nothing has changed.
+    pub fn request_report(&mut self, now: Instant) {
+        (self.last_report, self.report_at) = (None, now);
         self.advance_state(now);
     }
 
@@ -327,7 +341,7 @@ impl<D: Clone> CheckpointStore<D> {
     fn send_report(&mut self) {
         let context = &mut self.context;
         self.problem.take_if(|(_, expires_at)| expires_at.is_some_and(|time| time <= context.now));
-        let report = CopyReport {
+        let mut report = CopyReport {
             sender: context.identity,
             quota_bytes: context.copies.quota_bytes,
             copies: context.copies.list_headers(),
@@ -339,9 +353,21 @@ impl<D: Clone> CheckpointStore<D> {
                 .describe_shortage()
                 .or_else(|| Some(self.problem.as_ref()?.0.clone())),
             push_failure: self.replicator.last_failure.clone(),
+            idle_duration: Duration::ZERO,
         };
+        self.report_at = context.now + context.config.report_interval;
+        if let Some((last, time)) = self.last_report.as_ref().filter(|_| report.copies.is_empty()) {
+            report.idle_duration = context.config.idle_report_interval;
+            if context.now - *time < last.idle_duration
+                && last.quota_bytes.abs_diff(report.quota_bytes)
+                    <= last.quota_bytes / QUOTA_CHANGE_DIVISOR
+                && *last == (CopyReport { quota_bytes: last.quota_bytes, ..report.clone() })
+            {
+                return;
+            }
+        }
+        self.last_report = Some((report.clone(), context.now));
         context.send_control(StorePurpose::Report, ControlRequest::ReportCopies(report));
         self.pending_report = Some(context.now);
-        self.report_at = context.now + context.config.report_interval;
     }
 }

@@ -484,3 +484,27 @@ fn worker_learns_once_that_a_holder_has_left_its_plan() {
         assert_eq!(take_messages(&mut store), vec![AgentMessage::HolderLost; loss_count]);
     }
 }
+
+/// Answers the reports of the next `seconds` with an empty plan, and returns their number.
+fn count_reports(store: &mut Store, seconds: u32) -> usize {
+    let has_report = |_: &u32| {
+        store.handle_timeout(store.context.now + Duration::from_secs(1));
+        let has_report = std::mem::take(&mut store.context.actions).len() == 1;
+        if has_report {
+            let result = Ok(Some(ControlResponse::HolderPlan(HolderPlan::default())));
+            store.handle_control_result(store.context.now, StorePurpose::Report, result);
+        }
+        has_report
+    };
+    (0..seconds).filter(has_report).count()
+}
+
+#[test]
+fn store_without_copies_and_workers_reports_only_changes() {
+    let mut store = Store::new(Instant::now(), StoreConfig::new(200), build_holder(0));
+    assert_eq!([2, 29, 1].map(|seconds| count_reports(&mut store, seconds)), [2, 0, 1]);
+    store.request_report(store.context.now);
+    assert_eq!(count_reports(&mut store, 10), 2);
+    assert!(receive_copy(&mut store, 1, 1));
+    assert_eq!(count_reports(&mut store, 10), 10);
+}

@@ -6,10 +6,11 @@ use std::time::Instant;
 
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::heartbeat::HEARTBEAT_TIMEOUT;
 use tuplelog_protocol::ids::{JobId, ProcessId, ShardId};
-use tuplelog_protocol::job::{AgentEpoch, Assignment, SpareGroup};
+use tuplelog_protocol::job::{AgentEpoch, Assignment, MAX_POLL_HOLD_TIME, SpareGroup};
 use tuplelog_protocol::message::{Refusal, RequestId, Response};
-use tuplelog_router::{Completion, Router};
+use tuplelog_router::{Completion, Router, RouterConfig};
 
 use super::spares::SparePools;
 use super::{Action, AgentConfig};
@@ -41,8 +42,13 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(now: Instant, config: AgentConfig, epoch: AgentEpoch, seed: u64) -> Self {
-        let mut router = Router::new(seed);
-        router.probe_servers(now, Vec::new());
+        // A poll is not repeated while the leader holds it.
+        let retransmit_timeout = MAX_POLL_HOLD_TIME + HEARTBEAT_TIMEOUT;
+        let mut router = Router::with_config(
+            seed,
+            RouterConfig { retransmit_timeout, ..RouterConfig::default() },
+        );
+        router.probe_in_ticks();
         Self {
             now,
             config,

@@ -3,20 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::health::REPORT_INTERVAL;
+use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use tuplelog_protocol::job::AssignmentId;
 
-/// The reports that include a signal. The agent reads a new one in every other report interval. This is a count and
-/// no timeout, because an agent that lacks a processor reads the signals as late as it sends its reports.
-const REPORTS_PER_SIGNAL: u32 = 4;
+/// The ticks for which a signal counts. The runtime reads a new one each second. This is a count and
+/// no timeout, because an agent that lacks a processor reads the signals as late as it ticks.
+const TICKS_PER_SIGNAL: u32 = 10;
 /// The most that one signal adds to a stall. The worker may have had an answer during a longer gap.
-const MAX_STALL_INCREASE: Duration = REPORT_INTERVAL.saturating_mul(REPORTS_PER_SIGNAL);
+const MAX_STALL_INCREASE: Duration = HEARTBEAT_INTERVAL.saturating_mul(TICKS_PER_SIGNAL);
 
 struct Isolation {
     stall: Duration,
     signalled_at: Instant,
-    /// The reports since `signalled_at`.
-    report_count: u32,
+    /// The ticks since `signalled_at`.
+    tick_count: u32,
 }
 
 #[derive(Default)]
@@ -27,14 +27,14 @@ impl IsolatedWorkers {
         let stall = self.0.get(&worker).map_or(Duration::ZERO, |last| {
             last.stall + (now - last.signalled_at).min(MAX_STALL_INCREASE)
         });
-        self.0.insert(worker, Isolation { stall, signalled_at: now, report_count: 0 });
+        self.0.insert(worker, Isolation { stall, signalled_at: now, tick_count: 0 });
     }
 
-    /// Returns the stalls for the next report.
+    /// Returns the stalls for this tick.
     pub fn report_stalls(&mut self) -> Vec<(AssignmentId, Duration)> {
         self.0.retain(|_, isolation| {
-            isolation.report_count += 1;
-            isolation.report_count <= REPORTS_PER_SIGNAL
+            isolation.tick_count += 1;
+            isolation.tick_count <= TICKS_PER_SIGNAL
         });
         self.0.iter().map(|(&worker, isolation)| (worker, isolation.stall)).collect()
     }
@@ -50,7 +50,7 @@ mod tests {
         let (mut workers, start) = (IsolatedWorkers::default(), Instant::now());
         for index in 0..3 {
             workers.record_signal(start + index * Duration::from_secs(20), worker);
-            for _ in 0..REPORTS_PER_SIGNAL {
+            for _ in 0..TICKS_PER_SIGNAL {
                 assert_eq!(workers.report_stalls(), [(worker, index * MAX_STALL_INCREASE)]);
             }
         }

@@ -12,12 +12,13 @@ mod spares;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod tick;
 
 use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{ProcessId, StoreId};
+use tuplelog_protocol::ids::{ProcessId, ShardId, StoreId, Term};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, AssignmentList};
 use tuplelog_protocol::message::{Channel, RequestId, ServerMessage};
 use tuplelog_router::{Endpoint, Transmit};
@@ -28,6 +29,7 @@ pub use self::context::ControlResult;
 use self::context::{Context, Purpose};
 use self::registration::{ListUpdate, Registration};
 use self::supervisor::{Supervisor, Target};
+use self::tick::Ticker;
 use crate::checkpoint_store::StorePurpose;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,6 +50,9 @@ enum Phase {
 pub struct Agent {
     context: Context,
     registration: Registration,
+    ticker: Ticker,
+    /// The term of the control shard and the version of the list at the last request for a report.
+    reported_epoch: (Option<Term>, Option<u64>),
     supervisors: BTreeMap<ProcessId, Supervisor>,
     /// The requests in flight for the checkpoint store.
     store_requests: BTreeMap<StorePurpose, RequestId>,
@@ -72,6 +77,8 @@ impl Agent {
         };
         Self {
             context: Context::new(now, config, descriptor.epoch, seed),
+            ticker: Ticker::new(now, descriptor.id),
+            reported_epoch: (None, None),
             registration: Registration::new(now, descriptor),
             supervisors: recorded_workers.iter().copied().map(adopt).collect(),
             recorded_workers: recorded_workers.into_iter().map(|(worker, _)| worker).collect(),
@@ -106,7 +113,7 @@ impl Agent {
 
     /// Learns that `worker` reaches no server during a call, and tells the control shard.
     pub fn handle_isolated_worker(&mut self, now: Instant, worker: AssignmentId) {
-        self.registration.isolated_workers.record_signal(now, worker);
+        self.ticker.isolated_workers.record_signal(now, worker);
     }
 
     /// Learns whether the processors or the link of the machine were saturated since the last call.
@@ -150,7 +157,16 @@ impl Agent {
 
     /// Returns the time of the last tick, once. The runtime does its own periodic work then.
     pub fn poll_tick(&mut self) -> Option<Instant> {
-        self.registration.unpolled_tick.take()
+        self.ticker.unpolled_tick.take()
+    }
+
+    /// Returns `true` once for each new control leader or list. Call
+    /// [`request_report`](crate::checkpoint_store::CheckpointStore::request_report) then.
+    pub fn poll_report_request(&mut self) -> bool {
+        let route = self.context.router.get_route(ShardId::CONTROL);
+        let term = route.filter(|route| route.leader.is_some()).map(|route| route.term);
+        let epoch = (term.or(self.reported_epoch.0), self.registration.get_version());
+        std::mem::replace(&mut self.reported_epoch, epoch) != epoch
     }
 
     /// Returns the next action.
@@ -164,6 +180,7 @@ impl Agent {
         self.dispatch_responses();
         let context = &mut self.context;
         self.registration.send_due_requests(context);
+        self.ticker.handle_timeout(context);
         self.supervisors.retain(|&process, supervisor| {
             supervisor.reconcile_worker(context);
             if supervisor.is_done() {
@@ -284,6 +301,7 @@ impl Agent {
 impl Endpoint for Agent {
     fn handle_servers(&mut self, now: Instant, servers: Vec<StoreId>) {
         self.context.router.handle_servers(now, servers);
+        self.ticker.handle_servers(now);
         self.advance_state(now);
     }
 
@@ -312,7 +330,8 @@ impl Endpoint for Agent {
             _ => None,
         };
         (self.supervisors.values().filter_map(Supervisor::poll_timeout))
-            .chain([self.registration.poll_timeout()])
+            .chain(self.registration.poll_timeout())
+            .chain([self.ticker.poll_timeout()])
             .chain(withdrawal_deadline)
             .chain(self.context.spares.poll_timeout())
             .chain(self.context.router.poll_timeout())

@@ -1,17 +1,14 @@
-//! The membership of an agent in its cluster: link reports, heartbeats and the long poll for assignments.
+//! The membership of an agent in its cluster: the long poll for assignments.
 
 use std::cmp::Ordering;
 use std::time::Instant;
 
-use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::health::{HEARTBEAT_INTERVAL, LinkReport, REPORT_INTERVAL, Reporter};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
 use tuplelog_protocol::message::RequestId;
 
 use super::Action;
 use super::context::{Context, ControlResult, Purpose};
-use super::isolation::IsolatedWorkers;
 
 #[derive(Clone, Copy)]
 enum PollState {
@@ -38,37 +35,26 @@ pub(super) struct Registration {
     is_confirming: bool,
     is_registered: bool,
     poll: PollState,
-    report_at: Instant,
-    heartbeat_at: Instant,
-    pub unpolled_tick: Option<Instant>,
-    pub isolated_workers: IsolatedWorkers,
 }
 
 impl Registration {
     pub fn new(now: Instant, descriptor: AgentDescriptor) -> Self {
         let poll = PollState::Due(now);
-        Self {
-            descriptor,
-            known_version: None,
-            is_confirming: false,
-            is_registered: false,
-            poll,
-            report_at: now,
-            heartbeat_at: now,
-            unpolled_tick: None,
-            isolated_workers: IsolatedWorkers::default(),
-        }
+        Self { descriptor, known_version: None, is_confirming: false, is_registered: false, poll }
     }
 
     pub fn is_registered(&self) -> bool {
         self.is_registered
     }
 
-    pub fn poll_timeout(&self) -> Instant {
-        let timeout = self.report_at.min(self.heartbeat_at);
+    pub fn get_version(&self) -> Option<u64> {
+        self.known_version
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
         match self.poll {
-            PollState::Due(time) => time.min(timeout),
-            PollState::Sent(_) | PollState::Stopped => timeout,
+            PollState::Due(time) => Some(time),
+            PollState::Sent(_) | PollState::Stopped => None,
         }
     }
 
@@ -78,26 +64,6 @@ impl Registration {
             let known_version = self.known_version.filter(|_| !self.is_confirming);
             let request = ControlRequest::PollAssignments { agent, known_version };
             self.poll = PollState::Sent(context.send_control(request, Purpose::Poll));
-        }
-        if self.heartbeat_at <= context.now {
-            self.heartbeat_at = context.now + HEARTBEAT_INTERVAL;
-            self.unpolled_tick = Some(context.now);
-            context.router.broadcast_heartbeat(LeaseHolder::Agent(self.descriptor.id));
-        }
-        // A report renews the lease through any server, whether or not the control shard answers polls.
-        if self.report_at <= context.now {
-            self.report_at = context.now + REPORT_INTERVAL;
-            let stalled_workers = self.isolated_workers.report_stalls();
-            let report = LinkReport {
-                has_isolated_worker: !stalled_workers.is_empty(),
-                stalled_workers,
-                ..context.router.build_link_report(context.now)
-            };
-            context.router.send_link_report(
-                context.now,
-                Reporter::Agent(self.descriptor.id),
-                report,
-            );
         }
     }
 

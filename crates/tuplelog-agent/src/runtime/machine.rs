@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use ::procfs::process::Process;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tracing::warn;
-use tuplelog_protocol::health::{HEARTBEAT_INTERVAL, Load, MIN_SLOW_DELAY};
+use tuplelog_protocol::health::{Load, MIN_SLOW_DELAY};
+use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_transport::DirectoryLock;
 

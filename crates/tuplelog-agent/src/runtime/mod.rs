@@ -14,7 +14,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tracing::{info, warn};
 use tuplelog_protocol::ids::ProcessId;
@@ -182,7 +182,7 @@ impl Runtime<'_> {
                 Some((purpose, request)) = self.store.requests.recv() => {
                     self.driver.endpoint_mut().set_store_request(Instant::now(), purpose, request);
                 }
-                action = poll_fn(|context| poll_action(&mut self.driver, &self.watchdog, &mut meter, context)) => {
+                action = poll_fn(|context| poll_action(&mut self.driver, &self.watchdog, &mut meter, &self.store.report_requests, context)) => {
                     let action = action.map_err(AgentError::Registration)?;
                     if let Some(result) = self.execute_action(action) {
                         while self.spares.wait_for_exit().await.is_some() {}
@@ -284,6 +284,7 @@ fn poll_action(
     driver: &mut Driver<Agent>,
     watchdog: &Watchdog,
     meter: &mut SaturationMeter,
+    report_requests: &Notify,
     context: &mut Context<'_>,
 ) -> Poll<Result<Action, RequestError>> {
     if let Err(error) = driver.poll(context) {
@@ -298,6 +299,9 @@ fn poll_action(
         if let Some(is_saturated) = meter.take_due_sample(tick_time) {
             agent.set_saturation(tick_time, is_saturated);
         }
+    }
+    if agent.poll_report_request() {
+        report_requests.notify_one();
     }
     agent.poll_action().map_or(Poll::Pending, |action| Poll::Ready(Ok(action)))
 }

@@ -3,20 +3,22 @@
 //! Without them, a dead agent would look like a dead machine. A worker sends none, and renews its lease
 //! only while it has an open handle.
 
+use std::future::poll_fn;
 use std::io::{self, PipeReader};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
+use std::task::Poll;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::Instant;
 
 use rustix::process::RawPid;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::timeout_at;
 use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::health::HEARTBEAT_INTERVAL;
+use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use tuplelog_protocol::job::environment;
-use tuplelog_protocol::message::ServerRequest;
 use tuplelog_protocol::peer::WorkerMessage;
-use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, LocalSocket};
+use tuplelog_router::{Endpoint, Router};
+use tuplelog_transport::{ClusterFile, Dialer, Driver, LocalSocket};
 
 use super::list_descendants;
 use crate::directory::WorkerMetadata;
@@ -101,30 +103,24 @@ async fn substitute_agent(
     metadata: &WorkerMetadata,
     worker_pid: RawPid,
 ) -> AgentState {
-    let holder = LeaseHolder::Shim(metadata.process, metadata.epoch);
-    let mut ticks = interval(HEARTBEAT_INTERVAL);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut client, mut request) = (None, None);
-    let (mut idle_tick_count, mut scan_at, mut has_stopped_descendant) = (0, Instant::now(), false);
+    let sender = LeaseHolder::Shim(metadata.process, metadata.epoch);
+    let (mut driver, mut request, mut tick_at) = (None, None, Instant::now());
+    let (mut idle_tick_count, mut scan_at, mut has_stopped_descendant) = (0, tick_at, false);
     while idle_tick_count < IDLE_TICK_COUNT {
-        let tick_time = ticks.tick().await;
+        exchange_messages(&mut driver, tick_at).await;
+        let tick_time = Instant::now();
+        tick_at = tick_time + HEARTBEAT_INTERVAL;
         if !agent.watchdog.is_expired() {
             idle_tick_count += 1;
             continue;
         }
         idle_tick_count = 0;
+        driver = driver.or_else(|| create_driver(metadata));
         // A stopped worker is silent.
-        if !is_process_stopped(worker_pid) && !has_stopped_descendant {
-            client = client.or_else(|| create_client(metadata));
-            let renewal =
-                (tick_time >= scan_at).then_some(ServerRequest::RenewLease(holder, None, None));
-            for request in renewal.into_iter().chain([ServerRequest::Heartbeat(holder)]) {
-                let Some(client) = client.clone() else { continue };
-                tokio::spawn(async move {
-                    let _ =
-                        timeout(Duration::from_secs(1), client.request_any_server(request)).await;
-                });
-            }
+        if let Some(driver) =
+            driver.as_mut().filter(|_| !has_stopped_descendant && !is_process_stopped(worker_pid))
+        {
+            driver.endpoint_mut().send_heartbeat(tick_time, tick_time, sender, None);
         }
         if tick_time >= scan_at {
             scan_at = tick_time + HEARTBEAT_INTERVAL * SCAN_TICK_COUNT;
@@ -155,11 +151,21 @@ fn request_watchdog(metadata: &WorkerMetadata) -> impl Future<Output = Option<Ag
     }
 }
 
-fn create_client(metadata: &WorkerMetadata) -> Option<ClusterClient> {
+async fn exchange_messages(driver: &mut Option<Driver<Router>>, end: Instant) {
+    let exchange = poll_fn(|context| {
+        let _ = driver.as_mut().map(|driver| driver.poll(context));
+        Poll::<()>::Pending
+    });
+    let _ = timeout_at(end.into(), exchange).await;
+}
+
+fn create_driver(metadata: &WorkerMetadata) -> Option<Driver<Router>> {
     let cluster = ClusterFile::load(metadata.get_variable(environment::CLUSTER)?).ok()?;
     let source_ip = metadata.get_variable(environment::SOURCE_IP).and_then(|ip| ip.parse().ok());
     let dialer = Dialer::new(cluster, source_ip);
     dialer
         .import_addresses(metadata.get_variable(environment::SERVER_ADDRESSES).unwrap_or_default());
-    Some(ClusterClient::new(dialer))
+    let mut router = Router::new(fastrand::u64(..));
+    router.handle_servers(Instant::now(), dialer.list_known_stores());
+    Some(Driver::new(dialer, router))
 }

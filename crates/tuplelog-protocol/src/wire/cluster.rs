@@ -22,6 +22,8 @@ pub struct ClusterMap {
     pub version: MapVersion,
     /// Every shard, the control shard included.
     pub placements: Vec<ShardPlacement>,
+    /// The rack of each registered store.
+    pub racks: BTreeMap<StoreId, String>,
     /// The stores that an operator declared lost. A replica does not wait to hear from them.
     pub lost_stores: Vec<StoreId>,
     /// The jobs whose processes should checkpoint now, because they are about to be stopped. Each
@@ -138,7 +140,7 @@ pub enum LeaseHolder {
     Agent(AgentId),
     /// One incarnation of a process.
     Process(ProcessId, Incarnation),
-    /// The shim of a worker whose agent is dead. It counts until the worker opens its process.
+    /// The shim of a worker whose agent is dead, stopped or hung.
     Shim(ProcessId, AssignmentEpoch),
 }
 
@@ -176,15 +178,6 @@ pub struct TimeUsage {
     pub compute_time: Duration,
     /// The time in calls.
     pub wait_time: Duration,
-}
-
-/// Whom one server has heard in the last second.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LivenessReport {
-    /// The senders of the heartbeats, each with the time since its last one.
-    pub senders: Vec<(LeaseHolder, Duration)>,
-    /// Whether the server has been reachable for so long that every running agent has connected.
-    pub is_complete: bool,
 }
 
 /// What a server sends to the control shard twice a second. The first one registers the server.

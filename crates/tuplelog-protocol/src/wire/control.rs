@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use crate::admission::StallReport;
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
-use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
+use crate::cluster::{HeartbeatReply, ServerHeartbeat};
 use crate::event::JobEvent;
 use crate::flush::FlushRequest;
 use crate::group::Memberships;
 use crate::handover::{HandoverOffer, HandoverStep};
+use crate::heartbeat::LivenessReport;
 use crate::ids::{
     AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, Sequence,
     ShardId, SpaceId, StoreId,

@@ -11,9 +11,7 @@ use crate::job::AssignmentId;
 
 /// A link with a shorter delay is never slow.
 pub const MIN_SLOW_DELAY: Duration = Duration::from_millis(20);
-/// The time between two ticks of an agent, in each of which it sends a heartbeat.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// The time between two [`LinkReport`]s of an agent or a client.
+/// The time between two [`LinkReport`]s of a client, and between two decisions about them.
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The sender of a [`LinkReport`] that is not a server.
@@ -39,6 +37,15 @@ pub struct LinkReport {
     pub stalled_workers: Vec<(AssignmentId, Duration)>,
     /// Whether its machine is so busy that messages may wait in its own queues.
     pub is_saturated: bool,
+}
+
+impl LinkReport {
+    /// Returns whether it shows a stalled worker, or a link that is late or broken.
+    pub fn has_fault(&self) -> bool {
+        let is_prompt = |quality| matches!(quality, LinkQuality::Delay { median, stall_count: 0, .. } if median < MIN_SLOW_DELAY);
+        !self.stalled_workers.is_empty()
+            || !self.links.iter().all(|&(_, quality)| is_prompt(quality))
+    }
 }
 
 /// Why a server should lead no shard.

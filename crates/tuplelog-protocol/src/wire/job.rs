@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::context::SubmitterContext;
 use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use crate::peer::CopyQuery;
 pub use crate::stored::job::*;
+
+/// The control leader answers a poll for assignments after this long, even if nothing has changed.
+pub const MAX_POLL_HOLD_TIME: Duration = Duration::from_secs(5);
 
 /// The names of the environment variables that an agent gives to a worker.
 pub mod environment {

@@ -16,6 +16,7 @@ use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
 use crate::datagram::{PathNotice, PathRequest};
 use crate::handover::HandoverStep;
 use crate::health::{LinkReport, Reporter};
+use crate::heartbeat::{Heartbeat, HomeStatus};
 use crate::ids::{
     FeedVersion, Incarnation, JobId, OutboxPosition, ProcessId, Sequence, ShardId, ShardKind,
     SpaceId, StoreId, TupleId,
@@ -98,13 +99,14 @@ pub enum ServerRequest {
     HasJoined,
     /// The server forwards this to the control leader. The response is `RunningServers`.
     ReportLinks(Reporter, LinkReport),
-    /// Returns `Payloads` with this payload, to measure the link.
+    /// Returns `Payloads` with this payload, to measure the link. An empty one repeats a slow probe,
+    /// and gets `Done` if the server has enough of those.
     Echo(Payload),
     /// Renews a lease; the server forwards this to the control leader. The response is
-    /// `LeaseRenewed` or `NotForwarded`.
+    /// `LeaseRenewed`, or `Done` while that does not answer the server.
     RenewLease(LeaseHolder, Option<JobId>, Option<WorkerActivity>),
-    /// Shows that the machine of the sender needs no standbys. The response is `Done` or `NotForwarded`.
-    Heartbeat(LeaseHolder),
+    /// The response, if it needs one, is `HomeStatus`.
+    Heartbeat(Heartbeat),
     /// The response is `Verification`.
     GetVerification,
     /// Ends the wait of the unverified replicas of the server for a peer. The response is `Done`.
@@ -405,8 +407,8 @@ pub enum Response {
         /// Present if the holder is stream 0 of a worker that is about to be moved. It may be as old.
         handover_step: Option<HandoverStep>,
     },
-    /// The control leader does not answer the server, so a renewal or a heartbeat may not reach it.
-    NotForwarded,
+    /// The answer to a heartbeat.
+    HomeStatus(Box<HomeStatus>),
     /// The time since the server started. No restore has changed its data since.
     Uptime(Duration),
     /// The answer to `AwaitCapacity`: the client should now send the refused request again.

@@ -11,6 +11,7 @@ pub mod datagram;
 pub mod flush;
 pub mod handover;
 pub mod health;
+pub mod heartbeat;
 pub mod inspect;
 pub mod job;
 pub mod join;

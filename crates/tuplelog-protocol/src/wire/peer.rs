@@ -244,6 +244,8 @@ pub struct CopyReport {
     pub problem: Option<String>,
     /// Why its last transfer to a holder failed, if it did.
     pub push_failure: Option<String>,
+    /// For how long it reports only changes, because it has neither copies nor workers.
+    pub idle_duration: Duration,
 }
 
 /// The holders of one process.

@@ -1,61 +1,68 @@
-//! Heartbeats are sent once and never repeated, because the next one follows soon.
+//! Sends the heartbeats of an agent or a shim to its [`Homes`](crate::homes::Homes).
 //!
-//! A worker alternates between two servers for as long as they confirm that they can forward its
-//! heartbeats. A rotation among all servers would lose several in a row to dead or partitioned ones.
+//! Their replies measure two links, list the servers to probe, and replace the route queries.
 
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::ids::{ShardId, StoreId};
-use tuplelog_protocol::message::ServerRequest;
+use tuplelog_protocol::health::LinkReport;
+use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, HomeStatus};
+use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::message::{RequestId, ServerRequest};
 
 use super::Router;
 
-#[derive(Debug, Default)]
-pub(super) struct Heartbeats {
-    /// The receiver of the last heartbeat, and that of the next.
-    receivers: [Option<StoreId>; 2],
-    /// The sender of the last heartbeat, until that is answered.
-    unconfirmed_sender: Option<LeaseHolder>,
-    /// The server that has last completed a request as a leader.
-    pub last_leader: Option<StoreId>,
-}
-
 impl Router {
-    /// Sends a heartbeat of `sender` to one server, or to several if the last one was not confirmed.
-    pub fn send_heartbeat(&mut self, now: Instant, sender: LeaseHolder) {
-        self.replace_unconfirmed_receiver();
-        let [last, next] = self.heartbeats.receivers;
-        // One receiver must not keep both turns: a deposed leader confirms until it notices that.
-        let next = (next.filter(|store| Some(*store) != last))
-            .or_else(|| self.routes.choose_other_server(&self.detector, now, last));
-        (self.heartbeats.receivers, self.heartbeats.unconfirmed_sender) =
-            ([next, last], Some(sender));
-        if let Some(store) = next {
-            self.send_untracked(store, ServerRequest::Heartbeat(sender));
+    /// Sends the heartbeat of `sender` that was due at `due_at`, with `report`. It must be called in each
+    /// [`HEARTBEAT_INTERVAL`]. Returns `false` if no server is known yet.
+    pub fn send_heartbeat(
+        &mut self,
+        now: Instant,
+        due_at: Instant,
+        sender: LeaseHolder,
+        report: Option<LinkReport>,
+    ) -> bool {
+        for store in self.homes.take_misses() {
+            self.links.record_heartbeat_loss(now, store);
         }
+        self.homes.start_tick(now, self.routes.get_servers(), self.config.suspicion_duration);
+        // A sample includes the pauses of this machine.
+        let started_at = now - (now - due_at).min(HEARTBEAT_INTERVAL);
+        let (list_digest, mut requests) = (self.homes.list.digest, Vec::new());
+        for (home, needs_reply) in self.homes.iter_receivers(self.links.has_recent_loss(now)) {
+            self.last_number += 1;
+            let id = RequestId(self.last_number);
+            home.request = needs_reply.then_some((id, started_at));
+            let heartbeat = Heartbeat { sender, report: report.clone(), needs_reply, list_digest };
+            requests.push((home.store, id, ServerRequest::Heartbeat(heartbeat)));
+        }
+        requests.into_iter().for_each(|(store, id, request)| self.send_with_id(store, id, request));
+        let probe = self.links.take_tick_probe(now, started_at);
+        probe.into_iter().for_each(|probe| self.send_probe(probe));
+        !self.homes.is_empty()
     }
 
-    /// Sends a heartbeat of `sender` to every server of the control shard. They are in different racks,
-    /// and the next control leader is one of them.
-    pub fn broadcast_heartbeat(&mut self, sender: LeaseHolder) {
-        self.send_to_replicas(ShardId::CONTROL, &ServerRequest::Heartbeat(sender));
-    }
-
-    pub(super) fn handle_heartbeat_reply(&mut self, from: StoreId, is_forwarded: bool) {
-        match (self.heartbeats.receivers[0] == Some(from), is_forwarded) {
-            (true, true) => self.heartbeats.unconfirmed_sender = None,
-            (true, false) => self.replace_unconfirmed_receiver(),
-            (false, _) => {}
+    pub(super) fn handle_home_status(
+        &mut self,
+        now: Instant,
+        from: StoreId,
+        id: RequestId,
+        HomeStatus { is_forwarding, control_route, list }: HomeStatus,
+    ) {
+        if let Some(list) = list {
+            self.handle_running_servers(
+                now,
+                list.servers.iter().map(|server| server.store).collect(),
+            );
+            self.homes.list = list;
         }
-    }
-
-    fn replace_unconfirmed_receiver(&mut self) {
-        let Some(sender) = self.heartbeats.unconfirmed_sender.take() else { return };
-        self.heartbeats.receivers[0] = None;
-        self.broadcast_heartbeat(sender);
-        if let Some(store) = self.heartbeats.last_leader {
-            self.send_untracked(store, ServerRequest::Heartbeat(sender));
+        if let Some(started_at) = self.homes.record_reply(now, from, id, is_forwarding) {
+            self.links.record_heartbeat_delay(now, from, now - started_at);
         }
+        let Some(route) = control_route else { return };
+        for request in self.pending.values_mut() {
+            request.query_at = now + self.config.max_query_interval;
+        }
+        self.handle_routes(now, from, vec![route]);
     }
 }

@@ -1,17 +1,13 @@
 //! Sends the probes of the [`LinkMonitor`](crate::links::LinkMonitor), and reports their results.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::health::{LinkQuality, LinkReport, REPORT_INTERVAL, Reporter};
-use tuplelog_protocol::ids::{ShardId, StoreId};
-use tuplelog_protocol::message::{
-    Channel, ClientMessage, ClientMessageBody, RequestId, ServerRequest,
-};
+use tuplelog_protocol::health::{LinkReport, REPORT_INTERVAL, Reporter};
+use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::message::{RequestId, ServerRequest};
 
 use super::Router;
-use crate::endpoint::Transmit;
 use crate::links::Probe;
 
 /// The request number of every probe. That of a repetition is one more.
@@ -46,10 +42,14 @@ impl FailureReports {
 }
 
 impl Router {
-    /// Probes `stores` in turn from now on, for [`Self::build_link_report`]. The answer to each report
-    /// replaces them by the running servers.
+    /// Probes `stores` in turn from now on, for [`Self::build_link_report`].
     pub fn probe_servers(&mut self, now: Instant, stores: Vec<StoreId>) {
-        self.links.set_rotation(now, stores, &mut self.random);
+        self.links.set_rotation(Some(now), stores, &mut self.random);
+    }
+
+    /// Probes the servers that the homes list, in the ticks of [`Self::send_heartbeat`].
+    pub fn probe_in_ticks(&mut self) {
+        self.links.set_rotation(None, Vec::new(), &mut self.random);
     }
 
     /// Probes each server to which a connection fails, and reports it while it stays unreachable.
@@ -95,21 +95,6 @@ impl Router {
         self.links.set_saturation(now, is_saturated);
     }
 
-    /// Sends `report` to the next server in turn. With several unreachable links that one is likely to
-    /// be lost, so the servers of the control shard get it too.
-    pub fn send_link_report(&mut self, now: Instant, reporter: Reporter, report: LinkReport) {
-        let unreachable =
-            report.links.iter().filter(|(_, quality)| *quality >= LinkQuality::Overdue);
-        let is_urgent = self.links.has_rotation() && unreachable.count() > 1;
-        let request = ServerRequest::ReportLinks(reporter, report);
-        if is_urgent {
-            self.send_to_replicas(ShardId::CONTROL, &request);
-        }
-        if let Some(receiver) = self.routes.choose_server(&self.detector, now) {
-            self.send_untracked(receiver, request);
-        }
-    }
-
     /// After [`Self::report_failures_as`], returns `true` once per report while no server is
     /// reachable and a call is stalled.
     pub fn poll_isolation(&mut self) -> bool {
@@ -117,8 +102,14 @@ impl Router {
             .is_some_and(|reports| std::mem::take(&mut reports.has_isolation_signal))
     }
 
-    pub(super) fn handle_echo(&mut self, now: Instant, store: StoreId, is_repetition: bool) {
-        self.links.record_echo(now, store, is_repetition);
+    pub(super) fn handle_echo(
+        &mut self,
+        now: Instant,
+        store: StoreId,
+        is_repetition: bool,
+        allows_retry: bool,
+    ) {
+        self.links.record_echo(now, store, is_repetition, allows_retry);
         let failures = self.pending.values_mut().flat_map(|request| &mut request.bulk_failure);
         for failure in failures.filter(|failure| failure.store == store) {
             failure.echo_at.get_or_insert(now);
@@ -158,15 +149,14 @@ impl Router {
         report_at.into_iter().chain(self.links.poll_timeout()).min()
     }
 
+    pub(super) fn send_probe(&mut self, Probe { store, payload_bytes, is_repetition }: Probe) {
+        let id = RequestId(PROBE_NUMBER + u64::from(is_repetition));
+        self.send_with_id(store, id, ServerRequest::Echo(Payload(vec![0; payload_bytes].into())));
+    }
+
     pub(super) fn handle_link_timeout(&mut self, now: Instant) {
-        for Probe { store, payload_bytes, is_repetition } in
-            self.links.take_probes(now, &mut self.random)
-        {
-            let id = RequestId(PROBE_NUMBER + u64::from(is_repetition));
-            let payload = Payload(vec![0; payload_bytes].into());
-            let body = ClientMessageBody::Server(ServerRequest::Echo(payload));
-            let message = Arc::new(ClientMessage { id, body });
-            self.transmits.push_back(Transmit { store, channel: Channel::Interactive, message });
+        for probe in self.links.take_probes(now, &mut self.random) {
+            self.send_probe(probe);
         }
         let Some(reports) = &mut self.failure_reports else { return };
         let Some(due_at) = reports.due_at.take_if(|time| *time <= now) else { return };
@@ -192,7 +182,9 @@ impl Router {
                 Reporter::Agent(_) | Reporter::Client(_) => Vec::new(),
             };
             let report = LinkReport { links, stalled_workers, ..LinkReport::default() };
-            self.send_link_report(now, reporter, report);
+            if let Some(receiver) = self.routes.choose_server(&self.detector, now) {
+                self.send_untracked(receiver, ServerRequest::ReportLinks(reporter, report));
+            }
         }
     }
 }

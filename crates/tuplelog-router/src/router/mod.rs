@@ -23,12 +23,12 @@ use tuplelog_protocol::message::{
     ServerMessage, ServerRequest,
 };
 
-use self::heartbeats::Heartbeats;
 use self::links::{FailureReports, PROBE_NUMBER};
 use self::queries::RouteQueries;
 use crate::config::RouterConfig;
 use crate::endpoint::{Endpoint, Transmit};
 use crate::failure_detector::FailureDetector;
+use crate::homes::Homes;
 use crate::links::LinkMonitor;
 use crate::pending::{PendingRequest, Stall};
 use crate::relays::Relays;
@@ -56,7 +56,7 @@ pub struct Router {
     relays: Relays,
     queries: RouteQueries,
     detector: FailureDetector,
-    heartbeats: Heartbeats,
+    homes: Homes,
     links: LinkMonitor,
     failure_reports: Option<FailureReports>,
     /// No later than the first timer of any request. It is exact only after `handle_timeout`, which
@@ -89,7 +89,7 @@ impl Router {
             relays: Relays::default(),
             queries: RouteQueries::new(&config),
             detector: FailureDetector::default(),
-            heartbeats: Heartbeats::default(),
+            homes: Homes::new(seed),
             links: LinkMonitor::new(config.probes),
             failure_reports: None,
             config,
@@ -371,7 +371,6 @@ impl Router {
                     self.queries.record_latency(&self.config, now - request.created_at);
                     self.record_leader_latency(now, &request);
                     self.detector.record_leader_reply(leader);
-                    self.heartbeats.last_leader = Some(from);
                 }
                 return self.completions.push_back(Completion { id, result });
             }
@@ -421,14 +420,15 @@ impl Endpoint for Router {
         match message {
             ServerMessage::LeadersChanged(routes) => self.handle_routes(now, from, routes),
             ServerMessage::Path(_) => {}
-            ServerMessage::Reply { id, .. } if id.0 >= PROBE_NUMBER => {
-                self.handle_echo(now, from, id.0 > PROBE_NUMBER)
+            ServerMessage::Reply { id, result, .. } if id.0 >= PROBE_NUMBER => {
+                self.handle_echo(now, from, id.0 > PROBE_NUMBER, result != Ok(Response::Done))
+            }
+            ServerMessage::Reply { id, result: Ok(Response::HomeStatus(status)), .. } => {
+                self.handle_home_status(now, from, id, *status)
             }
             ServerMessage::Reply { id, result, .. } if id.0 == UNTRACKED_NUMBER => match result {
                 Ok(Response::Routes(routes)) => self.handle_query_reply(now, from, routes),
                 Ok(Response::RunningServers(stores)) => self.handle_running_servers(now, stores),
-                Ok(Response::Done) => self.handle_heartbeat_reply(from, true),
-                Ok(Response::NotForwarded) => self.handle_heartbeat_reply(from, false),
                 _ => {}
             },
             ServerMessage::Reply { id, result, .. } => self.handle_reply(now, from, id, result),
@@ -442,6 +442,7 @@ impl Endpoint for Router {
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
         self.abandon_server(now, store);
         self.record_failed_connection(now, store);
+        self.homes.record_failure(now, store);
         self.queries.connected_followers.remove(&store);
         let is_query_lost = channel == Channel::Interactive && self.queries.cancel_query(store);
         for request in self.pending.values_mut() {

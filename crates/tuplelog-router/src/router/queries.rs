@@ -61,13 +61,6 @@ impl Router {
         }
     }
 
-    pub(super) fn send_to_replicas(&mut self, shard: ShardId, request: &ServerRequest) {
-        let stores = self.routes.get(shard).map(|route| route.replicas.clone());
-        for store in stores.unwrap_or_default() {
-            self.send_untracked(store, request.clone());
-        }
-    }
-
     /// Returns how long a new request to `store` waits before it causes a query.
     pub(super) fn get_first_query_delay(&self, store: StoreId) -> Duration {
         (2 * self.queries.mean_latency)
@@ -127,8 +120,9 @@ impl Router {
         let is_trusted = |target: &Option<StoreId>| {
             target.is_some_and(|id| !self.detector.is_suspected(now, id))
         };
-        if self.queries.query_pause_end.is_some_and(|end| now < end)
-            && targets.iter().chain(&fetch_targets).all(is_trusted)
+        if self.homes.has_contact() && self.routes.get(ShardId::CONTROL).is_some()
+            || self.queries.query_pause_end.is_some_and(|end| now < end)
+                && targets.iter().chain(&fetch_targets).all(is_trusted)
         {
             return;
         }

@@ -71,10 +71,6 @@ impl RouteDirectory {
         self.remote_routes_expire_at = Some(now + REMOTE_LEADER_DURATION);
     }
 
-    pub fn is_silent(&self, store: StoreId) -> bool {
-        self.silent_stores.contains(&store)
-    }
-
     /// Returns the known routes among `shards`, or all known routes if `shards` is empty.
     pub fn get_routes(&self, now: Instant, mut shards: Vec<ShardId>) -> Vec<ShardRoute> {
         if shards.is_empty() {

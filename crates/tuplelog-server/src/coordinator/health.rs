@@ -12,6 +12,9 @@ use crate::engine::EngineReport;
 
 /// Further reports are dropped until the next heartbeat; their senders repeat them.
 const MAX_REPORT_COUNT: usize = 1 << 12;
+/// The repeated probes that a server invites in a `RATE_WINDOW`. Otherwise every machine would end up
+/// probing a slow server.
+const MAX_RETRY_COUNT: u32 = 50;
 /// An eviction outlasts an election of the control shard, but not its outage.
 const EVICTION_LIFETIME: Duration = Duration::from_secs(10);
 /// Outlasts the election that follows a restart of all servers.
@@ -40,6 +43,7 @@ pub(super) struct LocalHealth {
     /// The operations and the bytes since `rate_window_start`.
     operation_count: u64,
     transferred_bytes: u64,
+    retry_count: u32,
     load: Load,
 }
 
@@ -60,6 +64,7 @@ impl LocalHealth {
             rate_window_start: now,
             operation_count: 0,
             transferred_bytes: 0,
+            retry_count: 0,
             load: Load::default(),
         }
     }
@@ -87,6 +92,12 @@ impl LocalHealth {
         }
     }
 
+    /// Counts a repeated probe, and returns whether its sender may send another.
+    pub fn admit_probe_retry(&mut self) -> bool {
+        self.retry_count = self.retry_count.saturating_add(1);
+        self.retry_count <= MAX_RETRY_COUNT
+    }
+
     /// Counts the work between two reports of one engine.
     pub fn record_load(&mut self, previous: &EngineReport, current: &EngineReport) {
         let increases = current.statistics.iter().filter_map(|(shard, statistics)| {
@@ -105,7 +116,7 @@ impl LocalHealth {
                 operations_per_second: take_rate(&mut self.operation_count),
                 bytes_per_second: take_rate(&mut self.transferred_bytes),
             };
-            self.rate_window_start = now;
+            (self.rate_window_start, self.retry_count) = (now, 0);
         }
         self.is_isolated = router.is_cut_off(now);
         HealthReport {

@@ -1,57 +1,68 @@
-//! Tells the control leader which agents and workers this server has heard recently.
+//! The work of a home server: it tells the control leader for how long each of its senders has been silent.
 //!
 //! The server measures the silence, and no report depends on another. So the measurement
 //! continues while the control shard has no leader, and the first report tells a new one everything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
+use tuplelog_protocol::cluster::{ClusterMap, LeaseHolder};
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::heartbeat::{
+    HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, ListedServer, LivenessReport, ServerList,
+};
+use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::message::RequestId;
 use tuplelog_router::Router;
+use tuplelog_service::control::Clock;
+
+/// Heartbeats of further senders are dropped.
+const MAX_SENDER_COUNT: usize = 1 << 17;
+/// A sender is listed for this many leases after its last heartbeat, so also to a later leader.
+const LISTING_LEASE_COUNT: u32 = 2;
+/// Most senders that have been silent for this long have moved to another home. They are listed only once
+/// in a heartbeat timeout.
+const LONG_SILENCE: Duration = HEARTBEAT_TIMEOUT.saturating_mul(3);
+/// A change is reported early, but at most this many times in an interval, and never to a late leader.
+const MAX_REPORTS_PER_INTERVAL: u32 = 4;
 
 #[derive(Debug)]
-struct LivenessConfig {
-    report_interval: Duration,
-    /// The number of reports that list a sender after its last heartbeat. Reports are counted instead
-    /// of time, because a server that was paused has not read the heartbeats in its sockets.
-    listing_report_count: u32,
-    /// A report is complete after this many consecutive ones that were not empty.
-    warm_up_report_count: u32,
-    /// Heartbeats of further senders are dropped.
-    max_sender_count: usize,
-}
-
-impl Default for LivenessConfig {
-    fn default() -> Self {
-        Self {
-            report_interval: Duration::from_millis(100),
-            listing_report_count: 10,
-            warm_up_report_count: 20,
-            max_sender_count: 1 << 17,
-        }
-    }
-}
-
-#[derive(Debug, Default)]
 pub(super) struct LivenessReporter {
-    config: LivenessConfig,
-    /// The number of further reports that list each sender.
-    senders: BTreeMap<LeaseHolder, u32>,
-    nonempty_report_count: u32,
-    /// `None` after an empty report.
-    report_at: Option<Instant>,
+    /// A server that was paused has not read the heartbeats in its sockets, so that time is no silence.
+    clock: Clock,
+    listing_duration: Duration,
+    /// The reading of `clock` at the last heartbeat of each sender.
+    senders: BTreeMap<LeaseHolder, Duration>,
+    /// When a sender arrived or returned, or when the next one reaches the heartbeat timeout.
+    change_at: Option<Instant>,
+    reported_at: Instant,
+    /// When the next report lists all senders.
+    full_report_at: Instant,
     pending_report: Option<RequestId>,
 }
 
 impl LivenessReporter {
-    pub fn record_heartbeat(&mut self, now: Instant, sender: LeaseHolder) {
-        if self.senders.len() < self.config.max_sender_count || self.senders.contains_key(&sender) {
-            self.senders.insert(sender, self.config.listing_report_count);
+    pub fn new(now: Instant, lease: Duration) -> Self {
+        Self {
+            clock: Clock::new(now),
+            listing_duration: LISTING_LEASE_COUNT * lease,
+            senders: BTreeMap::new(),
+            change_at: None,
+            reported_at: now,
+            full_report_at: now,
+            pending_report: None,
         }
-        self.report_at.get_or_insert(now);
+    }
+
+    pub fn record_heartbeat(&mut self, now: Instant, sender: LeaseHolder) {
+        if self.senders.len() < MAX_SENDER_COUNT || self.senders.contains_key(&sender) {
+            let uptime = self.clock.advance_to(now);
+            let previous = self.senders.insert(sender, uptime);
+            if previous.is_none_or(|time| uptime - time >= HEARTBEAT_TIMEOUT / 2) {
+                self.change_at = Some(now);
+            }
+        }
     }
 
     /// Returns whether `id` is the last report, which has then been answered.
@@ -64,31 +75,55 @@ impl LivenessReporter {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.report_at
+        let earliest = self.reported_at + HEARTBEAT_INTERVAL / MAX_REPORTS_PER_INTERVAL;
+        let latest = self.reported_at + HEARTBEAT_INTERVAL;
+        let change_at = self.change_at.filter(|_| self.pending_report.is_none());
+        (!self.senders.is_empty())
+            .then(|| change_at.map_or(latest, |time| time.clamp(earliest, latest)))
     }
 
     pub fn handle_timeout(&mut self, now: Instant, router: &mut Router) {
-        if self.report_at.take_if(|report_at| *report_at <= now).is_none() {
+        if self.poll_timeout().is_none_or(|time| now < time) {
             return;
         }
-        let LivenessConfig { report_interval, listing_report_count, .. } = self.config;
-        let senders: Vec<_> = (self.senders.iter())
-            .map(|(&sender, count)| (sender, report_interval * (listing_report_count - count)))
-            .collect();
-        self.report_at = (!senders.is_empty()).then(|| now + report_interval);
-        self.senders.retain(|_, report_count| {
-            *report_count -= 1;
-            *report_count > 0
-        });
-        self.nonempty_report_count =
-            if senders.is_empty() { 0 } else { self.nonempty_report_count.saturating_add(1) };
-        let is_complete = self.nonempty_report_count > self.config.warm_up_report_count;
-        let request = ControlRequest::ReportLiveness(LivenessReport { senders, is_complete });
+        let request = ControlRequest::ReportLiveness(self.take_report(now));
         let id = router.send(now, ShardId::CONTROL, request.into());
         if let Some(outdated) = self.pending_report.replace(id) {
             router.cancel(outdated);
         }
     }
+
+    fn take_report(&mut self, now: Instant) -> LivenessReport {
+        let uptime = self.clock.advance_to(now);
+        self.senders.retain(|_, time| uptime - *time < self.listing_duration);
+        let mut ages =
+            Vec::from_iter(self.senders.iter().map(|(&sender, &time)| (sender, uptime - time)));
+        if now < self.full_report_at {
+            ages.retain(|(_, age)| *age < LONG_SILENCE);
+        } else {
+            self.full_report_at = now + HEARTBEAT_TIMEOUT;
+        }
+        let max_age = ages.iter().map(|(_, age)| *age).filter(|age| *age < HEARTBEAT_TIMEOUT).max();
+        self.change_at = max_age.map(|age| now + (HEARTBEAT_TIMEOUT - age));
+        self.reported_at = now;
+        LivenessReport(ages)
+    }
+}
+
+/// Lists `stores`, which have replicas in `map`.
+pub(super) fn build_server_list(
+    map: &ClusterMap,
+    stores: impl Iterator<Item = StoreId>,
+) -> ServerList {
+    let racks = Vec::from_iter(BTreeSet::from_iter(map.racks.values()));
+    let control = map.placements.iter().find(|placement| placement.shard == ShardId::CONTROL);
+    let members = control.map_or(&[][..], |placement| &placement.members);
+    let servers = Vec::from_iter(stores.map(|store| ListedServer {
+        store,
+        rack_index: racks.partition_point(|rack| Some(*rack) < map.racks.get(&store)) as u32,
+        has_control_replica: members.iter().any(|member| member.store == store),
+    }));
+    ServerList { digest: BuildHasherDefault::<DefaultHasher>::new().hash_one(&servers), servers }
 }
 
 #[cfg(test)]
@@ -97,19 +132,52 @@ mod tests {
 
     use super::*;
 
+    const SENDER: LeaseHolder = LeaseHolder::Agent(AgentId(1));
+    const LEASE: Duration = Duration::from_secs(10);
+
+    /// Returns the time and the age of `SENDER` of each report from `start` on, until it is not listed.
+    fn collect_reports(
+        reporter: &mut LivenessReporter,
+        start: Instant,
+    ) -> Vec<(Duration, Duration)> {
+        let take_report = || {
+            let now = reporter.poll_timeout()?.max(start);
+            Some(reporter.take_report(now).0.first().map(|&(_, age)| (now - start, age)))
+        };
+        std::iter::from_fn(take_report).flatten().collect()
+    }
+
     #[test]
-    fn sender_is_listed_for_one_second_not_counting_a_pause() {
-        let (mut reporter, mut router) = (LivenessReporter::default(), Router::new(0));
-        let heard_at = Instant::now();
-        reporter.record_heartbeat(heard_at, LeaseHolder::Agent(AgentId(1)));
-        let resumed_at = heard_at + Duration::from_secs(60);
-        let mut now = resumed_at;
-        while !reporter.senders.is_empty() {
-            reporter.handle_timeout(now, &mut router);
-            now = reporter.poll_timeout().unwrap();
-        }
-        assert_eq!(now - resumed_at, Duration::from_secs(1));
-        reporter.handle_timeout(now, &mut router);
+    fn silence_is_reported_when_it_reaches_the_timeout_and_for_two_leases() {
+        let start = Instant::now();
+        let mut reporter = LivenessReporter::new(start, LEASE);
+        reporter.record_heartbeat(start, SENDER);
+        let reports = collect_reports(&mut reporter, start);
+        assert!(reports[0].0 < HEARTBEAT_INTERVAL / 2);
+        assert!(reports.contains(&(HEARTBEAT_TIMEOUT, HEARTBEAT_TIMEOUT)));
+        assert!(reports.last().unwrap().1 + HEARTBEAT_TIMEOUT >= 2 * LEASE);
         assert_eq!(reporter.poll_timeout(), None);
+    }
+
+    #[test]
+    fn pause_of_the_server_is_no_silence_of_its_senders() {
+        let start = Instant::now();
+        let mut reporter = LivenessReporter::new(start, LEASE);
+        reporter.record_heartbeat(start, SENDER);
+        let reports = collect_reports(&mut reporter, start + Duration::from_secs(60));
+        assert!(reports[0].1 < HEARTBEAT_TIMEOUT / 2);
+    }
+
+    #[test]
+    fn new_senders_cause_no_early_report_to_a_late_leader() {
+        let (start, mut router) = (Instant::now(), Router::new(0));
+        let (mut reporter, mut report_count) = (LivenessReporter::new(start, LEASE), 0);
+        for index in 0..1000 {
+            let now = start + Duration::from_millis(10 * index);
+            reporter.record_heartbeat(now, LeaseHolder::Agent(AgentId(index)));
+            reporter.handle_timeout(now, &mut router);
+            report_count += u32::from(index > 0 && reporter.reported_at == now);
+        }
+        assert_eq!(report_count, 50);
     }
 }

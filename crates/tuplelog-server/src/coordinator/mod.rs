@@ -23,6 +23,7 @@ use tuplelog_protocol::cluster::{
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::handover::HandoverSteps;
 use tuplelog_protocol::health::{EvictionCause, LinkReport, Reporter};
+use tuplelog_protocol::heartbeat::{Heartbeat, HomeStatus, ServerList};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::limits::MAX_NAME_BYTES;
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
@@ -34,7 +35,7 @@ use tuplelog_storage::OtherLogs;
 use self::directory::RouteDirectory;
 use self::feed::FeedRelay;
 use self::health::LocalHealth;
-use self::liveness::LivenessReporter;
+use self::liveness::{LivenessReporter, build_server_list};
 use self::releases::ReleaseRelay;
 use crate::engine::{EngineId, EngineReport};
 
@@ -44,10 +45,6 @@ const FAST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 const FAST_HEARTBEAT_DURATION: Duration = Duration::from_secs(1);
 /// An unanswered heartbeat is replaced by a fresh one after this long.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The heartbeat of a worker is not confirmed while the control leader has owed an answer for this long.
-const MAX_LIVENESS_DELAY: Duration = Duration::from_millis(250);
-/// The same for a renewal is the lease divided by this.
-const RENEWAL_DELAY_DIVISOR: u32 = 10;
 const RELAY_INTERVAL: Duration = Duration::from_millis(500);
 /// A refused server that has had a map exits after this long. The others were restored while it ran,
 /// perhaps by mistake, which only its replicas can show them.
@@ -104,6 +101,8 @@ pub struct Coordinator {
     map: Arc<ClusterMap>,
     /// The stores that have a replica in `map`.
     stores: BTreeSet<StoreId>,
+    /// Those among them that run.
+    server_list: ServerList,
     reports: BTreeMap<EngineId, EngineReport>,
     directory: RouteDirectory,
     renewals: BTreeMap<LeaseHolder, Option<WorkerActivity>>,
@@ -136,11 +135,13 @@ impl Coordinator {
     ) -> Self {
         Self {
             directory: RouteDirectory::new(server.store),
+            liveness: LivenessReporter::new(now, settings.lease),
             server,
             settings,
             router: Router::new(seed),
             map: Arc::default(),
             stores: BTreeSet::new(),
+            server_list: ServerList::default(),
             reports: BTreeMap::new(),
             renewals: BTreeMap::new(),
             is_latest_copy: false,
@@ -161,15 +162,14 @@ impl Coordinator {
             next_relay_at: now,
             feed: FeedRelay::default(),
             health: LocalHealth::new(now),
-            liveness: LivenessReporter::default(),
             releases: ReleaseRelay::default(),
             events: VecDeque::new(),
         }
     }
 
-    /// Answers a request that any server answers by itself.
-    pub fn handle_request(&mut self, now: Instant, request: ServerRequest) -> Response {
-        match request {
+    /// Answers a request that any server answers by itself. Only a heartbeat may have no answer.
+    pub fn handle_request(&mut self, now: Instant, request: ServerRequest) -> Option<Response> {
+        Some(match request {
             // Their higher terms would hide the leaders of the other history.
             ServerRequest::GetRoutes(_) if self.refusal.is_some() => Response::Routes(Vec::new()),
             ServerRequest::GetRoutes(shards) => {
@@ -186,7 +186,15 @@ impl Coordinator {
                 )
             }
             ServerRequest::ReportLinks(reporter, report) => {
-                self.handle_link_report(reporter, report)
+                self.forward_link_report(reporter, report);
+                Response::RunningServers(
+                    self.server_list.servers.iter().map(|server| server.store).collect(),
+                )
+            }
+            ServerRequest::Echo(payload)
+                if payload.0.is_empty() && !self.health.admit_probe_retry() =>
+            {
+                Response::Done
             }
             ServerRequest::Echo(payload) => Response::Payloads(vec![Some(payload)]),
             ServerRequest::GetUptime => Response::Uptime(now - self.started_at),
@@ -212,20 +220,16 @@ impl Coordinator {
                 self.events.push_back(CoordinatorEvent::LossDeclared(declaration));
                 Response::Done
             }
-            ServerRequest::Heartbeat(sender) => {
-                self.liveness.record_heartbeat(now, sender);
-                if self.is_leader_overdue(now, MAX_LIVENESS_DELAY) {
-                    return Response::NotForwarded;
-                }
-                Response::Done
+            ServerRequest::Heartbeat(heartbeat) => {
+                Response::HomeStatus(self.handle_machine_heartbeat(now, heartbeat)?.into())
             }
             ServerRequest::RenewLease(holder, job, activity) => {
                 if self.renewals.len() < MAX_RENEWAL_COUNT {
                     let activity = activity.filter(|row| row.location.host.len() <= MAX_NAME_BYTES);
                     self.renewals.insert(holder, activity);
                 }
-                if self.is_leader_overdue(now, self.settings.lease / RENEWAL_DELAY_DIVISOR) {
-                    return Response::NotForwarded;
+                if !self.is_forwarding(now) {
+                    return Some(Response::Done);
                 }
                 let revision = job.and_then(|job| self.map.suspending_jobs.get(&job));
                 Response::LeaseRenewed {
@@ -233,7 +237,7 @@ impl Coordinator {
                     handover_step: self.handover_steps.get(&holder).copied(),
                 }
             }
-        }
+        })
     }
 
     /// Learns whether this server has lacked processors, or had many handshakes, since the last call.
@@ -259,16 +263,40 @@ impl Coordinator {
         })
     }
 
-    fn is_leader_overdue(&self, now: Instant, timeout: Duration) -> bool {
-        self.unanswered_since.is_some_and(|time| now - time >= timeout)
+    /// An election alone does not end that.
+    fn is_forwarding(&self, now: Instant) -> bool {
+        self.refusal.is_none()
+            && self.unanswered_since.is_none_or(|time| now - time < HEARTBEAT_TIMEOUT)
     }
 
-    fn handle_link_report(&mut self, reporter: Reporter, mut report: LinkReport) -> Response {
+    fn handle_machine_heartbeat(
+        &mut self,
+        now: Instant,
+        heartbeat: Heartbeat,
+    ) -> Option<HomeStatus> {
+        let Heartbeat { sender, report, needs_reply, list_digest } = heartbeat;
+        self.liveness.record_heartbeat(now, sender);
+        if let (LeaseHolder::Agent(agent), Some(report)) = (sender, report) {
+            self.forward_link_report(Reporter::Agent(agent), report);
+        }
+        let (is_forwarding, list) = (self.is_forwarding(now), &self.server_list);
+        needs_reply.then(|| HomeStatus {
+            is_forwarding,
+            // See `GetRoutes`.
+            control_route: self
+                .router
+                .get_route(ShardId::CONTROL)
+                .filter(|_| self.refusal.is_none())
+                .cloned(),
+            list: (is_forwarding && !list.servers.is_empty() && list.digest != list_digest)
+                .then(|| list.clone()),
+        })
+    }
+
+    fn forward_link_report(&mut self, reporter: Reporter, mut report: LinkReport) {
         report.links.retain(|(store, _)| self.stores.contains(store));
         report.links.truncate(self.stores.len());
         self.health.forward_report(reporter, report);
-        let stores = self.stores.iter().copied();
-        Response::RunningServers(stores.filter(|&store| !self.directory.is_silent(store)).collect())
     }
 
     /// Learns the state of the replicas of one engine.
@@ -440,6 +468,9 @@ impl Coordinator {
         self.process_count = reply.process_count;
         self.cluster_reservation = (reply.reservation, reply.eviction == Some(EvictionCause::Full));
         self.handover_steps = reply.handover_steps;
+        let stores =
+            self.stores.iter().copied().filter(|store| !reply.silent_stores.contains(store));
+        self.server_list = build_server_list(&self.map, stores);
         self.directory.replace_remote_routes(now, reply.routes, reply.silent_stores);
     }
 
@@ -541,10 +572,13 @@ mod tests {
         };
         coordinator.directory.replace_remote_routes(now, vec![route], Vec::new());
         let request = ServerRequest::GetRoutes(vec![ShardId::CONTROL]);
-        assert_ne!(coordinator.handle_request(now, request.clone()), Response::Routes(Vec::new()));
+        assert_ne!(
+            coordinator.handle_request(now, request.clone()),
+            Some(Response::Routes(Vec::new()))
+        );
         let reply = HeartbeatReply { has_history_conflict: true, ..Default::default() };
         coordinator.handle_heartbeat_reply(now, reply);
-        assert_eq!(coordinator.handle_request(now, request), Response::Routes(Vec::new()));
+        assert_eq!(coordinator.handle_request(now, request), Some(Response::Routes(Vec::new())));
     }
 
     #[test]
@@ -571,14 +605,26 @@ mod tests {
         let mut coordinator = Coordinator::new(start, server, ClusterSettings::new(3), 0);
         coordinator.handle_timeout(start);
         let holder = LeaseHolder::Agent(AgentId(1));
-        for (delay_ms, expected) in
-            [(0, [true, true]), (300, [false, true]), (1000, [false, false])]
-        {
+        let heartbeat =
+            Heartbeat { sender: holder, report: None, needs_reply: true, list_digest: 0 };
+        for (delay_ms, expected) in [(0, true), (900, true), (1000, false)] {
             let now = start + Duration::from_millis(delay_ms);
-            let requests =
-                [ServerRequest::Heartbeat(holder), ServerRequest::RenewLease(holder, None, None)];
-            let responses = requests.map(|request| coordinator.handle_request(now, request));
-            assert_eq!(responses.map(|response| response != Response::NotForwarded), expected);
+            let status = coordinator.handle_machine_heartbeat(now, heartbeat.clone()).unwrap();
+            let renewal =
+                coordinator.handle_request(now, ServerRequest::RenewLease(holder, None, None));
+            assert_eq!([status.is_forwarding, renewal != Some(Response::Done)], [expected; 2]);
         }
+    }
+
+    #[test]
+    fn slow_server_allows_only_some_probers_to_retry() {
+        let (name, rack) = ("server".into(), "rack".into());
+        let (server, now) = (ServerDescriptor { store: StoreId(1), name, rack }, Instant::now());
+        let mut coordinator = Coordinator::new(now, server, ClusterSettings::new(3), 0);
+        let mut allows_retry = || {
+            coordinator.handle_request(now, ServerRequest::Echo(Default::default()))
+                != Some(Response::Done)
+        };
+        assert_eq!((0..1000).filter(|_| allows_retry()).count(), 50);
     }
 }

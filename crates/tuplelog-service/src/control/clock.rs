@@ -1,31 +1,35 @@
-//! The clock on which the control leader measures silence.
+//! The clock on which the control leader and the home servers measure silence.
 
 use std::time::{Duration, Instant};
 
 /// How long the leader has been running in this term, not counting its own stalls.
 pub(super) type Uptime = Duration;
 
-/// The most that the clock advances between two readings. A running leader reads it on every tick.
+/// The most that the clock advances between two readings. Its owner reads it more often while it runs.
 const MAX_STEP: Duration = Duration::from_millis(300);
 
-/// A clock that stops while the leader does. A leader that was paused or starved has not read the
+/// A clock that stops while its owner does. A server that was paused or starved has not read the
 /// renewals in its sockets, so that time is no evidence against anyone.
-pub(super) struct Clock {
+#[derive(Debug)]
+pub struct Clock {
     last_reading: Instant,
     uptime: Uptime,
 }
 
 impl Clock {
+    /// Creates a clock that reads zero at `now`.
     pub fn new(now: Instant) -> Self {
         Self { last_reading: now, uptime: Uptime::ZERO }
     }
 
+    /// Returns the reading at `now`.
     pub fn advance_to(&mut self, now: Instant) -> Uptime {
         self.uptime += now.saturating_duration_since(self.last_reading).min(MAX_STEP);
         self.last_reading = now;
         self.uptime
     }
 
+    /// Returns the last reading.
     pub fn now(&self) -> Uptime {
         self.uptime
     }

@@ -53,7 +53,8 @@ use tuplelog_state::control::{
 
 use self::barriers::BarrierWaiters;
 use self::capacity::CapacityMonitor;
-use self::clock::{Clock, Uptime};
+pub use self::clock::Clock;
+use self::clock::Uptime;
 use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
 use self::formations::Formations;
 use self::handovers::Handovers;

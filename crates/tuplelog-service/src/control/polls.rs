@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::control::ControlResponse;
 use tuplelog_protocol::ids::AgentId;
-use tuplelog_protocol::job::{AgentDescriptor, AgentEpoch};
+use tuplelog_protocol::job::{AgentDescriptor, AgentEpoch, MAX_POLL_HOLD_TIME};
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
 use super::ControlService;
@@ -13,9 +13,8 @@ use super::clock::Uptime;
 use super::leases::get_lease;
 use crate::{Leader, Origin};
 
-/// The next poll renews the lease, so one is held for only a small part of it.
-const MAX_HOLD_TIME: Duration = Duration::from_secs(2);
-const MIN_POLLS_PER_LEASE: u32 = 5;
+/// The next poll renews the lease, even if no home server of the agent reaches this leader.
+const MIN_POLLS_PER_LEASE: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Polls {
@@ -43,7 +42,7 @@ impl Polls {
         if !origins.contains(&(origin, epoch)) {
             origins.push((origin, epoch));
             let lease = get_lease(leader.state()).unwrap_or(Duration::MAX);
-            let hold_time = MAX_HOLD_TIME.min(lease / MIN_POLLS_PER_LEASE);
+            let hold_time = MAX_POLL_HOLD_TIME.min(lease / MIN_POLLS_PER_LEASE);
             self.deadlines.push_back((now + hold_time, agent, origin));
         }
     }

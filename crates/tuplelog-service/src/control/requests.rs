@@ -1,7 +1,5 @@
 //! Passes each valid request to its handler: a command, the memory of the leader, or a confirmed read.
 
-use std::time::Duration;
-
 use tuplelog_protocol::cluster::ServerHeartbeat;
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::MapVersion;
@@ -200,11 +198,7 @@ impl ControlService {
                 ControlResponse::Strings(self.long_strings.resolve_digests(&digests))
             }
             ControlRequest::ReportCopies(report) => {
-                self.health.evidence.holders.record_message(
-                    report.sender.agent,
-                    Duration::ZERO,
-                    now,
-                );
+                self.health.evidence.record_copy_report(&report, now);
                 ControlResponse::HolderPlan(self.holders.handle_report(state, report, now)?)
             }
             ControlRequest::LocateCopies { process } => {

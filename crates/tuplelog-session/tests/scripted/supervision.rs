@@ -113,18 +113,18 @@ fn pause_of_the_process_is_no_time_since_its_last_call() {
 }
 
 #[test]
-fn renewals_follow_the_lease_and_are_repeated_if_they_are_not_forwarded() {
+fn renewals_follow_the_lease_whether_or_not_they_are_forwarded() {
     let lease = Duration::from_secs(3);
     let opened = Opened { job: Some(JobId(1)), lease, ..create_opened(1) };
     let mut script = Script::open_with(create_options(), opened);
-    for (response, max_interval) in [
-        (Response::LeaseRenewed { suspension_revision: None, handover_step: None }, lease / 4),
-        (Response::NotForwarded, lease / 20),
-    ] {
+    let renewed = Response::LeaseRenewed { suspension_revision: None, handover_step: None };
+    for response in [renewed, Response::Done] {
         script.assert_no_request();
         let renewal = script.lease_renewals.pop().unwrap();
         script.deliver(renewal, Ok(response));
-        script.advance_time(max_interval);
+        script.advance_time(lease / 10);
+        assert_eq!(script.lease_renewals.len(), 0);
+        script.advance_time(lease / 4 - lease / 10);
         assert_eq!(script.lease_renewals.len(), 1);
     }
 }

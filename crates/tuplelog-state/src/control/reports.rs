@@ -95,6 +95,9 @@ impl ControlState {
         ClusterMap {
             version: cluster.map_version(),
             placements: cluster.placements().values().map(|row| row.placement.clone()).collect(),
+            racks: (cluster.servers().iter())
+                .map(|(store, server)| (*store, server.descriptor.rack.clone()))
+                .collect(),
             lost_stores: lost.map(|(store, _)| *store).collect(),
             history: cluster.get_history().clone(),
             suspending_jobs: self.suspensions().map(|(job, revision, _)| (job, revision)).collect(),

@@ -117,7 +117,7 @@ impl Link {
     /// Returns the reply in `datagram`, if it is authentic.
     pub fn handle_datagram(&mut self, now: Instant, datagram: &mut [u8]) -> Option<DatagramReply> {
         let State::Open(link) = &mut self.state else { return None };
-        link.path.handle_datagram(now, datagram)
+        link.path.handle_datagram(now, datagram).inspect(|_| link.silence.record_answer())
     }
 
     /// Returns when the link must be polled, even if nothing wakes it.

@@ -56,6 +56,8 @@ pub struct StoreRuntime {
     pub results: UnboundedSender<(StorePurpose, ControlResult)>,
     /// The checkpoints to download for standbys.
     pub prefetches: UnboundedSender<CopyQuery>,
+    /// Makes the store report.
+    pub report_requests: Arc<Notify>,
     _executor: tokio::runtime::Runtime,
 }
 
@@ -78,13 +80,23 @@ impl StoreRuntime {
         let worker_listener = worker_listener.map_err(AgentError::for_path(directory.path()))?;
         let (request_sender, requests) = unbounded_channel();
         let (results, result_receiver) = unbounded_channel();
+        let report_requests = Arc::new(Notify::new());
+        let own_requests = report_requests.clone();
         let syncs = start_sync_thread().map_err(AgentError::Runtime)?;
         let (prefetches, prefetch_receiver) = unbounded_channel();
         executor.spawn(async move {
             let tasks = StoreTasks::start(dialer, agent, worker_listener, watchdog, options).await;
-            tasks.execute_actions(request_sender, result_receiver, syncs, prefetch_receiver).await;
+            tasks
+                .execute_actions(
+                    request_sender,
+                    result_receiver,
+                    syncs,
+                    prefetch_receiver,
+                    &own_requests,
+                )
+                .await;
         });
-        Ok(Self { requests, results, prefetches, _executor: executor })
+        Ok(Self { requests, results, prefetches, report_requests, _executor: executor })
     }
 }
 
@@ -180,6 +192,7 @@ impl StoreTasks {
         mut results: UnboundedReceiver<(StorePurpose, ControlResult)>,
         syncs: mpsc::Sender<SharedStore>,
         mut prefetches: UnboundedReceiver<CopyQuery>,
+        report_requests: &Notify,
     ) {
         let (store, changes) = &*self.store.0;
         let mut sample_at = Instant::now();
@@ -209,6 +222,7 @@ impl StoreTasks {
                 }
                 Some(query) = prefetches.recv() => store.lock().start_prefetch(Instant::now(), query),
                 () = changes.notified() => {}
+                () = report_requests.notified() => store.lock().request_report(Instant::now()),
                 // Each timeout takes a sample, so the samples fall into step with the reports.
                 () = sleep_until(timeout.into()) => {
                     store.lock().handle_timeout(Instant::now());

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::health::Load;
+use tuplelog_protocol::heartbeat::HEARTBEAT_TIMEOUT;
 
 use crate::control::penalty::PenaltyConfig;
 
@@ -27,7 +28,7 @@ impl Default for HealthConfig {
     fn default() -> Self {
         Self {
             confirmation_time: Duration::from_secs(3),
-            heartbeat_timeout: Duration::from_secs(1),
+            heartbeat_timeout: HEARTBEAT_TIMEOUT,
             slowness_ratio: 5,
             min_busy_load: Load::MIN_BUSY,
             penalty: PenaltyConfig {

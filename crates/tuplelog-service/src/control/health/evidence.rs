@@ -3,15 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
+use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::health::{
     HealthReport, LinkQuality, LinkReport, Load, MIN_SLOW_DELAY, REPORT_INTERVAL, Reporter,
 };
+use tuplelog_protocol::heartbeat::{HEARTBEAT_TIMEOUT, LivenessReport};
 use tuplelog_protocol::ids::{AgentId, ProcessId, ShardKind, StoreId};
 use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::peer::CopyReport;
 use tuplelog_state::control::{ControlState, PlacementRecord};
 
 use super::cover::Machine;
+use super::machines::MachineTable;
 use super::{HealthConfig, SilenceTable};
 use crate::control::clock::Uptime;
 
@@ -36,18 +39,16 @@ pub(in crate::control) struct Evidence {
     pub servers: SilenceTable<StoreId>,
     /// Any message of an agent.
     pub agents: SilenceTable<AgentId>,
-    /// The reports of the checkpoint stores of agents.
-    pub holders: SilenceTable<AgentId>,
+    /// The last report of each checkpoint store, and its `idle_duration`.
+    holders: BTreeMap<AgentId, (Uptime, Duration)>,
     /// The lease renewals of the current incarnations.
     pub processes: SilenceTable<ProcessId>,
     /// The link reports of the current workers. They keep a lease, but do not show that a call completes.
     pub worker_reports: SilenceTable<ProcessId>,
-    /// The heartbeats and the checkpoints of workers, by assigned process.
+    /// The heartbeats of shims and the checkpoints of workers, by assigned process.
     pub workers: SilenceTable<ProcessId>,
-    /// The frequent heartbeats of agents and of the workers of jobs with standbys, by machine.
-    pub(super) machines: SilenceTable<AgentId>,
-    /// The last report of a server that would have heard every running machine. The silence of
-    /// `machines` is known only up to then.
+    pub(super) machines: MachineTable,
+    /// The last report of any home server. The silence of agents and workers is known only up to then.
     pub(super) machines_observed_at: Option<Uptime>,
     /// When a server was last heard for the first time in this term.
     pub(super) last_server_arrival: Uptime,
@@ -65,8 +66,6 @@ pub(in crate::control) struct Evidence {
     reporting_workers: Vec<AssignmentId>,
     /// The longest stall that each worker has reported recently, and its arrival.
     stalls: BTreeMap<AssignmentId, (Duration, Uptime)>,
-    /// When the last report of each agent arrived, unless that showed a saturated machine.
-    unsaturated_reports: BTreeMap<AgentId, Uptime>,
 }
 
 impl Evidence {
@@ -108,9 +107,6 @@ impl Evidence {
                 self.agents.record_message(agent, Duration::ZERO, now);
                 if report.is_saturated {
                     self.busy_machines.insert(Machine::Agent(agent), now);
-                    self.unsaturated_reports.remove(&agent);
-                } else {
-                    self.unsaturated_reports.insert(agent, now);
                 }
             }
             if let Reporter::Worker(worker) = *reporter {
@@ -153,30 +149,46 @@ impl Evidence {
 
     /// Records a request from the machine of `agent`, which may precede the first report of its heartbeats.
     pub fn record_request(&mut self, agent: AgentId, now: Uptime) {
-        self.machines.record_message(agent, Duration::ZERO, now);
+        self.machines.record_request(agent, now);
     }
 
+    /// A sender that has been silent for longer than the heartbeat timeout may have moved to another home, so
+    /// its age renews nothing.
     pub fn record_liveness(&mut self, state: &ControlState, report: &LivenessReport, now: Uptime) {
-        for &(sender, age) in &report.senders {
-            let machine = match sender {
+        for &(sender, age) in &report.0 {
+            let is_recent = age < HEARTBEAT_TIMEOUT;
+            match sender {
                 LeaseHolder::Agent(agent) => {
-                    self.agents.record_message(agent, age, now);
-                    Some(agent)
+                    self.machines.record_report(agent, age, now);
+                    if is_recent {
+                        self.agents.record_message(agent, age, now);
+                    }
                 }
-                LeaseHolder::Process(id, incarnation) => (state.get_process(id))
-                    .filter(|row| row.incarnation() == incarnation && row.is_open())
-                    .and_then(|row| row.agent()),
-                LeaseHolder::Shim(id, epoch) => state.get_assigned_agent(id, epoch),
-            };
-            let Some(agent) = machine else { continue };
-            self.machines.record_message(agent, age, now);
-            if let LeaseHolder::Process(id, _) | LeaseHolder::Shim(id, _) = sender {
-                self.workers.record_message(id, age, now);
+                LeaseHolder::Shim(id, epoch) => {
+                    let Some(agent) = state.get_assigned_agent(id, epoch) else { continue };
+                    self.machines.record_report(agent, age, now);
+                    if is_recent {
+                        self.workers.record_message(id, age, now);
+                        self.processes.record_message(id, age, now);
+                    }
+                }
+                LeaseHolder::Process(..) => {}
             }
         }
-        if report.is_complete {
-            self.machines_observed_at = Some(now);
-        }
+        self.machines_observed_at = Some(now);
+    }
+
+    pub fn record_copy_report(&mut self, report: &CopyReport, now: Uptime) {
+        self.holders.insert(report.sender.agent, (now, report.idle_duration));
+    }
+
+    /// Returns whether the checkpoint store of `agent` has shown within `timeout` that it runs.
+    pub(super) fn is_holder_heard(&self, agent: AgentId, timeout: Duration, now: Uptime) -> bool {
+        self.holders.get(&agent).is_some_and(|&(time, idle_duration)| {
+            now - time < timeout
+                || now - time < timeout + idle_duration
+                    && self.agents.is_heard_within(agent, timeout, now)
+        })
     }
 
     /// Returns whether the worker of process `id` has shown within the heartbeat timeout that it runs.
@@ -225,18 +237,7 @@ impl Evidence {
                 && agents.clone().any(|agent| get_rack(&agent) != rack)
         };
         self.agents.take_census(agents.clone(), is_one_rack, lease / 2, now);
-        if let Some(observed_at) = self.get_observation_time(config, now) {
-            self.machines.take_census(agents, |_| false, config.heartbeat_timeout, observed_at);
-        }
-    }
-
-    /// Returns up to when the silence of `machines` is known, once every server has had the time to report.
-    pub(super) fn get_observation_time(
-        &self,
-        config: &HealthConfig,
-        now: Uptime,
-    ) -> Option<Uptime> {
-        self.machines_observed_at.filter(|_| now >= config.heartbeat_timeout / 4)
+        self.machines.take_census(state, now);
     }
 
     /// A report counts for `confirmation_time`, so the last one of a dead agent alone moves no worker.
@@ -249,8 +250,6 @@ impl Evidence {
     ) {
         let is_registered = |agent| state.agents().contains_key(&agent);
         self.agents.drop_silent_senders(lease, is_registered, now);
-        self.machines.drop_silent_senders(lease, is_registered, now);
-        self.holders.drop_silent_senders(lease, |_| false, now);
         self.workers.drop_silent_senders(lease, |_| false, now);
         // While servers are silent, a process expires only after a silence of three leases.
         self.processes.drop_silent_senders(3 * lease, |_| false, now);
@@ -258,7 +257,7 @@ impl Evidence {
         self.reports.retain(|_, (time, _)| now - *time < config.confirmation_time);
         self.stalls.retain(|_, (_, time)| now - *time < STALL_LIFETIME);
         self.refused_at.take_if(|time| now - *time >= config.confirmation_time);
-        self.unsaturated_reports.retain(|agent, _| is_registered(*agent));
+        self.holders.retain(|agent, _| is_registered(*agent));
         self.busy_machines.retain(|_, time| now - *time < config.confirmation_time);
         self.server_reports.retain(|store, _| state.cluster().servers().contains_key(store));
     }
@@ -281,20 +280,6 @@ impl Evidence {
             }
             Machine::Clients => false,
         }
-    }
-
-    /// Iterates over the agents whose heartbeats still arrive, and whose reports do not. A link that
-    /// is too slow for the probes passes a few messages, which renew the lease.
-    pub(super) fn iter_agents_with_lost_reports(
-        &self,
-        config: &HealthConfig,
-        now: Uptime,
-    ) -> impl Iterator<Item = AgentId> {
-        let timeout = config.confirmation_time;
-        self.unsaturated_reports.iter().filter_map(move |(&agent, &reported_at)| {
-            let silence = self.agents.get_silence(agent, now)?;
-            (silence < timeout && now - reported_at >= silence + timeout).then_some(agent)
-        })
     }
 
     /// Iterates over the reports of agents and clients, each with the machine on which its sender runs.

@@ -77,12 +77,6 @@ pub(super) fn find_bad_links(
             record_fault((source, store), LinkFault::IsolatedWorker);
         }
     }
-    let agents = evidence.iter_agents_with_lost_reports(config, now);
-    for agent in agents.filter(|agent| topology.agents.contains_key(agent)) {
-        for &store in &topology.servers {
-            record_fault((Machine::Agent(agent), store), LinkFault::Slow);
-        }
-    }
     for link in find_slow_links(config, delays, is_busy) {
         record_fault(link, LinkFault::Slow);
     }

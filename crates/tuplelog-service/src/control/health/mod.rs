@@ -8,6 +8,7 @@ mod config;
 mod cover;
 mod evidence;
 mod links;
+mod machines;
 mod silence;
 mod stalls;
 mod summary;
@@ -257,7 +258,7 @@ impl HealthTable {
     /// Returns whether the checkpoint store of `agent` is silent, or the agent was blamed and has not been cleared. One that loses most
     /// packets is silent at times, and then not blamed.
     pub fn is_holder_faulty(&self, agent: AgentId, now: Uptime) -> bool {
-        !self.evidence.holders.is_heard_within(agent, self.config.confirmation_time, now)
+        !self.evidence.is_holder_heard(agent, self.config.confirmation_time, now)
             || self
                 .verdicts
                 .get(&Machine::Agent(agent))
@@ -305,14 +306,10 @@ impl HealthTable {
     }
 
     /// Returns whether the machine of `agent` has sent a heartbeat within `timeout` beyond the usual one.
-    /// `None` is no verdict: there is no evidence yet, or the machine fell silent together with most.
+    /// `None` is no verdict: no home server reports it, or it fell silent together with most.
     /// The first ones to return from such an outage must not take the processes of the others.
     pub fn is_machine_heard(&self, agent: AgentId, timeout: Duration, now: Uptime) -> Option<bool> {
-        let (machines, config) = (&self.evidence.machines, &self.config);
-        let observed_at = self.evidence.get_observation_time(config, now)?;
-        let is_heard =
-            machines.is_heard_within(agent, config.heartbeat_timeout + timeout, observed_at);
-        (is_heard || !machines.shares_mass_silence(agent, observed_at)).then_some(is_heard)
+        self.evidence.machines.is_heard(agent, self.config.heartbeat_timeout + timeout, now)
     }
 
     pub fn get_idle_time(&self, now: Uptime) -> Duration {

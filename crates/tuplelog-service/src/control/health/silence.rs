@@ -61,11 +61,6 @@ impl<K: Copy + Eq + Hash> SilenceTable<K> {
         self.mass_silence_at == Some(now)
     }
 
-    /// Returns whether `sender` has not been heard since most were silent.
-    pub(super) fn shares_mass_silence(&self, sender: K, now: Uptime) -> bool {
-        self.mass_silence_at.is_some_and(|time| !self.is_heard_within(sender, now - time, now))
-    }
-
     /// Returns for how long at least one sender has been heard.
     pub fn measure_contact(&self, now: Uptime) -> Duration {
         now - self.total_silence_at

@@ -18,7 +18,6 @@ pub(super) struct Network {
     loads: BTreeMap<Machine, Load>,
     link_qualities: BTreeMap<(Machine, Machine), LinkQuality>,
     saturated_machines: BTreeSet<Machine>,
-    agents_without_reports: BTreeSet<AgentId>,
     are_servers_starting: bool,
     refusing_servers: BTreeSet<Machine>,
     client_reports: Vec<(Reporter, LinkReport)>,
@@ -83,9 +82,6 @@ impl Harness {
 
     pub(super) fn build_health_report(&self, store: StoreId) -> HealthReport {
         let agents = self.live_holders.iter().filter_map(|holder| match *holder {
-            LeaseHolder::Agent(agent) if self.network.agents_without_reports.contains(&agent) => {
-                None
-            }
             LeaseHolder::Agent(agent) => {
                 Some((Reporter::Agent(agent), self.build_link_report(Machine::Agent(agent))))
             }
@@ -454,16 +450,6 @@ fn weakest_server_of_a_saturated_cluster_is_not_evicted() {
             assert_eq!(blamed.len(), expected_count, "{rate} operations/s, {delay_ms} ms");
         }
     }
-}
-
-#[test]
-fn machine_that_keeps_its_lease_and_loses_its_reports_is_blamed_unless_it_was_saturated() {
-    let mut harness = Harness::start_with_network(5, 9, 9);
-    harness.network.saturated_machines.insert(get_agent(5));
-    assert_eq!(harness.run_and_list_blamed(1.0), []);
-    harness.network.agents_without_reports.extend([AgentId(4), AgentId(5)]);
-    assert_eq!(harness.run_and_list_blamed(7.0), []);
-    assert_eq!(harness.run_and_list_blamed(3.0), [get_agent(4)]);
 }
 
 #[test]

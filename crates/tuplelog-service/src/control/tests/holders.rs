@@ -26,6 +26,7 @@ pub(super) fn build_report(agent: u64) -> CopyReport {
         failed_holders,
         problem,
         push_failure,
+        idle_duration: Duration::ZERO,
     }
 }
 
@@ -176,6 +177,26 @@ fn r8_checkpoints_of_a_replay_replace_the_checked_copy_of_no_holder() {
     let copies = vec![build_header(process, 2)];
     let plan = harness.send_report(CopyReport { copies, ..build_report(holders[0].0) }).unwrap();
     assert_eq!(plan.obsolete_copies, []);
+}
+
+#[test]
+fn idle_holder_is_used_until_its_agent_is_silent_or_its_next_report_is_overdue() {
+    let (mut harness, _) = Harness::start_full_job();
+    for agent in [0, 1] {
+        harness.send_report(CopyReport {
+            idle_duration: Duration::from_secs(30),
+            ..build_report(agent)
+        });
+    }
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(1)));
+    for (seconds, expected) in [(30.0, [false, true]), (4.0, [true, true])] {
+        harness.run_for_seconds(seconds);
+        let ControlService { health, clock, .. } = &harness.service;
+        assert_eq!(
+            [0, 1].map(|agent| health.is_holder_faulty(AgentId(agent), clock.now())),
+            expected
+        );
+    }
 }
 
 #[test]

@@ -241,13 +241,13 @@ fn job_moves_to_new_agents_after_restart_and_old_agents_are_forgotten() {
 }
 
 #[test]
-fn poll_is_held_until_list_changes_or_two_seconds_pass() {
+fn poll_is_held_until_list_changes_or_half_the_lease_passes() {
     let mut harness = Harness::start(1);
     harness.start_agent(0);
     let known_version = Some(harness.leader.state.agents()[&AgentId(0)].list_version);
     let poll = ControlRequest::PollAssignments { agent: build_agent(0), known_version };
     let idle = harness.send(poll.clone());
-    harness.run_for_seconds(1.9);
+    harness.run_for_seconds(4.9);
     assert!(!harness.is_answered(idle));
     harness.run_for_seconds(0.1);
     assert!(harness.is_answered(idle));

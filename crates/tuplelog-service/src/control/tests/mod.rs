@@ -99,6 +99,8 @@ struct Harness {
     disk_latencies: BTreeMap<StoreId, tuplelog_protocol::health::DiskLatency>,
     /// They renew every 2 s, each at its own offset.
     live_holders: BTreeSet<LeaseHolder>,
+    /// When each sender of heartbeats was last reported as live.
+    heard_at: BTreeMap<LeaseHolder, Instant>,
     /// Whether the agents among them report the links of `network`, every 500 ms.
     has_network: bool,
     network: health::Network,
@@ -197,6 +199,7 @@ impl Harness {
             write_stall_starts: BTreeMap::new(),
             disk_latencies: BTreeMap::new(),
             live_holders: BTreeSet::new(),
+            heard_at: BTreeMap::new(),
             has_network: false,
             network: health::Network::default(),
             lease_usage: Vec::new(),

@@ -1,5 +1,5 @@
-use tuplelog_protocol::cluster::LivenessReport;
 use tuplelog_protocol::control::Promotion;
+use tuplelog_protocol::heartbeat::LivenessReport;
 use tuplelog_protocol::ids::Sequence;
 use tuplelog_protocol::job::{ExitCause, StandbyMode};
 
@@ -46,16 +46,20 @@ impl Harness {
         self.live_holders.extend(self.list_senders(agent));
     }
 
-    fn report_liveness(&mut self, senders: Vec<LeaseHolder>, age: Duration, is_complete: bool) {
+    fn report_liveness(&mut self, senders: Vec<LeaseHolder>, age: Duration) {
         let senders = senders.into_iter().map(|sender| (sender, age)).collect();
-        self.call(ControlRequest::ReportLiveness(LivenessReport { senders, is_complete })).unwrap();
+        self.call(ControlRequest::ReportLiveness(LivenessReport(senders))).unwrap();
     }
 
     /// The live senders are reported with an age of 900 ms, so one that stops is silent at the next tick.
     fn run_with_reports(&mut self, seconds: f64) {
         for _ in 0..(seconds * 10.0).round() as u64 {
-            let senders = self.live_holders.iter().copied().collect();
-            self.report_liveness(senders, Duration::from_millis(900), true);
+            let now = self.leader.now;
+            let heard_at = now - Duration::from_millis(900);
+            self.heard_at.extend(self.live_holders.iter().map(|&sender| (sender, heard_at)));
+            self.heard_at.retain(|_, time| now - *time < 2 * self.settings.lease);
+            let ages = self.heard_at.iter().map(|(&sender, &time)| (sender, now - time));
+            self.call(ControlRequest::ReportLiveness(LivenessReport(ages.collect()))).unwrap();
             self.run_for_seconds(0.1);
         }
     }
@@ -88,8 +92,12 @@ fn new_leader_gives_a_lost_rack_standbys_within_300_ms() {
 fn machine_gets_no_standby_while_any_server_hears_any_part_of_it() {
     let mut harness = start_job(3, 2);
     harness.disconnect_machine(0);
-    for sender in harness.list_senders(0) {
-        harness.report_liveness(vec![sender], Duration::ZERO, false);
+    let shims = harness
+        .list_assignments(0)
+        .into_iter()
+        .map(|row| LeaseHolder::Shim(row.process, row.epoch));
+    for sender in shims.chain([LeaseHolder::Agent(AgentId(0))]) {
+        harness.heard_at.insert(sender, harness.leader.now);
         harness.run_with_reports(0.8);
         assert_eq!(harness.list_standbys(), []);
     }
@@ -101,15 +109,27 @@ fn machine_gets_no_standby_while_any_server_hears_any_part_of_it() {
 fn delayed_report_causes_no_suspicion() {
     let mut harness = start_job(3, 2);
     let senders = Vec::from_iter(harness.live_holders.iter().copied());
-    harness.report_liveness(senders.clone(), Duration::ZERO, true);
+    harness.report_liveness(senders.clone(), Duration::ZERO);
     harness.run_for_seconds(0.2);
     // An older report, in which the machine was nearly silent, and one that omits it.
-    harness.report_liveness(senders, Duration::from_millis(900), true);
+    harness.report_liveness(senders, Duration::from_millis(900));
     harness.run_for_seconds(0.1);
     harness.disconnect_machine(0);
-    harness.report_liveness(harness.live_holders.iter().copied().collect(), Duration::ZERO, true);
+    harness.report_liveness(harness.live_holders.iter().copied().collect(), Duration::ZERO);
     harness.run_for_seconds(0.5);
     assert_eq!(harness.list_standbys(), []);
+}
+
+#[test]
+fn machine_whose_homes_have_failed_gets_no_standby_on_the_word_of_a_former_home() {
+    let mut harness = start_job(3, 2);
+    let [first, others @ ..] = [0, 1, 2].map(|agent| LeaseHolder::Agent(AgentId(agent)));
+    for tick_count in 0..50 {
+        harness.report_liveness(others.into(), Duration::ZERO);
+        harness.report_liveness(vec![first], Duration::from_millis(5000 + 100 * tick_count));
+        harness.run_for_seconds(0.1);
+        assert_eq!(harness.list_standbys(), []);
+    }
 }
 
 #[test]
@@ -133,6 +153,7 @@ fn standby_ends_when_the_original_is_heard_and_a_flapping_machine_backs_off() {
             !harness.list_standbys().is_empty()
         });
         harness.reconnect_machine(0);
+        harness.send_heartbeats(harness.list_senders(0));
         harness.run_with_reports(0.1);
         assert_eq!(harness.list_standbys(), []);
         harness.run_with_reports(2.0);

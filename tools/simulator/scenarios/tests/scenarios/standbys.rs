@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
+use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::heartbeat::LivenessReport;
 use tuplelog_protocol::ids::{AgentId, Incarnation, LogIndex, ProcessId, ShardId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{
@@ -43,12 +44,16 @@ fn start_job() -> (Cluster, Client) {
     (cluster, original)
 }
 
-/// An agent that the next report omits has then been silent for more than 1 s.
+/// An agent that is not heard until the next report has then been silent for more than 1 s.
 const HEARTBEAT_AGE: Duration = Duration::from_millis(700);
 
 fn report_heard_agents(cluster: &mut Cluster, agents: &[AgentId]) {
-    let senders = agents.iter().map(|&agent| (LeaseHolder::Agent(agent), HEARTBEAT_AGE)).collect();
-    let report = LivenessReport { senders, is_complete: true };
+    let measure_age =
+        |agent| if agents.contains(&agent) { HEARTBEAT_AGE } else { 2 * HEARTBEAT_AGE };
+    let known_agents = agents.iter().copied().chain([ORIGINAL_AGENT, STANDBY_AGENT]);
+    let report = LivenessReport(
+        known_agents.map(|agent| (LeaseHolder::Agent(agent), measure_age(agent))).collect(),
+    );
     cluster.send_request(ShardId::CONTROL, ControlRequest::ReportLiveness(report).into()).unwrap();
     cluster.advance_time(Duration::from_millis(400));
 }
@@ -198,13 +203,12 @@ fn r21_log_that_grows_during_the_gather_has_no_gap() {
 #[test]
 fn r22_promotion_is_refused_if_anything_has_happened_to_the_process() {
     let changes: [fn(&mut Cluster, Client); 6] = [
-        // One heartbeat of the original itself ends the standby.
+        // One heartbeat of the shim of the original ends the standby.
         |cluster, _| {
-            let ProcessSummary { id, incarnation, .. } = get_summary(cluster);
-            let senders =
-                [LeaseHolder::Process(id, incarnation), LeaseHolder::Agent(STANDBY_AGENT)];
+            let ProcessSummary { id, epoch, .. } = get_summary(cluster);
+            let senders = [LeaseHolder::Shim(id, epoch), LeaseHolder::Agent(STANDBY_AGENT)];
             let senders = senders.into_iter().map(|sender| (sender, HEARTBEAT_AGE)).collect();
-            let report = LivenessReport { senders, is_complete: true };
+            let report = LivenessReport(senders);
             let request = ControlRequest::ReportLiveness(report);
             cluster.send_request(ShardId::CONTROL, request.into()).unwrap();
             cluster.advance_time(Duration::from_millis(400));

@@ -1,0 +1,66 @@
+//! How the control leader learns which worker machines run.
+//!
+//! An agent sends a [`Heartbeat`] in each tick to two *home servers*. Each of those tells the leader for
+//! how long its senders have been silent. None of it is stored.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{LeaseHolder, ShardRoute};
+use crate::health::LinkReport;
+use crate::ids::StoreId;
+
+/// The time between two ticks of an agent, and between two [`LivenessReport`]s of a server.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// A machine is suspected after this long without a heartbeat. Within it, a sender notices the failure of
+/// both homes in three intervals, and its next home reports it.
+pub const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
+
+/// Shows that its sender runs, and renews its lease. It is never repeated, because the next follows soon.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// An agent, or the shim of a worker whose agent does not run.
+    pub sender: LeaseHolder,
+    /// What an agent has measured, if that is due.
+    pub report: Option<LinkReport>,
+    /// Whether the home answers with its [`HomeStatus`].
+    pub needs_reply: bool,
+    /// The digest of the [`ServerList`] that the sender has.
+    pub list_digest: u64,
+}
+
+/// The answer of a home server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HomeStatus {
+    /// Whether the control leader answers its reports.
+    pub is_forwarding: bool,
+    /// The best route of the control shard that it knows.
+    pub control_route: Option<ShardRoute>,
+    /// Its list, if that is current and has another digest.
+    pub list: Option<ServerList>,
+}
+
+/// The servers with replicas that the control leader hears.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerList {
+    /// Identifies `servers`.
+    pub digest: u64,
+    /// The servers.
+    pub servers: Vec<ListedServer>,
+}
+
+/// What the choice of a home depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ListedServer {
+    /// The server.
+    pub store: StoreId,
+    /// It is equal for the servers of one rack.
+    pub rack_index: u32,
+    /// Whether it has a replica of the control shard.
+    pub has_control_replica: bool,
+}
+
+/// The senders whose home one server is, or recently was, each with the time since its last heartbeat there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LivenessReport(pub Vec<(LeaseHolder, Duration)>);
