@@ -51,6 +51,8 @@ pub enum Event {
         /// The number of streams that the worker has declared.
         stream_count: u32,
     },
+    /// The job allows this worker to start while its predecessor has a lease. This precedes `open`.
+    MayStartEarly,
     /// The open that follows is that of a standby, and fences nothing.
     Standby,
     /// The standby has been promoted. This precedes the first `return` that depends on it.

@@ -39,6 +39,7 @@ pub(crate) struct Incarnation {
     pub restore_completion_ns: Option<u64>,
     pub checkpoint_count: u64,
     pub has_crashed: bool,
+    pub may_start_early: bool,
 }
 
 impl Incarnation {
@@ -87,6 +88,8 @@ pub(crate) struct Process {
     pub incarnations: Vec<Incarnation>,
     /// The standbys that saw no promotion. They are not in `incarnations`.
     pub standbys: Vec<Incarnation>,
+    /// When each worker started that must not run beside a predecessor with a lease, opened or not.
+    pub exclusive_start_times: Vec<u64>,
     pub calls: BTreeMap<u64, LogicalCall>,
     /// The first time that each value was passed to the `record` call with each index.
     pub record_times: FxHashMap<(u64, i64), u64>,
@@ -172,6 +175,7 @@ impl Process {
             (Event::CompleteRestore, true, false) => {
                 incarnation.restore_completion_ns = Some(time_ns)
             }
+            (Event::MayStartEarly, false, _) => incarnation.may_start_early = true,
             (Event::Standby, false, _) => incarnation.promotion_ns = Some(NEVER),
             (Event::Promoted, true, _) if incarnation.promotion_ns == Some(NEVER) => {
                 incarnation.promotion_ns = Some(time_ns)

@@ -93,6 +93,9 @@ impl Reader {
 
     pub fn end_file(&mut self) {
         if let Some((mut process, incarnation)) = self.worker.take() {
+            if !incarnation.may_start_early && incarnation.promotion_ns.is_none() {
+                process.exclusive_start_times.push(incarnation.start_ns);
+            }
             let is_unpromoted = incarnation.promotion_ns == Some(NEVER);
             let workers =
                 if is_unpromoted { &mut process.standbys } else { &mut process.incarnations };
@@ -107,6 +110,7 @@ impl Reader {
         match entry.event {
             Event::Start { .. }
             | Event::Stream { .. }
+            | Event::MayStartEarly
             | Event::Standby
             | Event::CompleteRestore
             | Event::Invoke(_)

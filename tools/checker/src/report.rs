@@ -44,6 +44,8 @@ pub enum Check {
     ReplayBarrier,
     /// P6: only a process that was killed, or whose machine was suspected or drained, is restarted.
     NoSurvivorRestart,
+    /// A program does not start beside a running predecessor that has a lease, unless its job allows it.
+    NoEarlyStart,
     /// P6: a killed process catches up, and a call that waits for no tuple returns, in time.
     BoundedDelay,
     /// Every process, spawned ones included, reaches `finish`, and none gets an error but a fence.

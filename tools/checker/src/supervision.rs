@@ -52,6 +52,7 @@ pub(crate) fn check_supervision(
     for streams in workers.values() {
         for process in streams {
             check_restarts(process, streams, faults, report);
+            check_early_starts(process, streams, faults, report);
             check_call_delays(process, &limit, report);
             check_quorum_losses(process, faults, report);
             for call in process.iterate_calls() {
@@ -81,8 +82,14 @@ fn check_restarts(
         // A stream that lacks its part of a checkpoint does not open, and restarts the worker.
         if siblings.clone().count() < process.stream_count as usize
             || siblings.clone().any(|sibling| sibling.has_crashed)
-            || was_stalled(streams, older, newer, faults)
-            || was_drained(older, newer, faults)
+            || was_stalled(
+                streams,
+                older,
+                newer.get_takeover_time(),
+                newer.promotion_ns.is_some(),
+                faults,
+            )
+            || was_drained(older, newer.get_takeover_time(), faults)
         {
             continue;
         }
@@ -101,6 +108,38 @@ fn check_restarts(
     }
 }
 
+/// A call that `older` invokes after the start of another worker proves that both ran at once.
+fn check_early_starts(
+    process: &Process,
+    streams: &[&Process],
+    faults: &[HealedFault],
+    report: &mut Report,
+) {
+    for &start_ns in &process.exclusive_start_times {
+        // An incarnation that had a successor by then has lost its lease earlier.
+        let mut predecessors = process.incarnations.iter().rev();
+        let Some(older) = predecessors.find(|older| older.get_takeover_time() < start_ns) else {
+            continue;
+        };
+        let is_stopped = |(fault, end_ns): &HealedFault| {
+            older.start_ns <= *end_ns
+                && fault.start_ns <= start_ns
+                && fault.killed_processes.iter().any(|(name, _)| *name == process.worker_name)
+        };
+        if older.call_times.last().is_some_and(|&(invoke_ns, _)| invoke_ns > start_ns)
+            && !faults.iter().any(is_stopped)
+            && !was_stalled(streams, older, start_ns, false, faults)
+            && !was_drained(older, start_ns, faults)
+        {
+            let description = format!(
+                "a worker of {:?} started at {start_ns} ns, while incarnation {} ran and had a lease",
+                process.name, older.number
+            );
+            report.add_violation(Check::NoEarlyStart, description);
+        }
+    }
+}
+
 fn check_quorum_losses(process: &Process, faults: &[HealedFault], report: &mut Report) {
     for (start_ns, end_ns) in faults.iter().filter_map(|(fault, _)| fault.quorum_loss_ns) {
         for call in process.iterate_calls() {
@@ -112,25 +151,25 @@ fn check_quorum_losses(process: &Process, faults: &[HealedFault], report: &mut R
     }
 }
 
-fn was_drained(older: &Incarnation, newer: &Incarnation, faults: &[HealedFault]) -> bool {
+fn was_drained(older: &Incarnation, takeover_ns: u64, faults: &[HealedFault]) -> bool {
     faults.iter().any(|(fault, end_ns)| {
         let last_call_ns = older.call_times.last().map_or(older.start_ns, |times| times.0);
         fault.drained_machines.contains(&older.machine)
-            && fault.start_ns <= newer.get_takeover_time()
+            && fault.start_ns <= takeover_ns
             && last_call_ns <= end_ns.saturating_add(RENEWAL_ALLOWANCE_NS)
     })
 }
 
 /// Returns whether `older` went without a new call of any stream for long enough, while its machine had a
-/// fault and shortly before `newer` took over. A worker whose calls complete is a survivor, whatever its
+/// fault and shortly before `takeover_ns`. A worker whose calls complete is a survivor, whatever its
 /// machine has.
 fn was_stalled(
     streams: &[&Process],
     older: &Incarnation,
-    newer: &Incarnation,
+    takeover_ns: u64,
+    is_promotion: bool,
     faults: &[HealedFault],
 ) -> bool {
-    let takeover_ns = newer.get_takeover_time();
     let returns = streams.iter().flat_map(|stream| {
         let is_new = |&(index, _, return_ns): &(u64, u64, u64)| {
             stream.calls.get(&index).is_some_and(|call| call.return_ns == return_ns)
@@ -164,7 +203,7 @@ fn was_stalled(
         fault.lease_ms.saturating_mul(1_000_000).saturating_sub(RENEWAL_ALLOWANCE_NS)
     };
     has_stall(&|fault| fault.suspected_machines.contains(&older.machine), get_lease_stall)
-        || newer.promotion_ns.is_some()
+        || is_promotion
             && has_stall(&|fault| fault.silent_machines.contains(&older.machine), |_| {
                 MIN_STANDBY_STALL_NS
             })

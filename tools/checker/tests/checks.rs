@@ -524,3 +524,21 @@ fn drain_explains_only_a_restart_on_its_machine_and_at_its_time() {
     assert_eq!(check("other", 50), [Check::NoSurvivorRestart]);
     assert_eq!(check("machine", 200), [Check::NoSurvivorRestart]);
 }
+
+#[test]
+fn second_copy_may_start_only_after_the_lease_or_if_the_job_allows_it() {
+    let check = |start_ms, event: Option<Event>| {
+        let suspected_machines = vec!["machine".into()];
+        let fault = Fault { suspected_machines, lease_ms: 9_000, ..Fault::default() };
+        let start = Event::Start { process: "a".into(), machine: "other".into() };
+        let events = [start].into_iter().chain(event);
+        find_failures(&[
+            Worker::open("a").add_put([10, 20], 1).add_finish(),
+            events.fold(Worker::default(), |copy, event| copy.add_event(start_ms, event)),
+            Worker::default().add_event(20_000, Event::Fault(fault)),
+        ])
+    };
+    assert_eq!(check(10_000, None), []);
+    assert_eq!(check(2_000, Some(Event::MayStartEarly)), []);
+    assert_eq!(check(2_000, None), [Check::NoEarlyStart]);
+}
