@@ -178,6 +178,15 @@ impl Injector<'_> {
                 effects.add_killed_workers(&self.cluster.kill_machine(&agent.name)?, now_ns);
                 self.kill_node(agent, effects)?
             }
+            Fault::KillMachineWithProof => {
+                effects.add_killed_workers(&self.cluster.kill_machine(&agent.name)?, now_ns);
+                let result = self.operator.run_command(&["node", "declare-dead", &agent.name]);
+                // An earlier fault of the round may have stopped the control shard.
+                if effects.record.descriptions.is_empty() {
+                    result?;
+                }
+                self.kill_node(agent, effects)?
+            }
             Fault::PauseWorker => {
                 effects.record.is_outage = true;
                 effects.paused_machines.push(agent.clone());
@@ -308,10 +317,14 @@ impl Injector<'_> {
                 }
                 join_names(servers.iter().map(|node| &node.name))
             }
+            ExclusiveFault::DeclareRunningMachineDead => {
+                let agent = self.choose_busy_agent(&mut effects.random)?;
+                let result = self.operator.run_command(&["node", "declare-dead", &agent.name]);
+                ensure!(result.is_err(), "the running {} was declared dead", agent.name);
+                agent.name
+            }
             ExclusiveFault::DrainAgent => {
-                let mut agents = self.list_nodes(NodeRole::Agent);
-                agents.retain(|agent| self.has_workers(agent));
-                let agent = effects.random.choice(agents).context("no worker is running")?;
+                let agent = self.choose_busy_agent(&mut effects.random)?;
                 self.operator.run_command(&["node", "drain", &agent.name])?;
                 effects.record.drained_machines.push(agent.ip.to_string());
                 effects.inactive_nodes.push(agent.name.clone());
@@ -445,6 +458,12 @@ impl Injector<'_> {
     /// Workers do not return to a machine that they have left, so some agents are idle.
     pub fn has_workers(&self, agent: &Node) -> bool {
         self.cluster.list_workers(&agent.name).is_ok_and(|workers| !workers.is_empty())
+    }
+
+    fn choose_busy_agent(&self, random: &mut fastrand::Rng) -> Result<Node> {
+        let mut agents = self.list_nodes(NodeRole::Agent);
+        agents.retain(|agent| self.has_workers(agent));
+        random.choice(agents).context("no worker is running")
     }
 
     pub fn list_nodes(&self, role: NodeRole) -> Vec<Node> {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
+use tuplelog_protocol::job::StandbyMode;
 
 use crate::workload::coupled::{COUPLED_JOBS, RETENTION_LIMIT};
 use crate::workload::{self, idle_takers};
@@ -103,9 +104,12 @@ pub struct WorkloadOptions {
     /// The number of takers of a nearly empty bag; from 48 on, they park their attempts
     #[arg(long = "idle-takers", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub idle_taker_count: u32,
-    /// Run the job with standbys
-    #[arg(long)]
-    pub standby: bool,
+    /// The mode of the standbys: cold, warm or hot
+    #[arg(long, value_name = "MODE", num_args = 0..=1, default_value = "cold", default_missing_value = "hot")]
+    pub standby: StandbyMode,
+    /// The number of spares of each job on each agent
+    #[arg(long = "spares", default_value_t = 0)]
+    pub spare_count: u32,
 }
 
 /// `tuplelog run` of the random steps, and the other jobs beside it.
@@ -129,7 +133,11 @@ impl Job {
             command.args(["run", "-n", &count.to_string(), "--progress-timeout", PROGRESS_TIMEOUT]);
             command.arg("--output-dir").arg(output_directory.join("workers"));
             command.args(["--stream-count", &stream_count.to_string()]);
-            command.args((options.standby && stream_count == 1).then_some("--standby"));
+            command.arg(format!("--standby={:?}", options.standby).to_lowercase());
+            command.arg(format!("--spares={}", options.spare_count));
+            if options.standby != StandbyMode::Cold {
+                command.arg("--env").arg(format!("{}=1", workload::EARLY_START_VARIABLE));
+            }
             command
         };
         let coupled_jobs =

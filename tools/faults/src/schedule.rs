@@ -27,6 +27,8 @@ pub enum ExclusiveFault {
     RebootAllServers,
     /// Drains an agent until the end of the round, so that other faults hit its handovers.
     DrainAgent,
+    /// Declares a running machine dead, which must be refused.
+    DeclareRunningMachineDead,
     AddServer,
     /// Drains a server, or activates the one that is drained.
     ToggleDrain,
@@ -45,6 +47,8 @@ pub enum Fault {
     KillServerSilently,
     /// The same for an agent and its workers.
     KillMachineSilently,
+    /// Kills an agent and its workers, and declares that, which ends their leases.
+    KillMachineWithProof,
     PauseWorker,
     PauseAgent,
     PauseServer,
@@ -137,6 +141,7 @@ const EXCLUSIVE_FAULTS: &[ExclusiveFault] = {
         DeclareServerLost,
         RebootAllServers,
         DrainAgent,
+        DeclareRunningMachineDead,
         AddServer,
         ToggleDrain,
     ]
@@ -156,6 +161,7 @@ const FAULTS: &[Fault] = {
         KillAllServers,
         KillServerSilently,
         KillMachineSilently,
+        KillMachineWithProof,
         PauseWorker,
         PauseAgent,
         PauseServer,

@@ -339,6 +339,9 @@ impl Machine {
         if assignment.standby_mode.is_some_and(|mode| mode < StandbyMode::Hot) {
             record.waiting_standby = Some(assignment);
         } else {
+            if assignment.standby_mode.is_none() {
+                job.supervision.check_predecessors(environment, record.worker)?;
+            }
             if environment.is_faulty && environment.now < self.broken_until {
                 record.exit = Some(ExitCause::MachineFault("stale file handle".into()));
             } else {

@@ -350,6 +350,19 @@ impl SupervisionHistory {
         Ok(())
     }
 
+    /// Checks that `successor`, which is no standby, starts beside no worker that has a lease.
+    pub fn check_predecessors(
+        &mut self,
+        environment: &mut Environment,
+        successor: AssignmentId,
+    ) -> Result<(), Violation> {
+        let predecessors = self.workers.iter().filter(|(_, ExitCredentials { assignment, .. })| {
+            assignment.process == successor.process && assignment.epoch < successor.epoch
+        });
+        let worker_ids = Vec::from_iter(predecessors.map(|(&worker_id, _)| worker_id));
+        worker_ids.into_iter().try_for_each(|id| self.check_replacement(environment, id))
+    }
+
     /// Checks that the cluster had a cause to unassign, kill or fence `worker_id`.
     pub fn check_replacement(
         &mut self,

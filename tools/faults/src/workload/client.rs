@@ -262,20 +262,27 @@ impl<'a> Client<'a> {
 /// Records the promotion when the client has reported it to the shim. The call that causes the
 /// promotion may wait for a tuple long after that.
 fn watch_promotion(mut history: HistoryFile) -> Result<()> {
-    let path = std::env::var_os(environment::SHIM_SOCKET).context(environment::SHIM_SOCKET)?;
-    let socket = ShimSocket::connect(Path::new(&path))?;
+    let socket = connect_to_shim()?;
     std::thread::spawn(move || -> Result<()> {
-        loop {
-            socket.send(&ShimRequest::AwaitStart)?;
-            if let ShimReply::Started(WorkerIdentity { is_standby: false, .. }) =
-                socket.receive()?
-            {
-                return Ok(history.append_event(Event::PromotionCommitted)?);
-            }
+        while await_identity(&socket)?.is_standby {
             std::thread::sleep(PROMOTION_POLL_INTERVAL);
         }
+        Ok(history.append_event(Event::PromotionCommitted)?)
     });
     Ok(())
+}
+
+pub fn connect_to_shim() -> Result<ShimSocket> {
+    let path = std::env::var_os(environment::SHIM_SOCKET).context(environment::SHIM_SOCKET)?;
+    Ok(ShimSocket::connect(Path::new(&path))?)
+}
+
+pub fn await_identity(socket: &ShimSocket) -> Result<WorkerIdentity> {
+    socket.send(&ShimRequest::AwaitStart)?;
+    match socket.receive()? {
+        ShimReply::Started(identity) => Ok(identity),
+        other => anyhow::bail!("the shim answered AwaitStart with {other:?}"),
+    }
 }
 
 /// Kills this process after 0.1 to 51 ms, which spans the steps of a promotion at any load.

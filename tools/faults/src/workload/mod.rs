@@ -24,13 +24,15 @@ use tuplelog_checker::HistoryFile;
 use tuplelog_checker::history::{Call, Event, Template, Wait};
 use tuplelog_protocol::job::environment;
 
-use self::client::{Client, create_template};
+use self::client::{Client, await_identity, connect_to_shim, create_template};
 use self::coupled::COUPLED_JOBS;
 use self::publications::DeletedStagingDirectory;
 use self::streams::{BrokenRing, launch_streams};
 use crate::clock::get_time_ns;
 use crate::network::get_worker_address;
 
+/// Set in the workers of a job that allows two executions of its program at once.
+pub const EARLY_START_VARIABLE: &str = "MAY_START_EARLY";
 const RESPONDER_COUNT: u32 = 2;
 /// The number of processes that do not run steps.
 pub const SUPPORT_PROCESS_COUNT: u32 = 1 + RESPONDER_COUNT;
@@ -75,7 +77,6 @@ pub fn get_promotion_crash_path(history_directory: &Path) -> PathBuf {
 }
 
 pub fn run_worker(options: &WorkerOptions) -> Result<()> {
-    let process = std::env::var(environment::PROCESS).context(environment::PROCESS)?;
     let machine = std::env::var(environment::SOURCE_IP).unwrap_or_default();
     let mut open_options = OpenOptions::new();
     if let Some(address) = machine.parse().ok().filter(Ipv4Addr::is_loopback) {
@@ -89,6 +90,11 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
         None if stream_count > 1 => return launch_streams(stream_count),
         None => {}
     }
+    let process = match std::env::var(environment::PROCESS) {
+        Ok(name) => name,
+        // A spare learns its name when it gets a process.
+        Err(_) => await_identity(&connect_to_shim()?)?.name,
+    };
     let change_path = coupled::get_change_path(&options.history_directory);
     let is_changed = change_path.exists();
     let is_coupled = COUPLED_JOBS.iter().any(|job| job.has_worker(&process));
@@ -99,6 +105,9 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
     let name = options.stream_index.map_or(process.clone(), |index| format!("{process}.{index}"));
     let mut history = HistoryFile::create(&directory, &name, get_time_ns)?;
     history.append_event(Event::Start { process: name, machine })?;
+    if std::env::var_os(EARLY_START_VARIABLE).is_some() {
+        history.append_event(Event::MayStartEarly)?;
+    }
     if stream_count > 1 {
         history.append_event(Event::Stream { worker: process, stream_count })?;
     }
