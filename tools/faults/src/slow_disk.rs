@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 use std::{fs, io, ptr, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 
 const SYNC_CALLS: [libc::c_long; 2] = [libc::SYS_fdatasync, libc::SYS_fsync];
 
@@ -18,9 +19,9 @@ pub fn delay_syncs(pid: u32, delay: Duration, end: Instant) -> Result<()> {
         }
     }
     thread::sleep(end.saturating_duration_since(Instant::now()));
-    // The tracer of an idle thread exits, and so detaches, at the next stop of that thread.
-    let mut finished_tracers = tracers.into_iter().filter(|tracer| tracer.is_finished());
-    finished_tracers.try_for_each(|tracer| tracer.join().expect("a tracer does not panic"))
+    // SIGCONT stops every seized thread, also an idle one. Its tracer then exits, and so detaches.
+    kill_process(Pid::from_raw(pid as i32).context("the pid is 0")?, Signal::CONT)?;
+    tracers.into_iter().try_for_each(|tracer| tracer.join().expect("a tracer does not panic"))
 }
 
 fn trace_thread(thread_id: libc::pid_t, delay: Duration, end: Instant) -> Result<()> {
