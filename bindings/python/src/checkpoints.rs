@@ -164,7 +164,8 @@ fn copy_pieces(pieces: &Object<'_>, mut destination: &mut [u8]) -> PyResult<()> 
     let create_error = || PyValueError::new_err("another thread resized a part of the checkpoint");
     for piece in pieces.try_iter()? {
         let piece = borrow_memory(&piece?)?;
-        destination.split_off_mut(..piece.len()).ok_or_else(create_error)?.copy_from_slice(&piece);
+        let range = destination.split_off_mut(..piece.len()).ok_or_else(create_error)?;
+        tuplelog::copy_streaming(range, &piece);
     }
     if destination.is_empty() { Ok(()) } else { Err(create_error()) }
 }

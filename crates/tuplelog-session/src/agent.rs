@@ -27,7 +27,7 @@ pub enum AgentRequest {
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum AgentEvent {
     /// The agent reads the checkpoint from this memory, which replaces that of the request, until
-    /// `Released` or `Disconnected`.
+    /// `Held`, `Released` or `Disconnected`.
     Saved(CheckpointCopy),
     /// The checkpoint cannot be shared with the agent.
     Refused,
@@ -37,7 +37,7 @@ pub enum AgentEvent {
     Searching,
     /// A private copy of the match, which has not been verified.
     Restored(Option<CheckpointCopy>),
-    /// An agent on another machine has the checkpoint `id`.
+    /// An agent on another machine has the checkpoint `id`. It implies `Released`.
     Held { id: CheckpointId, cost: TransferCost },
     /// The holder of this checkpoint no longer has it.
     CopyLost(CheckpointId),

@@ -1,6 +1,6 @@
 //! Carries the requests of a session to the agent of its machine, in a task of its own.
 //!
-//! A large checkpoint is hashed on a blocking thread, so that it does not delay the program. If the
+//! A large checkpoint is hashed on another thread, so that it does not delay the program. If the
 //! program passed memory of its own, that thread also copies it into a shared buffer, and frees it.
 
 use std::io;
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 use tuplelog_protocol::peer::{
     AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, OutputState, WorkerMessage,
 };
@@ -21,6 +21,7 @@ use tuplelog_transport::{LocalSocket, SharedBytes, read_thread_cpu_time};
 
 use crate::agent_directory::check_agent_user;
 use crate::checkpoint_buffer::CheckpointPool;
+use crate::host_program::spawn_work;
 
 /// Hashing or copying this much takes about as long as starting a thread. All workers of a machine
 /// checkpoint at once, so each thread that is avoided also saves a process id.
@@ -67,7 +68,7 @@ impl AgentLink {
             self.has_requested_spare &= !matches!(event, AgentEvent::Saved(_));
             session.handle_agent_event(Instant::now(), event);
             if let Some(replaced) = replaced.filter(|data| data.len() > MAX_INLINE_BYTES) {
-                spawn_blocking(|| drop(replaced));
+                let _ = spawn_work(|| drop(replaced));
             }
         }
     }
@@ -84,7 +85,7 @@ impl AgentLink {
             self.has_requested_spare = true;
             let pool = self.pool.clone();
             // After a failure, the checkpoint itself allocates, and reports the cause.
-            spawn_blocking(move || pool.allocate_spare(length as usize));
+            let _ = spawn_work(move || pool.allocate_spare(length as usize));
         }
         while let Some(request) = session.poll_agent_request() {
             let _ = self.requests.send(request);
@@ -216,10 +217,10 @@ impl AgentConnection<'_> {
     }
 }
 
-/// Runs `work`, which reads `length` bytes, on a blocking thread if that takes long.
+/// Runs `work`, which reads `length` bytes, on another thread if that takes long.
 async fn process_bytes<T: Send + 'static>(
     length: usize,
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    if length <= MAX_INLINE_BYTES { work() } else { spawn_blocking(work).await? }
+    if length <= MAX_INLINE_BYTES { work() } else { spawn_work(work)?.await }
 }

@@ -17,6 +17,7 @@ use crate::agent_directory::get_agent_directory;
 use crate::collectives::GroupCache;
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
+use crate::host_program::run_blocking;
 use crate::options::{GroupPosition, WorkerEnvironment};
 use crate::publish::StagedFiles;
 use crate::restart_file::{
@@ -349,12 +350,11 @@ impl AsyncProcess {
             return PredecessorWait::new(self, &path).run().await.and(Err(error));
         }
         let open_file = move || RestartFileReader::open(path);
-        let reader =
-            tokio::task::spawn_blocking(open_file).await.expect("opening does not panic")?;
+        let reader = run_blocking(open_file).await?;
         // This may drop the previous checkpoint, so the file has been checked first.
         let mut buffer = self.reuse_checkpoint_buffer();
         let read_file = move || reader.append_contents(&mut buffer).map(|()| buffer);
-        tokio::task::spawn_blocking(read_file).await.expect("reading does not panic")
+        run_blocking(read_file).await
     }
 
     pub(crate) fn fail_session(&self, error: Error) {

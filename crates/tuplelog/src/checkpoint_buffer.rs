@@ -9,6 +9,8 @@ use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog_transport::{BufferPool, SharedBuffer, SharedBytes};
 
 use crate::fork::{ProcessLocal, defer_fork};
+use crate::host_program::spawn_work;
+use crate::streaming_copy::copy_streaming;
 use crate::{ArgumentError, Result};
 
 /// Contents up to this length stay on the heap, so that a short header does not choose the buffer.
@@ -52,7 +54,7 @@ impl CheckpointPool {
         })?;
         if spares.sum_capacity() > 0 {
             // Freeing takes longer than the copy. If no thread starts, this one does it.
-            let _ = crate::spawn_isolated_thread(|builder| builder.spawn(|| drop(spares)));
+            let _ = spawn_work(|| drop(spares));
         }
         buffer.get_prefix_mut(data.len())?.copy_from_slice(data);
         Ok(buffer)
@@ -149,7 +151,7 @@ impl CheckpointBuffer {
     /// Appends `data`. After an error the contents are unchanged.
     pub fn append_bytes(&mut self, data: &[u8]) -> Result<()> {
         self.append_with(data.len(), |destination| {
-            destination.copy_from_slice(data);
+            copy_streaming(destination, data);
             Ok(())
         })
     }

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
-use std::{ptr, slice, thread};
+use std::{io, ptr, slice, thread};
 
 /// The default of `std`.
 const USABLE_STACK_BYTES: usize = 2 << 20;
@@ -99,6 +99,23 @@ pub fn spawn_isolated_thread<T>(spawn: impl FnOnce(thread::Builder) -> T) -> T {
     // SAFETY: the mask is initialized.
     unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &previous_mask, ptr::null_mut()) };
     result
+}
+
+/// Starts `work` on an isolated thread, and returns a future of its result. The blocking pool of tokio
+/// would start its threads while another thread forks.
+pub(crate) fn spawn_work<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+    work: F,
+) -> io::Result<impl Future<Output = T> + use<T, F>> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    spawn_isolated_thread(|builder| builder.spawn(move || drop(sender.send(work()))))?;
+    Ok(async { receiver.await.expect("background work does not panic") })
+}
+
+/// Runs `work` on another thread, so that the session renews its lease meanwhile.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    spawn_work(work).expect("the OS starts a thread for a file operation").await
 }
 
 /// Blocks the asynchronous signals in this thread, and returns its previous mask.

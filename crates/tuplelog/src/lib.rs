@@ -57,6 +57,7 @@ pub mod restart_file;
 mod session_driver;
 mod shim_connection;
 mod stop_signals;
+mod streaming_copy;
 mod variables;
 
 #[doc(hidden)]
@@ -79,6 +80,8 @@ pub use process::Process;
 pub use program::{Script, get_start_time};
 #[doc(hidden)]
 pub use stop_signals::{report_exit, unwrap_signal_handler, wrap_signal_handlers};
+#[doc(hidden)]
+pub use streaming_copy::copy_streaming;
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 pub use tuplelog_protocol::space::{KeyDeclaration, ScheduleLimits, SpaceLimits, SpaceSettings};
 pub use tuplelog_protocol::tuple::{ANY, ArgumentError, Pattern, Template, Tuple};

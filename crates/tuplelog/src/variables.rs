@@ -241,7 +241,7 @@ fn is_addressable(element_type: ElementType, shape: &[u64]) -> bool {
 
 fn copy_from(data: &[u8]) -> impl FnOnce(&mut [u8]) -> Result<()> {
     |destination| {
-        destination.copy_from_slice(data);
+        crate::copy_streaming(destination, data);
         Ok(())
     }
 }

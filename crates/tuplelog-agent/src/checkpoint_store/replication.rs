@@ -3,7 +3,7 @@
 //! Consecutive checkpoints go to different holders, so the loss of one holder costs one period. A
 //! transfer is never abandoned for a newer checkpoint; the newest follows it.
 //!
-//! A worker lends its buffer from `Save` to `Released`, and no transfer reads it at any other time
+//! A worker lends its buffer from `Save` to `Held` or `Released`, and no transfer reads it at any other time
 //! (R27). So a copy that a holder has lost is sent again only after the worker has saved it again.
 //!
 //! Only one holder has the newest checkpoint. So when the machine of a process falls silent, the leader
@@ -191,7 +191,7 @@ impl<D: Clone> Replicator<D> {
             if let Some(worker) = worker {
                 context.notify_worker(worker, AgentMessage::Held { id, cost });
             }
-            return loan.release(context);
+            return;
         }
         self.failed_holders.insert(holder.agent, context.now + context.config.failed_holder_delay);
         if let Some(newer) = self.waiting.get_mut(&process) {

@@ -184,7 +184,7 @@ fn r27_buffer_is_released_only_when_no_transfer_reads_it() {
     assert_eq!(take_messages(&mut store), [Released(build_id(1))]);
     assert_eq!(end_push(&mut store, true), (2, 3));
     let (id, cost) = (build_id(3), Default::default());
-    assert_eq!(take_messages(&mut store), [Held { id, cost }, Released(id)]);
+    assert_eq!(take_messages(&mut store), [Held { id, cost }]);
 }
 
 #[test]

@@ -125,7 +125,7 @@ pub enum OutputState {
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum WorkerMessage {
     /// Keep the attached data, and send it to a holder within `deadline`. The reply is `Saved` or
-    /// `Refused`. After `Released`, the worker may overwrite the data (R27).
+    /// `Refused`. After `Held` or `Released`, the worker may overwrite the data (R27).
     Save { header: CopyHeader, deadline: Duration, output: OutputState },
     /// The worker cannot create shared memory, because of this `errno`.
     SharingFailed(i32),
@@ -165,7 +165,7 @@ pub enum AgentMessage {
     Searching,
     /// The match, whose data is attached, if there is one.
     Restored(Option<CopyHeader>),
-    /// Not a reply: a holder has the checkpoint `id`.
+    /// Not a reply: a holder has the checkpoint `id`. It implies `Released`.
     Held { id: CheckpointId, cost: TransferCost },
     /// Not a reply: no transfer reads this checkpoint any more, unless it is saved again.
     Released(CheckpointId),
@@ -183,6 +183,9 @@ pub enum AgentMessage {
 /// From an agent to a holder. Each has one [`HolderResponse`], in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HolderRequest {
+    /// A whole copy, in one round trip. The response is `Stored`, `Full` or `Corrupt`. A connection that
+    /// begins with this request carries no other kind.
+    StoreSmall(CopyHeader, Payload),
     /// Reserves memory for a copy, whose data follows as `Write`s. The response is `Done` or `Full`.
     Store(CopyHeader),
     /// The next bytes of that copy. The response is `Done`.

@@ -102,6 +102,7 @@ impl PeerReplication {
             AgentEvent::Refused => self.is_awaiting_answer = false,
             AgentEvent::Released(id) => drop(self.lent_checkpoints.remove(&id)),
             AgentEvent::Held { id, cost } => {
+                self.lent_checkpoints.remove(&id);
                 return Some((self.record_replication(context.now, id, newest?)?, cost));
             }
             AgentEvent::CopyLost(id) if id == self.offered_id => {

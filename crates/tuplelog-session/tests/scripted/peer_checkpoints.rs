@@ -57,9 +57,7 @@ fn accept_label(script: &mut Script) -> CheckpointLabel {
 }
 
 pub fn report_held(script: &mut Script, id: CheckpointId, cost: TransferCost) {
-    for event in [AgentEvent::Held { id, cost }, AgentEvent::Released(id)] {
-        script.session.handle_agent_event(script.now, event);
-    }
+    script.session.handle_agent_event(script.now, AgentEvent::Held { id, cost });
 }
 
 pub fn commit_flush(script: &mut Script) -> ControlRequest {

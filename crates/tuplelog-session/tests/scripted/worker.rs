@@ -218,9 +218,7 @@ impl Worker {
 
     pub fn report_held(&mut self, index: usize, copy: &CheckpointCopy, cost: TransferCost) {
         let (stream, id) = (&mut self.streams[index], copy.header.label.id);
-        for event in [AgentEvent::Held { id, cost }, AgentEvent::Released(id)] {
-            stream.session.handle_agent_event(stream.now, event);
-        }
+        stream.session.handle_agent_event(stream.now, AgentEvent::Held { id, cost });
         self.exchange_messages();
     }
 

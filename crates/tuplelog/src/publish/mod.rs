@@ -19,6 +19,7 @@ use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 use tuplelog_session::DivergenceCause;
 
 use self::recreation::RecreationMarker;
+use crate::host_program::run_blocking;
 use crate::restart_file::sync_closed_file;
 use crate::{AsyncProcess, Bytes, Error, Result, Value};
 
@@ -165,11 +166,6 @@ fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
 
 fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
-}
-
-/// Runs `action` on another thread, so that the session renews its lease meanwhile.
-async fn run_blocking<T: Send + 'static>(action: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(action).await.expect("a file operation does not panic")
 }
 
 impl AsyncProcess {

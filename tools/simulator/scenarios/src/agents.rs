@@ -30,7 +30,6 @@ impl Cluster {
                         session.handle_agent_event(self.now, AgentEvent::Saved(copy));
                         let held = AgentEvent::Held { id: label.id, cost: Default::default() };
                         session.handle_agent_event(self.now, held);
-                        session.handle_agent_event(self.now, AgentEvent::Released(label.id));
                     }
                     AgentRequest::Discard(process, id) => {
                         let is_discarded = |copy: &CheckpointCopy| {

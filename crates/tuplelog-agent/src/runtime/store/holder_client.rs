@@ -17,7 +17,7 @@ use tuplelog_transport::{Connection, Dialer, SharedBytes};
 
 use super::cache::BufferCache;
 use super::link::{Link, Transfer};
-use super::{PIECE_BYTES, PROGRESS_TIMEOUT, TransferError, WINDOW_PIECE_COUNT};
+use super::{PIECE_BYTES, PROGRESS_TIMEOUT, TransferError, WINDOW_PIECE_COUNT, is_small};
 
 /// The most connections that are kept open between transfers.
 const MAX_IDLE_CONNECTION_COUNT: usize = 64;
@@ -41,17 +41,25 @@ impl HolderClient {
         copy: CheckpointCopy<SharedBytes>,
         deadline: Instant,
     ) -> Result<Duration, TransferError> {
-        let (mut connection, response) =
-            self.start_exchange(holder, HolderRequest::Store(copy.header)).await?;
-        expect_done(response)?;
-        let data = Bytes::from(copy.data);
-        let requests = (data.chunks(PIECE_BYTES))
-            .map(|piece| (HolderRequest::Write(Payload(data.slice_ref(piece))), piece.len()));
-        self.exchange_pieces(&mut connection, Transfer::Push { deadline }, requests, expect_done)
-            .await?;
-        connection.queue(&HolderRequest::Commit)?;
-        let cpu_time = match receive_response(&mut connection).await? {
+        let (transfer, data) = (Transfer::Push { deadline }, Bytes::from(copy.data));
+        let (connection, response) = if is_small(&copy.header) {
+            let _permit = self.link.acquire_permit(transfer, data.len()).await;
+            let request = HolderRequest::StoreSmall(copy.header, Payload(data));
+            self.start_exchange(holder, request).await?
+        } else {
+            let (mut connection, response) =
+                self.start_exchange(holder, HolderRequest::Store(copy.header)).await?;
+            expect_done(response)?;
+            let requests = (data.chunks(PIECE_BYTES))
+                .map(|piece| (HolderRequest::Write(Payload(data.slice_ref(piece))), piece.len()));
+            self.exchange_pieces(&mut connection, transfer, requests, expect_done).await?;
+            connection.queue(&HolderRequest::Commit)?;
+            let response = receive_response(&mut connection).await?;
+            (connection, response)
+        };
+        let cpu_time = match response {
             HolderResponse::Stored { cpu_time } => cpu_time,
+            HolderResponse::Full => return Err(TransferError::Full),
             HolderResponse::Corrupt => return Err(TransferError::Corrupt),
             _ => return Err(TransferError::UnexpectedMessage),
         };

@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::peer::{CopyHeader, HolderRequest, HolderResponse};
-use tuplelog_transport::{Accepted, Connection, Listener, Purpose, SharedBytes, measure_cpu_time};
+use tuplelog_transport::{
+    Accepted, Connection, ConnectionError, Listener, Purpose, SharedBytes, measure_cpu_time,
+};
 
 use super::cache::BufferCache;
 use super::{PIECE_BYTES, SharedStore, TransferError};
@@ -16,16 +19,22 @@ use super::{PIECE_BYTES, SharedStore, TransferError};
 /// How long a reservation outlasts the last message of its sender, which may be waiting for its link.
 const RECEPTION_TIMEOUT: Duration = Duration::from_secs(15);
 
-pub(super) async fn accept_agents(listener: Listener, store: SharedStore, cache: Arc<BufferCache>) {
+pub(super) async fn accept_agents(
+    listener: Listener,
+    store: SharedStore,
+    cache: Arc<BufferCache>,
+    bulk: Handle,
+) {
     loop {
-        let (incoming, store, cache) = (listener.accept().await, store.clone(), cache.clone());
+        let incoming = listener.accept().await;
+        let (store, cache, bulk) = (store.clone(), cache.clone(), bulk.clone());
         tokio::spawn(async move {
             if let Ok(Some(Accepted {
-                mut connection,
+                connection,
                 role: Role::Agent,
                 purpose: Purpose::PeerCheckpoints,
             })) = incoming.handshake().await
-                && let Err(cause) = serve_agent(&mut connection, &store, &cache).await
+                && let Err(cause) = dispatch_connection(connection, store, cache, bulk).await
             {
                 tracing::debug!(%cause, "a connection from another agent ended");
             }
@@ -33,22 +42,46 @@ pub(super) async fn accept_agents(listener: Listener, store: SharedStore, cache:
     }
 }
 
+/// Serves `connection` on the runtime that its first request calls for.
+async fn dispatch_connection(
+    mut connection: Connection,
+    store: SharedStore,
+    cache: Arc<BufferCache>,
+    bulk: Handle,
+) -> Result<(), TransferError> {
+    let request = codec::decode(&connection.receive().await?)?;
+    if matches!(request, HolderRequest::StoreSmall(..)) {
+        return serve_agent(connection, request, &store, &cache).await;
+    }
+    let task = bulk.spawn(async move {
+        let connection = connection.move_to_current_runtime().map_err(ConnectionError::from)?;
+        serve_agent(connection, request, &store, &cache).await
+    });
+    // The task is cancelled when the agent stops.
+    task.await.unwrap_or(Ok(()))
+}
+
 async fn serve_agent(
-    connection: &mut Connection,
+    mut connection: Connection,
+    mut request: HolderRequest,
     store: &SharedStore,
     cache: &BufferCache,
 ) -> Result<(), TransferError> {
     let mut unread = Bytes::new();
     loop {
-        // A `Find` that no `Read` follows must not keep its copy in memory.
-        let Ok(frame) = timeout(RECEPTION_TIMEOUT, connection.receive()).await else {
-            unread = Bytes::new();
-            continue;
-        };
-        let response = match codec::decode(&frame?)? {
+        let response = match request {
+            HolderRequest::StoreSmall(header, Payload(data)) => {
+                let write_data = async {
+                    let mut writer = cache.start_copy(header)?;
+                    writer.append_piece(&data)?;
+                    Ok(writer.verify_copy())
+                };
+                store_copy(store, header, write_data).await?
+            }
             HolderRequest::Store(header) => {
                 unread = Bytes::new();
-                store_copy(connection, store, cache, header).await?
+                cache.check_memory(store);
+                store_copy(store, header, receive_data(&mut connection, cache, header)).await?
             }
             HolderRequest::Find(query) => {
                 let copy = store.update(|store, _| store.find_copy(&query));
@@ -63,21 +96,28 @@ async fn serve_agent(
         };
         connection.queue(&response)?;
         timeout(RECEPTION_TIMEOUT, connection.flush()).await??;
+        // A `Find` that no `Read` follows must not keep its copy in memory.
+        if !unread.is_empty()
+            && let Ok(frame) = timeout(RECEPTION_TIMEOUT, connection.receive()).await
+        {
+            request = codec::decode(&frame?)?;
+        } else {
+            unread = Bytes::new();
+            request = codec::decode(&connection.receive().await?)?;
+        }
     }
 }
 
-/// Returns the response to the `Store` of `header` if there is no room, and else that to its `Commit`.
+/// Runs `receive` if there is room for the copy of `header`, and returns the last response for that copy.
 async fn store_copy(
-    connection: &mut Connection,
     store: &SharedStore,
-    cache: &BufferCache,
     header: CopyHeader,
+    receive: impl Future<Output = Result<Option<SharedBytes>, TransferError>>,
 ) -> Result<HolderResponse, TransferError> {
-    cache.check_memory(store);
     if !store.update(|store, now| store.begin_reception(now, &header)) {
         return Ok(HolderResponse::Full);
     }
-    let (result, cpu_time) = measure_cpu_time(receive_data(connection, cache, header)).await;
+    let (result, cpu_time) = measure_cpu_time(receive).await;
     let data = result.as_ref().ok().cloned().flatten();
     store.update(|store, now| store.end_reception(now, header, data));
     if let Err(cause @ TransferError::Memory(_)) = &result {

@@ -1,6 +1,8 @@
 //! Connects a [`CheckpointStore`] to workers and to other agents. It makes no decisions.
 //!
-//! It has threads of its own, so that encrypting and copying never delay a lease renewal.
+//! It has threads of its own, so that encrypting and copying never delay a lease renewal. One runs the
+//! store and moves small copies, because a runtime with several wakes a second thread for most events. The
+//! others move large copies, and run searches.
 
 mod cache;
 mod holder_client;
@@ -13,13 +15,14 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
 use tracing::{debug, info, warn};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::AgentId;
-use tuplelog_protocol::peer::{CopyQuery, Holder};
+use tuplelog_protocol::peer::{CopyHeader, CopyQuery, Holder};
 use tuplelog_transport::{Dialer, Listener, SharedBytes, measure_cpu_time};
 
 use self::cache::BufferCache;
@@ -58,7 +61,7 @@ pub struct StoreRuntime {
     pub prefetches: UnboundedSender<CopyQuery>,
     /// Makes the store report.
     pub report_requests: Arc<Notify>,
-    _executor: tokio::runtime::Runtime,
+    _executors: [Runtime; 2],
 }
 
 impl StoreRuntime {
@@ -70,12 +73,11 @@ impl StoreRuntime {
         watchdog: Arc<Watchdog>,
         options: StoreOptions,
     ) -> Result<Self, AgentError> {
-        let executor = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(options.config.max_push_count)
-            .thread_name("checkpoints")
-            .enable_all()
-            .build()
-            .map_err(AgentError::Runtime)?;
+        let (executor, bulk_executor) = (
+            build_executor("checkpoints", 1)?,
+            build_executor("bulk-copies", options.config.max_push_count)?,
+        );
+        let bulk = bulk_executor.handle().clone();
         let worker_listener = executor.block_on(async { WorkerListener::bind(directory.clone()) });
         let worker_listener = worker_listener.map_err(AgentError::for_path(directory.path()))?;
         let (request_sender, requests) = unbounded_channel();
@@ -85,7 +87,8 @@ impl StoreRuntime {
         let syncs = start_sync_thread().map_err(AgentError::Runtime)?;
         let (prefetches, prefetch_receiver) = unbounded_channel();
         executor.spawn(async move {
-            let tasks = StoreTasks::start(dialer, agent, worker_listener, watchdog, options).await;
+            let tasks =
+                StoreTasks::start(dialer, agent, worker_listener, watchdog, bulk, options).await;
             tasks
                 .execute_actions(
                     request_sender,
@@ -96,8 +99,24 @@ impl StoreRuntime {
                 )
                 .await;
         });
-        Ok(Self { requests, results, prefetches, report_requests, _executor: executor })
+        Ok(Self {
+            requests,
+            results,
+            prefetches,
+            report_requests,
+            _executors: [executor, bulk_executor],
+        })
     }
+}
+
+fn build_executor(thread_name: &str, thread_count: usize) -> Result<Runtime, AgentError> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count).thread_name(thread_name).enable_all();
+    builder.build().map_err(AgentError::Runtime)
+}
+
+fn is_small(header: &CopyHeader) -> bool {
+    header.length <= PIECE_BYTES as u64
 }
 
 /// Returns the queue of a thread that syncs the machine for each store that it gets. Nothing joins it,
@@ -141,7 +160,10 @@ impl SharedStore {
 struct StoreTasks {
     store: SharedStore,
     cache: Arc<BufferCache>,
-    client: Arc<HolderClient>,
+    /// Each has the connections of one runtime.
+    small_client: Arc<HolderClient>,
+    bulk_client: Arc<HolderClient>,
+    bulk: Handle,
     workers: Workers,
 }
 
@@ -151,6 +173,7 @@ impl StoreTasks {
         agent: AgentId,
         worker_listener: WorkerListener,
         watchdog: Arc<Watchdog>,
+        bulk: Handle,
         StoreOptions { config, max_bytes_per_second, port }: StoreOptions,
     ) -> Self {
         let address = SocketAddr::new(dialer.find_local_ip().await, port);
@@ -170,17 +193,25 @@ impl StoreTasks {
         if is_turned_off {
             store.stop_holding("--checkpoint-memory 0 has turned them off".into());
         }
+        let link = Link::start(max_bytes_per_second);
         let tasks = Self {
             store: SharedStore(Arc::new((Mutex::new(store), Notify::new()))),
             cache: Arc::new(BufferCache::new()),
-            client: Arc::new(HolderClient::new(dialer, Link::start(max_bytes_per_second))),
+            small_client: Arc::new(HolderClient::new(dialer.clone(), link.clone())),
+            bulk_client: Arc::new(HolderClient::new(dialer, link)),
+            bulk,
             workers: Workers::default(),
         };
-        let Self { store, cache, workers, .. } = tasks.clone();
+        let Self { store, cache, workers, bulk, .. } = tasks.clone();
         cache.check_memory(&store);
         if let Some(listener) = listener {
             info!(%address, "listening for peer checkpoints");
-            tokio::spawn(holder_server::accept_agents(listener, store.clone(), cache.clone()));
+            tokio::spawn(holder_server::accept_agents(
+                listener,
+                store.clone(),
+                cache.clone(),
+                bulk,
+            ));
         }
         tokio::spawn(workers.accept_workers(worker_listener, store, watchdog));
         tasks
@@ -211,7 +242,16 @@ impl StoreTasks {
                         StoreAction::SyncOutput => {
                             syncs.send(self.store.clone()).expect("the thread outlives its queue");
                         }
-                        action => drop(tokio::spawn(self.clone().contact_holder(action))),
+                        StoreAction::Push { ref copy, .. } if is_small(&copy.header) => {
+                            tokio::spawn(
+                                self.clone().contact_holder(self.small_client.clone(), action),
+                            );
+                        }
+                        action => {
+                            self.bulk.spawn(
+                                self.clone().contact_holder(self.bulk_client.clone(), action),
+                            );
+                        }
                     }
                 }
                 store.poll_timeout().map_or(sample_at, |time| time.min(sample_at))
@@ -233,8 +273,8 @@ impl StoreTasks {
         }
     }
 
-    async fn contact_holder(self, action: StoreAction<SharedBytes>) {
-        let Self { store, cache, client, .. } = self;
+    async fn contact_holder(self, client: Arc<HolderClient>, action: StoreAction<SharedBytes>) {
+        let Self { store, cache, .. } = self;
         match action {
             StoreAction::Reply { .. } | StoreAction::Control { .. } | StoreAction::SyncOutput => {
                 unreachable!("this action involves no holder")
