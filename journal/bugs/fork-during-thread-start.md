@@ -1,6 +1,6 @@
 # The child of a fork aborts when it starts a thread
 
-**Fixed for the client's own threads; open for those of tokio.** Found by one failure of `test_child_of_a_fork_inherits_no_lock_from_the_calls_of_other_threads`, which then passed 16 times.
+**Fixed.** Found by one failure of `test_child_of_a_fork_inherits_no_lock_from_the_calls_of_other_threads`, which then passed 16 times.
 
 **How it shows.** A child that opens a process prints `double free or corruption (out)`, and gets SIGABRT.
 
@@ -14,4 +14,4 @@ A C program with a loaded library, eight threads that start short threads, and c
 | `fork` at any time | 45 of 18,000 |
 | A lock keeps `fork` apart from `pthread_create` | 0 of 18,000 |
 
-**Fix.** `spawn_isolated_thread` defers forks, as the start of the background thread already did. The blocking pool of tokio starts its threads without that lock, as does the program itself.
+**Fix.** `spawn_isolated_thread` defers forks, as the start of the background thread already did. The blocking pool of tokio starts its threads without that lock, so the client no longer uses it. The threads that a program starts itself still have the race.

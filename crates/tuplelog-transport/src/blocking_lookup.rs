@@ -50,6 +50,8 @@ impl<K: Clone + Ord + Send + 'static, T: Clone + Send + 'static> BlockingLookups
             return Ok(lookup.clone());
         }
         let ((sender, receiver), argument) = (oneshot::channel(), key.clone());
+        // The child of a fork during the start of a thread can abort when it starts one itself.
+        let _guard = crate::defer_fork();
         thread::Builder::new()
             .name("tuplelog-lookup".into())
             .spawn(move || _ = sender.send(look_up(argument).map_err(Arc::new)))?;

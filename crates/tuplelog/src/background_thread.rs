@@ -15,7 +15,7 @@ use std::{io, mem};
 
 use tokio::runtime::Runtime;
 
-use crate::host_program::{block_signals, compute_stack_size, spawn_isolated_thread};
+use crate::host_program::spawn_isolated_thread;
 
 /// The first delay before the thread polls again while there is background work. It doubles each
 /// time that the thread finds a call, since a program that is mostly in calls needs no help.
@@ -24,8 +24,6 @@ const MIN_DELAY: Duration = Duration::from_millis(10);
 const MAX_DELAY: Duration = Duration::from_millis(40);
 /// The delay without background work. A lease renewal is late by at most this much.
 const IDLE_DELAY: Duration = Duration::from_millis(200);
-/// How long the runtime keeps the thread that has read the rendezvous directory.
-const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(100);
 const NOT_POISONED: &str = "nothing panics while it holds the state";
 
 /// Whether a call uses the runtime.
@@ -80,14 +78,7 @@ impl BackgroundThread {
     pub fn spawn() -> io::Result<Self> {
         // The first runtime initializes globals of tokio.
         let _guard = crate::defer_fork();
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
-            .thread_stack_size(compute_stack_size())
-            .on_thread_start(|| {
-                block_signals();
-            })
-            .build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (runtime, shared) = (Arc::new(runtime), Arc::<Shared>::default());
         let (thread_runtime, thread_shared) = (runtime.clone(), shared.clone());
         let thread = spawn_isolated_thread(|builder| {

@@ -119,7 +119,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 }
 
 /// Blocks the asynchronous signals in this thread, and returns its previous mask.
-pub(crate) fn block_signals() -> libc::sigset_t {
+fn block_signals() -> libc::sigset_t {
     // SAFETY: a set of zero bytes is valid, and so are the pointers and the signal numbers.
     unsafe {
         let [mut mask, mut previous_mask]: [libc::sigset_t; 2] = std::mem::zeroed();
@@ -133,7 +133,7 @@ pub(crate) fn block_signals() -> libc::sigset_t {
 }
 
 /// glibc takes the static thread-local data of the program out of the stack of each thread.
-pub(crate) fn compute_stack_size() -> usize {
+fn compute_stack_size() -> usize {
     unsafe extern "C" fn add_module(
         module: *mut libc::dl_phdr_info,
         _: usize,

@@ -15,6 +15,8 @@ fn job_file_with_crlf_and_a_byte_order_mark_sets_groups_and_space() {
     let text = r#"space = "ocean"
         input = "job.toml"
         replay_budget = "2m"
+        recovery_target = "9s"
+        max_flush_age = "1m"
         retention_limit = "1 GiB"
         keys = { halo = [1, 2] }
 
@@ -43,6 +45,7 @@ fn job_file_with_crlf_and_a_byte_order_mark_sets_groups_and_space() {
     );
     let space = cluster.get_json("space inspect ocean");
     assert_eq!(space["replay_budget_seconds"], 120.0);
+    assert!(space["recovery_target_seconds"] == 9.0 && space["max_flush_age_seconds"] == 60.0);
     assert_eq!(space["retention_limit_bytes"], 1 << 30);
     assert_eq!(space["keys"][0], "halo=1,2");
 }

@@ -444,3 +444,22 @@ fn r31_worker_whose_last_checkpoint_exceeds_the_disks_finishes_and_keeps_the_pre
         OpenOptions::new().cluster(cluster.0.cluster_file()).space("test").name("worker-0");
     assert_eq!(options.read_only(true).open().unwrap().restored_checkpoint().unwrap()[..], [1]);
 }
+
+#[test]
+fn status_compares_the_workers_of_a_space_with_its_recovery_target() {
+    for (target, target_seconds, late_count) in [("1h", 3600.0, 0), ("1ms", 0.001, 1)] {
+        let fixture = Fixture::start(&format!("--recovery-target {target}"));
+        (1..=2).for_each(|sum| fixture.increment_sum(sum));
+
+        let row = wait_until("status has a forecast", || {
+            fixture.cluster.get_json("status")["recovery_targets"].get(0).cloned()
+        });
+
+        assert!(row["space"] == "test" && row["target_seconds"] == target_seconds, "{row}");
+        assert!(row["late_stream_count"] == late_count, "{row}");
+        assert_eq!(row["cause"].is_string(), late_count > 0, "{row}");
+        let (text, _) = fixture.cluster.expect_exit("status", 0);
+        println!("{text}");
+        assert!(text.contains("Recovery targets"));
+    }
+}
