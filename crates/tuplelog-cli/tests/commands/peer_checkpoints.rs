@@ -91,6 +91,8 @@ impl Fixture {
             "peer_checkpoints::run_worker",
             "--ignored",
         ]));
+        // An open of the test would create the space with the default limits.
+        wait_until("the space exists", || cluster.get_json("space list").get(0).map(drop));
         Self { job, cluster, restored_directory }
     }
 
