@@ -289,9 +289,7 @@ impl Checkpointer {
     pub fn advance(&mut self, context: &mut Context) -> Result<(), Error> {
         self.adopt_synced(context);
         self.fetch_released_if_due(context);
-        let newest = self.newest.take();
-        self.offer_checkpoint(context, newest.as_ref(), OutputState::Synced);
-        self.newest = newest;
+        self.offer_checkpoint(context, None);
         if self.parts.is_some() {
             self.advance_parts(context)?;
         }
@@ -323,25 +321,28 @@ impl Checkpointer {
         Ok(())
     }
 
-    /// Returns whether it has offered `checkpoint` to the agent. Behind the replay barrier only the
-    /// checkpoints of a replay are shared, which a failure voids (R8).
+    /// Offers `unsynced` or else the newest checkpoint to the agent, and returns whether it did. Behind the
+    /// replay barrier only the checkpoints of a replay are shared, which a failure voids (R8).
     fn offer_checkpoint(
         &mut self,
         context: &mut Context,
-        checkpoint: Option<&SavedCheckpoint>,
-        output: OutputState,
+        unsynced: Option<&SavedCheckpoint>,
     ) -> bool {
+        let output = unsynced.map_or(OutputState::Synced, |_| OutputState::Unsynced);
+        let checkpoint = unsynced.or(self.newest.as_ref());
         let checkpoint = checkpoint.filter(|SavedCheckpoint { label, durability, .. }| {
             (label.id.counter <= self.committed_counter || *durability == Durability::Eventual)
                 && (label.is_unchecked || !context.is_barrier_closed)
                 && !self.is_fetching
         });
-        let deadline = match self.is_handing_over() {
+        let is_handing_over = self.is_handing_over();
+        let get_deadline = || match is_handing_over {
             true => Duration::ZERO,
             false => self.schedule.get_transfer_deadline(),
         };
-        (self.sharing.as_mut())
-            .is_some_and(|sharing| sharing.offer_checkpoint(context, checkpoint, deadline, output))
+        (self.sharing.as_mut()).is_some_and(|sharing| {
+            sharing.offer_checkpoint(context, checkpoint, get_deadline, output)
+        })
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

@@ -62,12 +62,12 @@ impl PeerReplication {
     }
 
     /// Offers `checkpoint` to the agent, unless that is busy or has had the offer. A holder should
-    /// have it within `deadline`. Returns whether it made the offer.
+    /// have it within the result of `get_deadline`. Returns whether it made the offer.
     pub fn offer_checkpoint(
         &mut self,
         context: &mut Context,
         checkpoint: Option<&SavedCheckpoint>,
-        deadline: Duration,
+        get_deadline: impl FnOnce() -> Duration,
         output: OutputState,
     ) -> bool {
         self.reconnect_at.take_if(|time| *time <= context.now);
@@ -77,8 +77,12 @@ impl PeerReplication {
             && self.reconnect_at.is_none()
         {
             (self.offered_id, self.is_awaiting_answer) = (label.id, true);
-            let request =
-                AgentRequest::Save { label: *label, data: data.clone(), deadline, output };
+            let request = AgentRequest::Save {
+                label: *label,
+                data: data.clone(),
+                deadline: get_deadline(),
+                output,
+            };
             context.agent_requests.push_back(request);
             return true;
         }

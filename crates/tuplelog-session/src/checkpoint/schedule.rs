@@ -48,7 +48,7 @@ const HOLDER_TIMEOUTS_PER_BUDGET: u32 = 3;
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 5_000_000;
 
 /// What a process has done since it was opened.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Usage {
     compute_time: Duration,
     /// The time in completed waits, during which another thread of the program may have computed.
@@ -117,6 +117,8 @@ pub(crate) struct CheckpointSchedule {
     committed_bytes: u64,
     /// The replay time between that checkpoint and the restored peer checkpoint, if that is newer.
     restored_replay_time: Duration,
+    /// The last result of `get_idle_flush_time` and its argument, since every call needs it several times.
+    idle_flush_time: Cell<Option<(Usage, Instant)>>,
     /// Whether a holder has been lost since that commit.
     has_lost_holder: bool,
     /// How long the last flush took.
@@ -153,6 +155,7 @@ impl CheckpointSchedule {
             committed_at: context.now,
             committed_bytes: checkpoint_bytes,
             restored_replay_time: Duration::ZERO,
+            idle_flush_time: Cell::new(None),
             has_lost_holder: false,
             flush_time: Duration::ZERO,
             checkpoint_bytes,
@@ -257,6 +260,7 @@ impl CheckpointSchedule {
     /// Learns that another incarnation has committed a checkpoint that covers `usage`.
     pub fn record_trim(&mut self, usage: Usage) {
         (self.started_usage, self.committed_usage) = (usage, usage);
+        self.idle_flush_time.take();
     }
 
     /// Returns the usage that a checkpoint of the current state covers.
@@ -291,6 +295,7 @@ impl CheckpointSchedule {
 
     pub fn record_holder_loss(&mut self) {
         self.has_lost_holder = true;
+        self.idle_flush_time.take();
     }
 
     pub fn record_commit(
@@ -322,6 +327,7 @@ impl CheckpointSchedule {
     }
 
     fn update_period(&mut self) {
+        self.idle_flush_time.take();
         let (max_period, transfer_time) =
             (self.get_max_unsaved_time(), self.estimate_download_time());
         if let Some(period) = &mut self.period {
@@ -381,6 +387,13 @@ impl CheckpointSchedule {
     /// at the maximum age, or one replay budget after the last commit if it is worth its writes or a holder
     /// has been lost. That delay keeps holders that come and go from causing a flush in every period.
     pub fn get_idle_flush_time(&self, usage: Usage) -> Instant {
+        let cached = self.idle_flush_time.get().filter(|(argument, _)| *argument == usage);
+        let time = cached.map_or_else(|| self.compute_idle_flush_time(usage), |(_, time)| time);
+        self.idle_flush_time.set(Some((usage, time)));
+        time
+    }
+
+    fn compute_idle_flush_time(&self, usage: Usage) -> Instant {
         let untrimmed = usage - self.committed_usage;
         let written_bytes = self.checkpoint_bytes.saturating_sub(CHEAP_FLUSH_BYTES);
         let min_age = self.limits.replay_budget.mul_f64(self.due_fraction);

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use tuplelog_protocol::peer::{CheckpointLabel, OutputState};
+use tuplelog_protocol::peer::CheckpointLabel;
 
 use crate::checkpoint::{Checkpointer, SavedCheckpoint};
 use crate::context::Context;
@@ -22,7 +22,7 @@ impl Checkpointer {
     pub(super) fn add_checkpoint(&mut self, context: &mut Context, checkpoint: SavedCheckpoint) {
         let is_delegated = context.options.syncs_output
             && self.unsynced.is_empty()
-            && self.offer_checkpoint(context, Some(&checkpoint), OutputState::Unsynced);
+            && self.offer_checkpoint(context, Some(&checkpoint));
         let own_sync = (!is_delegated).then(|| context.request_output_sync());
         self.unsynced.pop_back_if(|older| older.own_sync.is_none() || older.own_sync == own_sync);
         self.unsynced.push_back(UnsyncedCheckpoint { checkpoint, own_sync });
