@@ -20,6 +20,8 @@ use crate::types::{DiskUsage, OtherLogs};
 
 const MIN_SEGMENT_BYTES: u64 = 4 * BLOCK_BYTES as u64;
 const MAX_SEGMENT_BYTES: u64 = 1 << 30;
+/// The recent bytes of a log that writes about 2 MB/s.
+const MAX_ZERO_FILL_RECENT_BYTES: u64 = 8 << 20;
 /// About the entries that a leader keeps for a follower. One that is further behind gets a snapshot.
 const MIN_LAG_RESERVE_BYTES: u64 = 256 << 20;
 /// The puts that lengthen a backlog leave this fraction of the capacity. The shares of the tags get half of it.
@@ -281,10 +283,11 @@ impl LogStore {
     }
 
     /// Fills the next segment with zeros if none is free. A sync of blocks that were written before
-    /// needs no journal commit, which halves its latency; for large frames that is not worth
-    /// writing everything twice.
+    /// needs no journal commit, which halves its latency; for large frames or a busy log that is not
+    /// worth writing everything twice.
     pub(super) fn prepare_spare_if_needed(&mut self) {
         let is_needed = self.space.recyclable_bytes == 0
+            && self.reclaim.recent_written_bytes < MAX_ZERO_FILL_RECENT_BYTES
             && self.commit.frames.is_filling_with_small_frames()
             && self.get_pressure() == Pressure::Normal;
         if !is_needed || self.space.is_preparing_spare || self.reclaim.is_paused {
