@@ -83,8 +83,7 @@ pub(crate) fn plan_restore(parts: &[&Manifest]) -> Result<RestorePlan> {
         .flat_map(|(copy, _)| &copy.summary.logs)
         .flat_map(LogSummary::iter_shards)
         .collect();
-    shards.extend((0..settings.tuple_shard_count).map(ShardId::tuple).chain([ShardId::CONTROL]));
-    shards.extend((0..settings.chunk_shard_count).map(ShardId::chunk));
+    shards.extend(settings.iter_data_shards().chain([ShardId::CONTROL]));
     let describe_store = |id, copy: &StoreCopy| RestoredStore {
         id,
         layout: copy.summary.layout,
@@ -147,6 +146,7 @@ fn describe_content(kind: ShardKind) -> &'static str {
         ShardKind::Control => "spaces, jobs, opens, checkpoints and finishes",
         ShardKind::Tuple => "puts, takes and the logs of calls",
         ShardKind::Chunk => "the data of large tuples and of checkpoints",
+        ShardKind::Checkpoint => "the data of checkpoints",
     }
 }
 

@@ -26,6 +26,7 @@ fn tuple_has_its_released_encoding_key_and_shard() {
         name: "ocean".into(),
         tuple_shard_count: 16_000,
         chunk_shard_count: 1,
+        checkpoint_shard_count: 0,
         tag_spread: 2_000,
         settings: SpaceSettings::default(),
         version: SpaceVersion::Format3,

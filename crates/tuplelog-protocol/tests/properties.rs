@@ -75,6 +75,7 @@ fn create_routing() -> KeyRouting {
         name: "test".into(),
         tuple_shard_count: 40,
         chunk_shard_count: 1,
+        checkpoint_shard_count: 0,
         tag_spread: 16,
         settings: SpaceSettings { key_declarations, ..SpaceSettings::default() },
         version: Default::default(),

@@ -60,6 +60,8 @@ struct SettingsDefinition {
     replica_count: u32,
     tuple_shard_count: u32,
     chunk_shard_count: u32,
+    #[serde(default)]
+    checkpoint_shard_count: u32,
     #[serde(with = "config_value::duration")]
     lease: Duration,
     #[serde(with = "config_value::duration")]
@@ -104,6 +106,11 @@ fn validate_settings(settings: &ClusterSettings) -> Result<(), String> {
     }
     validate_range("tuple_shard_count", settings.tuple_shard_count, SHARD_COUNTS)?;
     validate_range("chunk_shard_count", settings.chunk_shard_count, SHARD_COUNTS)?;
+    validate_range(
+        "checkpoint_shard_count",
+        settings.checkpoint_shard_count,
+        0..=*SHARD_COUNTS.end(),
+    )?;
     validate_range("lease", settings.lease, LEASES)
 }
 

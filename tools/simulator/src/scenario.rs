@@ -262,6 +262,7 @@ impl Scenario {
                 replica_count,
                 tuple_shard_count: random.u32(1..=4),
                 chunk_shard_count: random.u32(1..=2),
+                checkpoint_shard_count: (seed % 3) as u32,
                 repair_delay: Duration::from_secs(choose(random, [2, 5, 30])),
                 ..ClusterSettings::new(server_count)
             },

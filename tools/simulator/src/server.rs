@@ -84,8 +84,13 @@ impl Server {
             let has_second_engine = environment.random.u8(..4) == 0 && !has_equal_quotas;
             NonZeroU32::MIN.saturating_add(u32::from(has_second_engine))
         };
-        let layout =
-            EngineLayout { tuple_engine_count: draw_count(), chunk_engine_count: draw_count() };
+        let layout = EngineLayout {
+            tuple_engine_count: draw_count(),
+            chunk_engine_count: draw_count(),
+            checkpoint_engine_count: NonZeroU32::new(
+                environment.scenario.settings.checkpoint_shard_count.min(1),
+            ),
+        };
         let disk = Disk::format(environment, layout);
         let bootstrap_store = (index == 0).then_some(disk.store);
         let server = Self {

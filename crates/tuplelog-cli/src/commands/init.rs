@@ -42,9 +42,12 @@ pub struct SettingsOptions {
     /// The number of tuple shards [default: 2 per server, at least 12]
     #[arg(long, value_name = "COUNT")]
     tuple_shards: Option<u32>,
-    /// The number of chunk shards [default: 12 for up to 5 servers, 240 for 20, and at least 2 per server]
+    /// The number of chunk shards, for large tuples [default: 9 for 3 servers, and 160 for 20]
     #[arg(long, value_name = "COUNT")]
     chunk_shards: Option<u32>,
+    /// The number of checkpoint shards [default: half of --chunk-shards, or else 3 for 3 servers, and 80 for 20]
+    #[arg(long, value_name = "COUNT")]
+    checkpoint_shards: Option<u32>,
     /// A process has crashed when it and its agent are silent for this long, 3s to 24h [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     lease: Option<Duration>,
@@ -61,6 +64,9 @@ impl SettingsOptions {
             replica_count: self.replicas.unwrap_or(settings.replica_count),
             tuple_shard_count: self.tuple_shards.unwrap_or(settings.tuple_shard_count),
             chunk_shard_count: self.chunk_shards.unwrap_or(settings.chunk_shard_count),
+            checkpoint_shard_count: (self.checkpoint_shards)
+                .or(self.chunk_shards.map(|count| count.div_ceil(2)))
+                .unwrap_or(settings.checkpoint_shard_count),
             lease: self.lease.unwrap_or(settings.lease),
             repair_delay: self.repair_delay.unwrap_or(settings.repair_delay),
             ..settings

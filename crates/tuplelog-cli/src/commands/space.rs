@@ -96,6 +96,7 @@ struct SpaceDetails {
     row: SpaceRow,
     tuple_shard_count: u32,
     chunk_shard_count: u32,
+    checkpoint_shard_count: u32,
     shards_per_tag: u32,
     /// Whether it has the rules of a release before 0.4.0.
     needs_upgrade: bool,
@@ -192,6 +193,7 @@ async fn inspect_space(admin: &Admin, name: String) -> anyhow::Result<SpaceDetai
         row: SpaceRow::from(&space),
         tuple_shard_count: space.tuple_shard_count,
         chunk_shard_count: space.chunk_shard_count,
+        checkpoint_shard_count: space.checkpoint_shard_count,
         shards_per_tag: space.tag_spread,
         needs_upgrade: space.version < SpaceVersion::default(),
         process_count: processes.len(),

@@ -375,7 +375,12 @@ fn stores_of_earlier_releases_are_restored_and_start_by_themselves() {
         let settings = fs::read_to_string(directory.join("server.toml")).unwrap();
         fs::write(
             directory.join("server.toml"),
-            settings.replace("shard_count = 12", "shard_count = 1"),
+            (settings.lines().filter(|line| !line.starts_with("checkpoint_shard_count")))
+                .map(|line| match line.split_once("_shard_count") {
+                    Some((kind, _)) => format!("{kind}_shard_count = 1\n"),
+                    None => format!("{line}\n"),
+                })
+                .collect::<String>(),
         )
         .unwrap();
 

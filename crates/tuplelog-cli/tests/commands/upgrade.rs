@@ -199,8 +199,12 @@ fn resume_aborted_job(cluster: &TestCluster) {
 }
 
 pub fn start_model(archive: &str, worker: &str) -> TestCluster {
-    let settings =
-        ClusterSettings { tuple_shard_count: 3, chunk_shard_count: 2, ..ClusterSettings::new(3) };
+    let settings = ClusterSettings {
+        tuple_shard_count: 3,
+        chunk_shard_count: 2,
+        checkpoint_shard_count: 0,
+        ..ClusterSettings::new(3)
+    };
     start_from_archive(archive, settings, worker)
 }
 
@@ -226,8 +230,12 @@ fn resume_model(cluster: &TestCluster, rank_count: u32) {
 
 #[test]
 fn unfinished_job_of_release_0_1_recovers_on_new_agents_and_finishes() {
-    let settings =
-        ClusterSettings { tuple_shard_count: 1, chunk_shard_count: 1, ..ClusterSettings::new(1) };
+    let settings = ClusterSettings {
+        tuple_shard_count: 1,
+        chunk_shard_count: 1,
+        checkpoint_shard_count: 0,
+        ..ClusterSettings::new(1)
+    };
     let cluster = start_from_archive("release-0.1/server.tar.gz", settings, "run_worker");
 
     assert_eq!((cluster.add_term(0, 1000), cluster.add_term(1, 1000)), (924, 959));

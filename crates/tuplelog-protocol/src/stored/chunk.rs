@@ -5,7 +5,9 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::Payload;
-use crate::ids::{CallHash, CheckpointId, Digest, Incarnation, ProcessId, Sequence, ShardId};
+use crate::ids::{
+    CallHash, CheckpointId, Digest, Incarnation, ProcessId, Sequence, ShardId, ShardKind,
+};
 use crate::limits::CHUNK_BYTES;
 use crate::stored::call::{CallHeader, CheckpointMark, LastCall};
 
@@ -103,20 +105,57 @@ pub struct ChunkedValue {
     pub owner: ChunkOwner,
     /// The length of the whole byte string.
     pub length: u64,
-    /// The `chunk_shard_count` of the space. At least 1.
+    /// The number of shards that the space has for the kind of `owner`. At least 1.
     pub shard_count: u32,
 }
 
 impl ChunkedValue {
-    /// Iterates over the chunks in order, each with its shard. Consecutive chunks use consecutive
-    /// shards.
+    /// Iterates over the chunks of a tuple in order, each with its shard.
     pub fn chunks(&self) -> impl ExactSizeIterator<Item = (ShardId, ChunkId)> + use<> {
+        self.locate_chunks(ShardKind::Chunk)
+    }
+
+    /// Iterates over the chunks in order, each with its shard of `kind`. Consecutive chunks use
+    /// consecutive shards.
+    pub fn locate_chunks(
+        &self,
+        kind: ShardKind,
+    ) -> impl ExactSizeIterator<Item = (ShardId, ChunkId)> + use<> {
         let Self { process, owner, length, shard_count } = *self;
         let first_shard = hash_owner(process, owner) >> 32;
         (0..length.div_ceil(CHUNK_BYTES as u64) as u32).map(move |part| {
             let shard_number = (first_shard + u64::from(part)) % u64::from(shard_count);
-            (ShardId::chunk(shard_number as u32), ChunkId { process, owner, part })
+            (ShardId { kind, number: shard_number as u32 }, ChunkId { process, owner, part })
         })
+    }
+}
+
+/// The shards that store the checkpoints of a space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckpointShards {
+    /// Their kind.
+    pub kind: ShardKind,
+    /// They have the numbers below this.
+    pub count: u32,
+}
+
+impl CheckpointShards {
+    /// Selects the checkpoint shards, or the chunk shards if there are none.
+    pub fn select(chunk_shard_count: u32, checkpoint_shard_count: u32) -> Self {
+        match checkpoint_shard_count {
+            0 => Self { kind: ShardKind::Chunk, count: chunk_shard_count },
+            count => Self { kind: ShardKind::Checkpoint, count },
+        }
+    }
+
+    /// Describes checkpoint `id` of `process`, whose chunks are on shards of `self.kind`.
+    pub fn describe_checkpoint(
+        self,
+        process: ProcessId,
+        id: CheckpointId,
+        length: u64,
+    ) -> ChunkedValue {
+        ChunkedValue { process, owner: ChunkOwner::Checkpoint(id), length, shard_count: self.count }
     }
 }
 

@@ -5,8 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{PlacementVersion, ReplicaId, ShardId, StoreId};
+use crate::stored::chunk::CheckpointShards;
+use crate::stored::format::AddedIn;
 
-/// A cluster gets no more chunk shards than this for the sake of its repairs.
+/// A cluster gets no more chunk and checkpoint shards than this for the sake of its repairs.
 const MAX_REPAIR_SHARD_COUNT: u32 = 240;
 
 /// What `init` chooses for a cluster.
@@ -14,7 +16,7 @@ const MAX_REPAIR_SHARD_COUNT: u32 = 240;
 pub struct ClusterSettings {
     /// The shards are created, and the cluster serves, once this many servers have registered.
     pub initial_server_count: u32,
-    /// The number of replicas of each tuple and chunk shard: 1, 3 or 5.
+    /// The number of replicas of each shard but the control shard: 1, 3 or 5.
     pub replica_count: u32,
     /// The number of tuple shards.
     pub tuple_shard_count: u32,
@@ -24,6 +26,9 @@ pub struct ClusterSettings {
     pub lease: Duration,
     /// The replicas of a server are rebuilt elsewhere when it has been silent for this long.
     pub repair_delay: Duration,
+    /// The number of checkpoint shards. With 0, checkpoints are on the chunk shards.
+    #[serde(default, with = "AddedIn::<9>")]
+    pub checkpoint_shard_count: u32,
 }
 
 impl ClusterSettings {
@@ -33,15 +38,33 @@ impl ClusterSettings {
         // heartbeat and every recovery costs in proportion to the shards, hence the limit.
         let chunk_shards_per_server = (2 * server_count.saturating_sub(1) / 3)
             .min(MAX_REPAIR_SHARD_COUNT / server_count.max(1))
-            .max(2);
+            .max(2)
+            .max(12 / server_count.max(1));
+        // A third of those store checkpoints. Each server leads equally many of either kind.
+        let checkpoint_shard_count = (chunk_shards_per_server / 3).max(1) * server_count;
         Self {
             initial_server_count: server_count,
             replica_count: if server_count < 3 { 1 } else { 3 },
             tuple_shard_count: (2 * server_count).max(12),
-            chunk_shard_count: (chunk_shards_per_server * server_count).max(12),
+            chunk_shard_count: chunk_shards_per_server * server_count - checkpoint_shard_count,
             lease: Duration::from_secs(10),
             repair_delay: Duration::from_secs(30),
+            checkpoint_shard_count,
         }
+    }
+
+    /// Iterates over the tuple, chunk and checkpoint shards.
+    pub fn iter_data_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        let tuple_shards = (0..self.tuple_shard_count).map(ShardId::tuple);
+        let chunk_shards = (0..self.chunk_shard_count).map(ShardId::chunk);
+        tuple_shards
+            .chain(chunk_shards)
+            .chain((0..self.checkpoint_shard_count).map(ShardId::checkpoint))
+    }
+
+    /// Returns the shards that store the checkpoints of a new space.
+    pub fn get_checkpoint_shards(&self) -> CheckpointShards {
+        CheckpointShards::select(self.chunk_shard_count, self.checkpoint_shard_count)
     }
 }
 

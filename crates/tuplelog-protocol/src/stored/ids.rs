@@ -97,13 +97,20 @@ pub enum ShardKind {
     Control,
     /// Tuples, waiters, determinants and sessions.
     Tuple,
-    /// Large values and checkpoints.
+    /// Large values, and the checkpoints of a space without checkpoint shards.
     Chunk,
+    /// Checkpoints. It is a chunk shard in another log, so that no large value waits behind a flush.
+    Checkpoint,
 }
 
 impl ShardKind {
     /// Every kind, at the index `kind as usize`. The log stores that index.
-    pub const ALL: [Self; 3] = [Self::Control, Self::Tuple, Self::Chunk];
+    pub const ALL: [Self; 4] = [Self::Control, Self::Tuple, Self::Chunk, Self::Checkpoint];
+
+    /// Returns whether the shards of this kind run the chunk state machine.
+    pub const fn stores_chunks(self) -> bool {
+        matches!(self, Self::Chunk | Self::Checkpoint)
+    }
 }
 
 impl fmt::Display for ShardKind {
@@ -112,6 +119,7 @@ impl fmt::Display for ShardKind {
             Self::Control => "control",
             Self::Tuple => "tuple",
             Self::Chunk => "chunk",
+            Self::Checkpoint => "checkpoint",
         })
     }
 }
@@ -137,6 +145,11 @@ impl ShardId {
     /// Returns the id of chunk shard `number`.
     pub const fn chunk(number: u32) -> Self {
         Self { kind: ShardKind::Chunk, number }
+    }
+
+    /// Returns the id of checkpoint shard `number`.
+    pub const fn checkpoint(number: u32) -> Self {
+        Self { kind: ShardKind::Checkpoint, number }
     }
 }
 

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::format::AddedIn;
 use crate::ids::{ProcessId, ShardId, SpaceId};
 use crate::key::{FieldKey, Fields, TemplateKey, TupleKey};
+use crate::stored::chunk::CheckpointShards;
 use crate::tuple::Tuple;
 use crate::value::{FieldType, Value};
 
@@ -109,13 +110,25 @@ pub struct Space {
     pub settings: SpaceSettings,
     /// What the release that created it has fixed.
     pub version: SpaceVersion,
+    /// The space uses the checkpoint shards with a lower number than this. With 0, its checkpoints are
+    /// on its chunk shards.
+    #[serde(with = "AddedIn::<9>")]
+    pub checkpoint_shard_count: u32,
 }
 
 impl Space {
-    /// Iterates over the tuple shards and then the chunk shards of the space.
+    /// Iterates over the tuple, chunk and checkpoint shards of the space.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         let tuple_shards = (0..self.tuple_shard_count).map(ShardId::tuple);
-        tuple_shards.chain((0..self.chunk_shard_count).map(ShardId::chunk))
+        let chunk_shards = (0..self.chunk_shard_count).map(ShardId::chunk);
+        tuple_shards
+            .chain(chunk_shards)
+            .chain((0..self.checkpoint_shard_count).map(ShardId::checkpoint))
+    }
+
+    /// Returns the shards that store the checkpoints of the space.
+    pub fn get_checkpoint_shards(&self) -> CheckpointShards {
+        CheckpointShards::select(self.chunk_shard_count, self.checkpoint_shard_count)
     }
 
     /// Returns the shard that logs the `record` values and the empty scatter results of `process`.

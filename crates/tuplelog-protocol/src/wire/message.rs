@@ -47,7 +47,7 @@ pub enum Channel {
 
 impl From<ShardKind> for Channel {
     fn from(kind: ShardKind) -> Self {
-        if kind == ShardKind::Chunk { Self::Bulk } else { Self::Interactive }
+        if kind.stores_chunks() { Self::Bulk } else { Self::Interactive }
     }
 }
 
@@ -230,14 +230,14 @@ impl Request {
 
     /// Returns whether any replica may answer, rather than only the leader.
     pub fn is_fetch(&self) -> bool {
-        self.get_fetch_shard_kind().is_some()
+        matches!(self, Self::FetchTuples(..) | Self::FetchChunk(..))
     }
 
-    /// Returns the kind of shard that serves this request, if it is a fetch.
-    pub fn get_fetch_shard_kind(&self) -> Option<ShardKind> {
-        match self {
-            Self::FetchTuples(..) => Some(ShardKind::Tuple),
-            Self::FetchChunk(..) => Some(ShardKind::Chunk),
+    /// Returns the mode of this request, if it is a fetch that a shard of `kind` serves.
+    pub fn get_fetch_mode(&self, kind: ShardKind) -> Option<FetchMode> {
+        match *self {
+            Self::FetchTuples(_, mode) if kind == ShardKind::Tuple => Some(mode),
+            Self::FetchChunk(_, mode) if kind.stores_chunks() => Some(mode),
             _ => None,
         }
     }

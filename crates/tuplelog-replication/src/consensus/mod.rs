@@ -8,7 +8,7 @@ mod message;
 use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, ProgressState, RaftState, RawNode, StateRole};
-use tuplelog_protocol::ids::{LogIndex, ReplicaId, ShardKind, Term};
+use tuplelog_protocol::ids::{LogIndex, ReplicaId, Term};
 use tuplelog_storage::{Entry, HardState, LogStore};
 
 use self::conf_change::{build_conf_state, compute_conf_change};
@@ -89,7 +89,7 @@ impl RaftNode {
             max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
             // Followers learn the commit index with the next entry or heartbeat. Chunks are read from
             // followers at once, and are so large that one more message costs nothing.
-            skip_bcast_commit: address.shard.kind != ShardKind::Chunk,
+            skip_bcast_commit: !address.shard.kind.stores_chunks(),
             ..Default::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());

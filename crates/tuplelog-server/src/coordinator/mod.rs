@@ -394,7 +394,7 @@ impl Coordinator {
         let reports = self.reports.values();
         let disk_used_bytes = reports.clone().map(|report| report.disk_used_bytes).sum();
         let available_bytes = reports.clone().map(|report| report.disk_available_bytes).min();
-        let chunk_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Chunk);
+        let chunk_reports = reports.clone().filter(|report| report.engine.kind.stores_chunks());
         let rooms = chunk_reports.map(|report| report.disk_room);
         let tuple_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Tuple);
         let heartbeat = ServerHeartbeat {

@@ -31,6 +31,10 @@ pub struct EngineLayout {
     pub tuple_engine_count: NonZeroU32,
     /// The number of engines for chunk shards.
     pub chunk_engine_count: NonZeroU32,
+    /// The number of engines for checkpoint shards. Without any, the chunk engines host those. The
+    /// checksum of an earlier `store.json` covers no such field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint_engine_count: Option<NonZeroU32>,
 }
 
 impl EngineLayout {
@@ -43,17 +47,18 @@ impl EngineLayout {
 
     /// Returns the engine that hosts the replica of `shard`, if the store has one.
     pub fn get_engine(self, shard: ShardId) -> EngineId {
-        EngineId { kind: shard.kind, number: shard.number % self.count_engines(shard.kind) }
+        let kind = match shard.kind {
+            ShardKind::Checkpoint if self.checkpoint_engine_count.is_none() => ShardKind::Chunk,
+            kind => kind,
+        };
+        EngineId { kind, number: shard.number % self.count_engines(kind) }
     }
 
     /// Returns the position of the engine of `shard` in [`Self::engines`].
     pub fn get_index(self, shard: ShardId) -> usize {
-        let first_index = match shard.kind {
-            ShardKind::Control => 0,
-            ShardKind::Tuple => 1,
-            ShardKind::Chunk => 1 + self.tuple_engine_count.get(),
-        };
-        (first_index + self.get_engine(shard).number) as usize
+        let EngineId { kind, number } = self.get_engine(shard);
+        let earlier_kinds = &ShardKind::ALL[..kind as usize];
+        (earlier_kinds.iter().map(|kind| self.count_engines(*kind)).sum::<u32>() + number) as usize
     }
 
     /// Returns the number of engines for shards of `kind`.
@@ -62,6 +67,30 @@ impl EngineLayout {
             ShardKind::Control => 1,
             ShardKind::Tuple => self.tuple_engine_count.get(),
             ShardKind::Chunk => self.chunk_engine_count.get(),
+            ShardKind::Checkpoint => self.checkpoint_engine_count.map_or(0, NonZeroU32::get),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checkpoint_shards_have_their_own_engines_or_else_share_the_chunk_engines() {
+        for (checkpoint_engine_count, expected) in [(2, "checkpoint-1"), (0, "chunk-2")] {
+            let layout = EngineLayout {
+                tuple_engine_count: NonZeroU32::new(2).unwrap(),
+                chunk_engine_count: NonZeroU32::new(3).unwrap(),
+                checkpoint_engine_count: NonZeroU32::new(checkpoint_engine_count),
+            };
+            assert_eq!(layout.get_engine(ShardId::checkpoint(5)).to_string(), expected);
+            for shard in ShardKind::ALL.map(|kind| ShardId { kind, number: 5 }) {
+                assert_eq!(
+                    layout.engines().nth(layout.get_index(shard)),
+                    Some(layout.get_engine(shard))
+                );
+            }
         }
     }
 }

@@ -202,7 +202,9 @@ pub fn open_engine(
             Box::new(ShardEngine::<ControlLeader>::open(now, file_system, config)?)
         }
         ShardKind::Tuple => Box::new(ShardEngine::<TupleService>::open(now, file_system, config)?),
-        ShardKind::Chunk => Box::new(ShardEngine::<ChunkService>::open(now, file_system, config)?),
+        ShardKind::Chunk | ShardKind::Checkpoint => {
+            Box::new(ShardEngine::<ChunkService>::open(now, file_system, config)?)
+        }
     })
 }
 

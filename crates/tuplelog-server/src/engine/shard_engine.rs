@@ -55,7 +55,7 @@ impl<S: Service> ShardEngine<S> {
             config;
         let mut random = fastrand::Rng::with_seed(seed);
         let host = HostConfig {
-            waits_for_followers: id.kind == ShardKind::Chunk,
+            waits_for_followers: id.kind.stores_chunks(),
             has_fixed_replica_count: id.kind != ShardKind::Control,
             ..host
         };
@@ -96,8 +96,7 @@ impl<S: Service> ShardEngine<S> {
             };
         }
         // A fetch for another kind of shard goes to the service, which refuses it.
-        if request.get_fetch_shard_kind() == Some(shard.kind)
-            && let Request::FetchTuples(_, mode) | Request::FetchChunk(_, mode) = request
+        if let Some(mode) = request.get_fetch_mode(shard.kind)
             && let Some(state) = host.get_state(shard)
         {
             let payload_ids = S::resolve_fetch(state, &request);

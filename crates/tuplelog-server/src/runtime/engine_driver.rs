@@ -79,7 +79,7 @@ impl EngineDriver {
         if is_round_due || self.is_round_open {
             self.is_round_open = self.receive_requests(context, now, pacer);
         }
-        if self.id.kind == ShardKind::Chunk {
+        if self.id.kind.stores_chunks() {
             self.engine.handle_input(now, EngineInput::BulkShare(self.disk.get_bulk_share(now)));
         }
         self.engine.process(now, &mut self.outputs);

@@ -306,7 +306,7 @@ fn open_engines(
             ShardKind::Tuple => {
                 file_system.set_bulk_queue(Arc::clone(&bulk_queue), LogTraffic::Interactive)
             }
-            ShardKind::Chunk => {
+            ShardKind::Chunk | ShardKind::Checkpoint => {
                 file_system.set_bulk_queue(Arc::clone(&bulk_queue), LogTraffic::Bulk)
             }
             // Its snapshots must not wait behind the checkpoints that it admits.

@@ -147,8 +147,9 @@ impl ServerConfig {
             }
         }
         let thread_count = options.thread_count.unwrap_or_else(count_cores);
+        let settings = cluster.settings().expect("a server file has settings");
         Ok(Self {
-            settings: cluster.settings().expect("a server file has settings").clone(),
+            settings: settings.clone(),
             data_directory: options.data_directory,
             rollback_marker_directory: options.rollback_marker_directory,
             listen_address: options.listen.map_or_else(|| resolve_host_name(&host_name), Ok)?,
@@ -163,10 +164,7 @@ impl ServerConfig {
             },
             uses_datagrams: !options.no_datagrams,
             allows_forwarding: !options.no_forwarding,
-            initial_layout: EngineLayout {
-                tuple_engine_count: divide_threads(thread_count, 3, 8),
-                chunk_engine_count: divide_threads(thread_count, 5, 4),
-            },
+            initial_layout: choose_layout(thread_count, settings),
             disk_quota: options.disk_quota,
             bulk_queue_size: options.bulk_queue_size,
             memory_limit: options.memory_limit.unwrap_or_else(|| ByteSize(get_memory_bytes() / 2)),
@@ -203,9 +201,10 @@ impl ServerConfig {
             host.storage.scrub_period = Some(period).filter(|period| !period.is_zero());
         }
         // Each leader may send each chunk log one chunk, however little room is left.
-        host.storage.in_flight_bytes = u64::from(layout.chunk_engine_count.get())
-            * u64::from(self.settings.replica_count)
-            * CHUNK_BYTES as u64;
+        host.storage.in_flight_bytes =
+            layout.engines().filter(|engine| engine.kind.stores_chunks()).count() as u64
+                * u64::from(self.settings.replica_count)
+                * CHUNK_BYTES as u64;
         if let Some(quota) = self.disk_quota {
             host.storage.quota_bytes = Some(quota.0);
             let segment_limit_bytes = quota.0 / data_engine_count / MIN_SEGMENT_COUNT;
@@ -248,6 +247,21 @@ fn resolve_host_name(host_name: &str) -> Result<SocketAddr, ServerError> {
         );
     }
     Ok(address)
+}
+
+/// One engine encrypts, copies and checksums about 1 GB/s of chunks. An engine without a shard would
+/// only cost its reserve of disk space.
+fn choose_layout(thread_count: NonZeroU32, settings: &ClusterSettings) -> EngineLayout {
+    EngineLayout {
+        tuple_engine_count: divide_threads(thread_count, 3, 8),
+        chunk_engine_count: divide_threads(
+            thread_count.saturating_add(1),
+            2,
+            settings.chunk_shard_count.min(4),
+        ),
+        checkpoint_engine_count: NonZeroU32::new(settings.checkpoint_shard_count)
+            .map(|shard_count| divide_threads(thread_count, 4, shard_count.get().min(2))),
+    }
 }
 
 /// Returns `thread_count / divisor`, limited to the range from 1 to `maximum`.

@@ -87,7 +87,11 @@ mod tests {
     #[test]
     fn event_loop_is_blocked_until_a_stalled_check_ends() {
         let one = 1.try_into().unwrap();
-        let layout = EngineLayout { tuple_engine_count: one, chunk_engine_count: one };
+        let layout = EngineLayout {
+            tuple_engine_count: one,
+            chunk_engine_count: one,
+            checkpoint_engine_count: None,
+        };
         let (mailboxes, _inboxes) = Mailboxes::new(layout, ThreadLayout::new(one, layout));
         let gate = &mailboxes.stall_gate;
         let (release_sender, release) = mpsc::channel::<()>();

@@ -48,14 +48,14 @@ impl CapacityMonitor {
     }
 }
 
-/// Returns the thousandths of the tuple or chunk shards of which `store` has a replica, whichever is more.
+/// Returns the thousandths of the data shards of one kind of which `store` has a replica, for the kind with most.
 fn measure_stored_share(cluster: &Cluster, store: StoreId) -> u64 {
     let measure = |kind| {
         let records = cluster.placements().iter().filter(|(shard, _)| shard.kind == kind);
         let own = records.clone().filter(|(_, record)| record.stores().any(|other| other == store));
         (1000 * own.count()).div_ceil(records.count().max(1)) as u64
     };
-    measure(ShardKind::Tuple).max(measure(ShardKind::Chunk))
+    measure(ShardKind::Tuple).max(measure(ShardKind::Chunk)).max(measure(ShardKind::Checkpoint))
 }
 
 impl ControlService {

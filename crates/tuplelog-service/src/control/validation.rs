@@ -142,6 +142,7 @@ fn validate_cluster_settings(settings: &ClusterSettings) -> Result<(), Refusal> 
     })?;
     require_range("tuple_shard_count", settings.tuple_shard_count, 1..=MAX_SHARD_COUNT)?;
     require_range("chunk_shard_count", settings.chunk_shard_count, 1..=MAX_SHARD_COUNT)?;
+    require_range("checkpoint_shard_count", settings.checkpoint_shard_count, 0..=MAX_SHARD_COUNT)?;
     require_range("lease", settings.lease, Duration::from_millis(500)..=MAX_DURATION)
 }
 

@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::chunk::CheckpointShards;
 use tuplelog_protocol::control::ControlRequest;
 
 use crate::checkpoint::SavedCheckpoint;
@@ -23,10 +24,10 @@ impl Flush {
         &mut self,
         context: &mut Context,
         checkpoint: &SavedCheckpoint,
-        shard_count: u32,
+        checkpoint_shards: CheckpointShards,
     ) {
         self.admission.record_grant(context.now, checkpoint.data.len() as u64);
-        self.upload = Some(CheckpointUpload::new(context, checkpoint, shard_count));
+        self.upload = Some(CheckpointUpload::new(context, checkpoint, checkpoint_shards));
         self.send_request(context);
     }
 
@@ -44,13 +45,13 @@ impl Flush {
 }
 
 pub(super) struct Flusher {
-    chunk_shard_count: u32,
+    checkpoint_shards: CheckpointShards,
     flush: Option<Box<Flush>>,
 }
 
 impl Flusher {
-    pub fn new(chunk_shard_count: u32) -> Self {
-        Self { chunk_shard_count, flush: None }
+    pub fn new(checkpoint_shards: CheckpointShards) -> Self {
+        Self { checkpoint_shards, flush: None }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -89,7 +90,7 @@ impl Flusher {
             let admission = Admission::request(context, goal);
             let flush = self.flush.insert(Box::new(Flush { admission, upload: None }));
             if flush.admission.is_granted {
-                flush.start_upload(context, newest, self.chunk_shard_count);
+                flush.start_upload(context, newest, self.checkpoint_shards);
             }
             return;
         };
@@ -109,7 +110,7 @@ impl Flusher {
         let flush = self.flush.as_mut().expect("a flush ends only when no request is pending");
         match (request, &mut flush.upload) {
             (CheckpointRequest::Admission, _) => {
-                flush.start_upload(context, newest, self.chunk_shard_count)
+                flush.start_upload(context, newest, self.checkpoint_shards)
             }
             (CheckpointRequest::Chunk, Some(upload)) => {
                 upload.record_stored_chunk();

@@ -141,7 +141,7 @@ impl Checkpointer {
         let opened_trim_point = opened.checkpoint.map(|it| it.mark).unwrap_or_default();
         Self {
             schedule: CheckpointSchedule::new(context, opened),
-            flusher: Flusher::new(opened.space.chunk_shard_count),
+            flusher: Flusher::new(opened.space.get_checkpoint_shards()),
             parts: (context.has_other_streams() && !context.is_read_only())
                 .then(|| Box::new(Parts::new(opened))),
             recovery_monitor: None,

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::chunk::CheckpointShards;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::flush::{FLUSH_RENEWAL_INTERVAL, MAX_FLUSH_DEADLINE};
 use tuplelog_protocol::ids::{CheckpointId, ShardId};
@@ -32,7 +33,7 @@ struct PartUpload {
 pub(super) struct Parts {
     /// Present on stream 0.
     coordinator: Option<Coordinator>,
-    chunk_shard_count: u32,
+    checkpoint_shards: CheckpointShards,
     /// The complete checkpoint at the open.
     opened_id: Option<CheckpointId>,
     /// The parts before the newest that a flush may still choose, oldest first.
@@ -53,7 +54,7 @@ impl Parts {
     pub fn new(opened: &Opened) -> Self {
         Self {
             coordinator: (opened.stream.index == 0).then(|| Coordinator::new(opened.stream.count)),
-            chunk_shard_count: opened.space.chunk_shard_count,
+            checkpoint_shards: opened.space.get_checkpoint_shards(),
             opened_id: opened.complete_checkpoint,
             older: VecDeque::new(),
             upload: None,
@@ -162,7 +163,7 @@ impl Parts {
             let part = part.expect(
                 "a stream keeps each part that it has reported until a newer one is complete",
             );
-            let chunks = CheckpointUpload::new(context, part, self.chunk_shard_count);
+            let chunks = CheckpointUpload::new(context, part, self.checkpoint_shards);
             let due_at = now + order.deadline;
             chunks.send_chunk(context, due_at);
             self.upload =

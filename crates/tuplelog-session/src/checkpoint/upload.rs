@@ -1,11 +1,11 @@
-//! Stores one checkpoint, or one part, on the chunk shards, a chunk at a time.
+//! Stores one checkpoint, or one part, on the servers, a chunk at a time.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
 use tuplelog_protocol::call::CheckpointMark;
-use tuplelog_protocol::chunk::{CheckpointManifest, ChunkOwner, ChunkedValue, StoreChunk};
-use tuplelog_protocol::ids::{CheckpointId, DigestBuilder, ProcessId, ShardId};
+use tuplelog_protocol::chunk::{CheckpointManifest, CheckpointShards, StoreChunk};
+use tuplelog_protocol::ids::{DigestBuilder, ShardId};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::Request;
 
@@ -13,20 +13,10 @@ use crate::checkpoint::SavedCheckpoint;
 use crate::context::{CheckpointRequest, Context, Purpose};
 use crate::execution::upload::split_into_chunks;
 
-/// Returns where the chunks of a checkpoint are.
-pub(crate) fn locate_checkpoint(
-    process: ProcessId,
-    id: CheckpointId,
-    length: u64,
-    shard_count: u32,
-) -> ChunkedValue {
-    ChunkedValue { process, owner: ChunkOwner::Checkpoint(id), length, shard_count }
-}
-
 pub(super) struct CheckpointUpload {
     pub checkpoint: SavedCheckpoint,
     pub stored_bytes: u64,
-    chunk_shard_count: u32,
+    checkpoint_shards: CheckpointShards,
     /// The first one is in flight.
     unstored: VecDeque<(ShardId, StoreChunk)>,
     /// Unused if the checkpoint was hashed for the agent.
@@ -36,16 +26,20 @@ pub(super) struct CheckpointUpload {
 }
 
 impl CheckpointUpload {
-    pub fn new(context: &Context, checkpoint: &SavedCheckpoint, chunk_shard_count: u32) -> Self {
+    pub fn new(
+        context: &Context,
+        checkpoint: &SavedCheckpoint,
+        checkpoint_shards: CheckpointShards,
+    ) -> Self {
         let SavedCheckpoint { label, data, .. } = checkpoint;
         let value =
-            locate_checkpoint(label.process, label.id, data.len() as u64, chunk_shard_count);
+            checkpoint_shards.describe_checkpoint(label.process, label.id, data.len() as u64);
         let header = context.create_header(label.last_call);
         Self {
             checkpoint: checkpoint.clone(),
             stored_bytes: 0,
-            chunk_shard_count,
-            unstored: split_into_chunks(header, &value, data).collect(),
+            checkpoint_shards,
+            unstored: split_into_chunks(header, &value, checkpoint_shards.kind, data).collect(),
             digest: DigestBuilder::default(),
             discontinuity_count: context.rollback_detector.discontinuity_count,
         }
@@ -65,7 +59,7 @@ impl CheckpointUpload {
         let is_interrupted =
             self.discontinuity_count != context.rollback_detector.discontinuity_count;
         if is_interrupted {
-            *self = Self::new(context, &self.checkpoint, self.chunk_shard_count);
+            *self = Self::new(context, &self.checkpoint, self.checkpoint_shards);
         }
         is_interrupted
     }

@@ -7,7 +7,7 @@ use tuplelog_protocol::admission::{PerResource, Priority};
 use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::{ChunkedValue, StoreChunk};
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::ids::{ShardId, ShardKind};
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::Request;
 
@@ -17,13 +17,14 @@ use crate::execution::claims::UploadClaim;
 /// No chunk is sent while this many bytes are unacknowledged.
 const WINDOW_BYTES: usize = 4 * CHUNK_BYTES;
 
-/// Iterates over the chunks of `data`, which `value` describes, each with its shard.
+/// Iterates over the chunks of `data`, which `value` describes, each with its shard of `kind`.
 pub(crate) fn split_into_chunks(
     header: CallHeader,
     value: &ChunkedValue,
+    kind: ShardKind,
     data: &Bytes,
 ) -> impl Iterator<Item = (ShardId, StoreChunk)> {
-    value.chunks().zip(data.chunks(CHUNK_BYTES)).map(move |((shard, chunk), part)| {
+    value.locate_chunks(kind).zip(data.chunks(CHUNK_BYTES)).map(move |((shard, chunk), part)| {
         (shard, StoreChunk { header, chunk, payload: Payload(data.slice_ref(part)) })
     })
 }
@@ -38,7 +39,7 @@ pub(crate) struct Upload {
 impl Upload {
     /// Queues the chunks of `data`, which `value` describes.
     pub fn add_value(&mut self, header: CallHeader, value: &ChunkedValue, data: &Bytes) {
-        self.unsent.extend(split_into_chunks(header, value, data));
+        self.unsent.extend(split_into_chunks(header, value, ShardKind::Chunk, data));
     }
 
     /// Starts the claim of the queued chunks.

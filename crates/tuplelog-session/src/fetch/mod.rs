@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tuplelog_protocol::call::{Determinant, DeterminantPosition, Match, MatchBody};
 use tuplelog_protocol::chunk::{ChunkId, ChunkedValue};
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::ids::{Digest, ShardId, TupleId};
+use tuplelog_protocol::ids::{Digest, ShardId, ShardKind, TupleId};
 use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH};
 use tuplelog_protocol::message::{FetchMode, Request, Response};
 
@@ -150,7 +150,7 @@ impl Fetcher {
                 MatchBody::Chunked(value) => {
                     // No tuple has a checkpoint as its owner, so that verification would fail.
                     let digest = value.owner.get_put().map_or(Digest([0; 16]), |put| put.digest);
-                    self.push_chunked(&value, digest);
+                    self.push_chunked(&value, ShardKind::Chunk, digest);
                 }
             }
         }
@@ -159,11 +159,11 @@ impl Fetcher {
         }
     }
 
-    pub fn push_chunked(&mut self, value: &ChunkedValue, digest: Digest) {
+    pub fn push_chunked(&mut self, value: &ChunkedValue, kind: ShardKind, digest: Digest) {
         if value.length == 0 {
             self.backlog.push_back(Source::Inline(Bytes::new()));
         }
-        for (shard, chunk) in value.chunks() {
+        for (shard, chunk) in value.locate_chunks(kind) {
             let start = u64::from(chunk.part) * CHUNK_BYTES as u64;
             let length = (value.length - start).min(CHUNK_BYTES as u64) as usize;
             let source = ChunkSource { shard, chunk, length, whole: (value.length, digest) };

@@ -14,7 +14,6 @@ use tuplelog_protocol::message::Response;
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery};
 
 use crate::agent::{AgentEvent, AgentRequest};
-use crate::checkpoint::upload::locate_checkpoint;
 use crate::context::{Context, Purpose};
 use crate::error::Error;
 use crate::fetch::Fetcher;
@@ -95,9 +94,9 @@ impl Restore {
         }
         let opened = &self.opened;
         if let Some(CheckpointManifest { mark, length, digest, .. }) = opened.checkpoint {
-            let shard_count = opened.space.chunk_shard_count;
-            let value = locate_checkpoint(opened.process, mark.id, length, shard_count);
-            fetcher.push_chunked(&value, digest);
+            let shards = opened.space.get_checkpoint_shards();
+            let value = shards.describe_checkpoint(opened.process, mark.id, length);
+            fetcher.push_chunked(&value, shards.kind, digest);
         }
         let restore_point = opened.checkpoint.map(|manifest| manifest.get_last_call());
         let gather = Gather::start(context, opened, restore_point.unwrap_or_default());

@@ -82,6 +82,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         name: "ocean".into(),
         tuple_shard_count: TUPLE_SHARD_COUNT as u32,
         chunk_shard_count: 2,
+        checkpoint_shard_count: 0,
         tag_spread: TUPLE_SHARD_COUNT as u32,
         settings: SpaceSettings::default(),
         version: Default::default(),

@@ -129,6 +129,7 @@ impl ControlState {
             name,
             tuple_shard_count: cluster_settings.tuple_shard_count,
             chunk_shard_count: cluster_settings.chunk_shard_count,
+            checkpoint_shard_count: cluster_settings.checkpoint_shard_count,
             tag_spread: choose_tag_spread(cluster_settings.tuple_shard_count),
             settings,
             version: SpaceVersion::default(),

@@ -70,7 +70,7 @@ fn invalid_file_is_reported_with_its_cause() {
         ("lease =", "leese =", "unknown field `leese`"),
         ("replica_count = 3", "replica_count = 2", "replica_count is 2"),
         ("tuple_shard_count = 12", "tuple_shard_count = 4000000000", "from 1 to 16384"),
-        ("chunk_shard_count = 12", "chunk_shard_count = 0", "chunk_shard_count is 0"),
+        ("chunk_shard_count = 9", "chunk_shard_count = 0", "chunk_shard_count is 0"),
         ("lease = \"10s\"", "lease = \"500ms\"", "lease is 500ms"),
         ("seeds = []", "seeds = [\"node0\"]", "\"node0\" must have the form HOST:PORT"),
     ] {

@@ -140,6 +140,7 @@ fn answer_open(open: Open) -> ControlResponse {
         name: open.space,
         tuple_shard_count: 1,
         chunk_shard_count: 1,
+        checkpoint_shard_count: 0,
         tag_spread: 1,
         settings: open.space_settings,
         version: Default::default(),

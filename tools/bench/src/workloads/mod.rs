@@ -235,6 +235,9 @@ async fn start_local_target(
     let cluster_settings = ClusterSettings {
         tuple_shard_count: options.shards.unwrap_or(defaults.tuple_shard_count),
         chunk_shard_count: options.shards.unwrap_or(defaults.chunk_shard_count),
+        checkpoint_shard_count: options
+            .shards
+            .map_or(defaults.checkpoint_shard_count, |count| count.div_ceil(2)),
         ..defaults
     };
     let local_options = LocalOptions {

@@ -141,6 +141,7 @@ impl Cluster {
             settings: ClusterSettings {
                 tuple_shard_count: TUPLE_SHARD_COUNT,
                 chunk_shard_count: CHUNK_SHARD_COUNT,
+                checkpoint_shard_count: 0,
                 ..ClusterSettings::new(1)
             },
             map_version: MapVersion(0),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::ShardPlacement;
-use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
+use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::ClusterStatus;
 
 use super::impairments::Host;
@@ -111,7 +111,7 @@ impl ActionLog {
 /// Counts the chunk replicas whose data `store` still has.
 pub(super) fn list_chunk_replicas(status: &ClusterStatus, store: StoreId) -> Vec<ShardId> {
     let placements = status.shards.iter().map(|shard| &shard.placement);
-    let placements = placements.filter(|placement| placement.shard.kind == ShardKind::Chunk);
+    let placements = placements.filter(|placement| placement.shard.kind.stores_chunks());
     let replicas = placements.flat_map(|placement| {
         let members = placement.members.iter().chain(&placement.retiring);
         members.filter(|member| member.store == store).map(|_| placement.shard)

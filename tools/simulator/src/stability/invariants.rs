@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{ShardId, ShardKind};
+use tuplelog_protocol::ids::ShardId;
 
 use super::actions::ActionLog;
 use super::impairments::{Host, Impairment, ImpairmentKind};
@@ -67,7 +67,7 @@ impl Reaction<'_> {
         }
         let sum_copied_bytes = |is_selected: &dyn Fn(usize, ShardId) -> bool| -> u64 {
             let rows = self.copied_bytes.iter().filter(|&(&(receiver, shard), _)| {
-                shard.kind == ShardKind::Chunk && is_selected(receiver, shard)
+                shard.kind.stores_chunks() && is_selected(receiver, shard)
             });
             rows.map(|(_, bytes)| bytes).sum()
         };

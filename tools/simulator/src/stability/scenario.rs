@@ -84,7 +84,8 @@ impl Scenario {
                 lease: Duration::from_secs(choose(random, [5, 10, 10])),
                 repair_delay: Duration::from_secs(choose(random, [5, 30])),
                 tuple_shard_count: choose(random, [20, 40]),
-                chunk_shard_count: choose(random, [40, 40, 80]),
+                chunk_shard_count: choose(random, [20, 20, 60]),
+                checkpoint_shard_count: 20,
                 ..ClusterSettings::new(SERVER_COUNT as u32)
             },
             rack_count: choose(random, [5, 10, 20]),

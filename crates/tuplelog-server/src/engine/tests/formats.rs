@@ -154,6 +154,7 @@ impl TestStore {
         let settings = ClusterSettings {
             tuple_shard_count: 1,
             chunk_shard_count: 1,
+            checkpoint_shard_count: 0,
             ..ClusterSettings::new(1)
         };
         for _ in 0..5 {

@@ -15,8 +15,11 @@ use tuplelog_storage::fs::MemoryFileSystem;
 use super::*;
 
 const STORE: StoreId = StoreId(1);
-const LAYOUT: EngineLayout =
-    EngineLayout { tuple_engine_count: NonZeroU32::MIN, chunk_engine_count: NonZeroU32::MIN };
+const LAYOUT: EngineLayout = EngineLayout {
+    tuple_engine_count: NonZeroU32::MIN,
+    chunk_engine_count: NonZeroU32::MIN,
+    checkpoint_engine_count: None,
+};
 const STEP: Duration = Duration::from_millis(50);
 
 fn build_config(id: EngineId, host: HostConfig) -> EngineConfig {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tuplelog_protocol::cluster::DiskRoom;
-use tuplelog_protocol::ids::{ShardKind, StoreId};
+use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_state::control::Cluster;
 
@@ -18,8 +18,8 @@ pub(in crate::control) struct ChunkShares {
 impl ChunkShares {
     pub fn new(cluster: &Cluster) -> Self {
         let mut shares = Self::default();
-        for (_, record) in cluster.placements().iter().filter(|(id, _)| id.kind == ShardKind::Chunk)
-        {
+        let kind = cluster.settings().map(|settings| settings.get_checkpoint_shards().kind);
+        for (_, record) in cluster.placements().iter().filter(|(id, _)| Some(id.kind) == kind) {
             shares.shard_count += 1;
             record.stores().for_each(|store| *shares.replica_counts.entry(store).or_default() += 1);
         }

@@ -17,8 +17,10 @@ impl Plan<'_> {
     /// Gives the servers equal shares of the leaders of each kind, as far as the members allow. The
     /// control shard has no preferred leader, because each change of its leader restarts every lease.
     pub(super) fn balance_leaders(&mut self, loads: &ShardLoads) {
-        let chunk_shards = self.assign_missing_leaders(ShardKind::Chunk);
-        self.balance_counts(chunk_shards);
+        for kind in [ShardKind::Chunk, ShardKind::Checkpoint] {
+            let led_shards = self.assign_missing_leaders(kind);
+            self.balance_counts(led_shards);
+        }
         let tuple_shards = self.assign_missing_leaders(ShardKind::Tuple);
         match loads {
             ShardLoads::Idle => self.balance_counts(tuple_shards),

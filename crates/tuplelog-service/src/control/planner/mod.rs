@@ -166,7 +166,7 @@ struct ServerPlan<'a> {
     view: &'a ServerView,
     rack_index: usize,
     /// The number of members on the server, indexed by `ShardKind`.
-    replica_counts: [usize; 3],
+    replica_counts: [usize; ShardKind::ALL.len()],
     /// The number of those that are being copied to it.
     joining_count: usize,
     /// The size of its members. One that is being copied has its whole size reserved.
@@ -258,7 +258,7 @@ impl<'a> Plan<'a> {
         let servers = views.iter().enumerate().map(|(index, view)| ServerPlan {
             view,
             rack_index: *rack_indexes.entry(&view.descriptor.rack).or_insert(index),
-            replica_counts: [0; 3],
+            replica_counts: Default::default(),
             joining_count: 0,
             member_bytes: 0,
             retiring_count: 0,

@@ -6,7 +6,7 @@ use tuplelog_state::control::Cluster;
 use super::{Health, Plan, ServerIndex, ShardPlan};
 
 impl Plan<'_> {
-    /// Adds every tuple and chunk shard, or returns `false` if servers are still missing.
+    /// Adds every shard but the control shard, or returns `false` if servers are still missing.
     pub(super) fn create_shards(&mut self, cluster: &Cluster) -> bool {
         let Some(settings) = cluster.settings() else { return false };
         // A server that was drained or has died since it registered is not waited for.
@@ -19,8 +19,7 @@ impl Plan<'_> {
         {
             return false;
         }
-        let tuple_shards = (0..settings.tuple_shard_count).map(ShardId::tuple);
-        for id in tuple_shards.chain((0..settings.chunk_shard_count).map(ShardId::chunk)) {
+        for id in settings.iter_data_shards() {
             let shard_index = self.shards.len();
             self.shards.push(ShardPlan::new(id, settings.replica_count as usize));
             for _ in 0..settings.replica_count {

@@ -26,10 +26,23 @@ struct Model {
 
 impl Model {
     /// Returns an initialized cluster with one server for each element of `racks`.
+    /// All bulk shards are of one kind, so that a test has one set of sizes.
     fn new(racks: impl IntoIterator<Item = usize>) -> Self {
+        Self::with_settings(racks, |settings| ClusterSettings {
+            chunk_shard_count: (settings.chunk_shard_count + settings.checkpoint_shard_count)
+                .max(12),
+            checkpoint_shard_count: 0,
+            ..settings
+        })
+    }
+
+    fn with_settings(
+        racks: impl IntoIterator<Item = usize>,
+        adapt_settings: fn(ClusterSettings) -> ClusterSettings,
+    ) -> Self {
         let mut model = Self::default();
         racks.into_iter().for_each(|rack| model.add_server(rack));
-        let settings = ClusterSettings::new(model.servers.len() as u32);
+        let settings = adapt_settings(ClusterSettings::new(model.servers.len() as u32));
         model.cluster.apply(ClusterCommand::Bootstrap(settings, StoreId(0))).unwrap();
         model.run_round();
         assert!(model.cluster.is_initialized());
@@ -185,8 +198,11 @@ impl Model {
 #[test]
 fn new_cluster_is_exactly_balanced_and_needs_no_move() {
     for (server_count, rack_count) in [(3, 1), (3, 3), (6, 3), (12, 4), (20, 20), (200, 20)] {
-        let model = Model::new((0..server_count).map(|server| server % rack_count));
-        for kind in [ShardKind::Tuple, ShardKind::Chunk] {
+        let model =
+            Model::with_settings((0..server_count).map(|server| server % rack_count), |settings| {
+                settings
+            });
+        for kind in [ShardKind::Tuple, ShardKind::Chunk, ShardKind::Checkpoint] {
             let leader_count = model.list_records(kind).count() / server_count;
             assert_eq!(model.count_replicas(kind), vec![3 * leader_count; server_count]);
             assert_eq!(model.count_leaders(kind), vec![leader_count; server_count]);

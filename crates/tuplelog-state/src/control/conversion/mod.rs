@@ -68,6 +68,7 @@ fn convert_space(old::spaces::SpaceRecord { space, .. }: &old::spaces::SpaceReco
         name: space.name.clone(),
         tuple_shard_count: space.tuple_shard_count,
         chunk_shard_count: space.chunk_shard_count,
+        checkpoint_shard_count: 0,
         tag_spread: space.tag_spread,
         settings: transcode(&space.settings),
         version: match (space.ignores_vector_order, space.has_atomic_long_batches) {
