@@ -238,6 +238,7 @@ impl Server {
                 EngineConfig {
                     unix_time: Default::default(),
                     id,
+                    drive: 0,
                     layout,
                     store,
                     host,

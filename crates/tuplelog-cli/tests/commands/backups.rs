@@ -112,6 +112,20 @@ fn flip_bit(path: &Path) {
     fs::write(path, content).unwrap();
 }
 
+#[test]
+fn backup_has_the_logs_of_further_drives() {
+    let (original, workspace) = (crate::drives::DriveCluster::start(), Workspace::create());
+    workspace.back_up(&original.cluster, "backup");
+    drop(original);
+
+    let (MovedCluster(restored), report) = &workspace.restore_and_start("backup");
+
+    assert_eq!([&report["problems"], &report["losses"]], [&json!([]); 2]);
+    wait_until_healthy(restored);
+    restored.0.kill_node("server-1").unwrap();
+    crate::backlog::take_items(restored, ITEM_COUNT, get_item_length);
+}
+
 /// These are the steps of docs/operating/runbook.md.
 #[test]
 fn suspended_job_resumes_from_a_backup_after_the_original_has_finished_and_is_deleted() {

@@ -14,6 +14,7 @@ mod descriptors;
 mod discovery;
 mod disks;
 mod draining;
+mod drives;
 mod events;
 mod exits;
 mod fencing;

@@ -329,10 +329,13 @@ impl Coordinator {
         self.reports.insert(report.engine, report);
     }
 
-    /// Sums the disk usage of the tuple and chunk engines other than `excluded`.
+    /// Sums the disk usage of the data logs: of all, or of the others on the drive of `excluded`.
     pub fn sum_disk_usage(&self, excluded: Option<EngineId>) -> OtherLogs {
+        let drive = excluded.and_then(|engine| Some(self.reports.get(&engine)?.drive));
         let others = self.reports.values().filter(|report| {
-            Some(report.engine) != excluded && report.engine.kind != ShardKind::Control
+            Some(report.engine) != excluded
+                && report.engine.kind != ShardKind::Control
+                && drive.is_none_or(|drive| drive == report.drive)
         });
         others.fold(OtherLogs::default(), |sum, report| OtherLogs {
             count: sum.count + 1,
@@ -340,6 +343,16 @@ impl Coordinator {
             recyclable_bytes: sum.recyclable_bytes + report.disk_recyclable_bytes,
             reserve_bytes: sum.reserve_bytes + report.disk_reserve_bytes,
         })
+    }
+
+    /// The logs of one drive report the same free space.
+    fn sum_available_disk_bytes(&self) -> u64 {
+        let mut drives = BTreeMap::new();
+        for report in self.reports.values() {
+            let bytes = drives.entry(report.drive).or_insert(u64::MAX);
+            *bytes = report.disk_available_bytes.min(*bytes);
+        }
+        drives.values().sum()
     }
 
     /// Returns the highest pressure among the engines of this server.
@@ -393,7 +406,6 @@ impl Coordinator {
         }
         let reports = self.reports.values();
         let disk_used_bytes = reports.clone().map(|report| report.disk_used_bytes).sum();
-        let available_bytes = reports.clone().map(|report| report.disk_available_bytes).min();
         let chunk_reports = reports.clone().filter(|report| report.engine.kind.stores_chunks());
         let rooms = chunk_reports.map(|report| report.disk_room);
         let tuple_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Tuple);
@@ -411,7 +423,7 @@ impl Coordinator {
             renewals: std::mem::take(&mut self.renewals).into_iter().collect(),
             copied_bytes: reports.clone().map(|report| report.copied_bytes).sum(),
             disk_used_bytes,
-            disk_capacity_bytes: disk_used_bytes + available_bytes.unwrap_or(0),
+            disk_capacity_bytes: disk_used_bytes + self.sum_available_disk_bytes(),
             // A log that is still opening holds up no flush.
             disk_room: rooms
                 .min_by_key(|room| room.checkpoint_bytes)

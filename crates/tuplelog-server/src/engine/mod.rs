@@ -175,6 +175,8 @@ pub trait Engine: Send {
 pub struct EngineConfig {
     /// The engine.
     pub id: EngineId,
+    /// The drive of its log.
+    pub drive: DriveIndex,
     /// The engines of its store.
     pub layout: EngineLayout,
     /// Its store.

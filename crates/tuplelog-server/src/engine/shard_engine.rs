@@ -19,14 +19,15 @@ use super::fetches::{Fetch, PendingFetches};
 use super::flush_queue::FlushQueue;
 use super::leader::{Continuation, LedShard, Replicas};
 use super::{
-    ControlConfig, Engine, EngineConfig, EngineId, EngineInput, EngineLayout, EngineOutput,
-    EngineReport,
+    ControlConfig, DriveIndex, Engine, EngineConfig, EngineId, EngineInput, EngineLayout,
+    EngineOutput, EngineReport,
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct ShardEngine<S: Service> {
     id: EngineId,
+    drive: DriveIndex,
     layout: EngineLayout,
     replicas: Replicas<S>,
     control: ControlConfig,
@@ -51,7 +52,7 @@ impl<S: Service> ShardEngine<S> {
         file_system: &dyn FileSystem,
         config: EngineConfig,
     ) -> Result<Self, StoreFailure> {
-        let EngineConfig { id, layout, store, host, tuple_limits, control, unix_time, seed } =
+        let EngineConfig { id, drive, layout, store, host, tuple_limits, control, unix_time, seed } =
             config;
         let mut random = fastrand::Rng::with_seed(seed);
         let host = HostConfig {
@@ -62,6 +63,7 @@ impl<S: Service> ShardEngine<S> {
         let host = ReplicaHost::open(file_system, store, host, random.u64(..), now)?;
         Ok(Self {
             id,
+            drive,
             layout,
             control,
             replicas: Replicas {
@@ -250,7 +252,7 @@ impl<S: Service> ShardEngine<S> {
             engine: self.id,
             replicas,
             failed_replicas: host.list_failed_replicas(),
-            drive: 0,
+            drive: self.drive,
             disk_timings: self.disk_timers.each_mut().map(DiskTimer::take_timing),
             has_stopped_replica: host.has_stopped_replica(),
             verification: VerificationReport {

@@ -11,7 +11,7 @@
 //! store-ID/stopped       the token of the last clean stop
 //! store-ID/history       the history of the cluster in which the store has served
 //! store-ID/forked        exists from the discovery of a second history until an operator chooses one
-//! store-ID/ENGINE/       one log; other ids are retired stores that the cluster still lists
+//! store-ID/ENGINE/       one log, or a link to it on a further drive; other ids are retired stores that the cluster still lists
 //! ```
 
 use std::collections::BTreeSet;
@@ -33,6 +33,7 @@ use tuplelog_transport::{
     ClusterFile, DirectoryLock, check_restore_completion, create_trusted_directory,
 };
 
+use super::drives::{Drive, Drives};
 use super::error::ServerError;
 use super::identity::{
     CLUSTER_ID_FILE_NAME, FORMAT_VERSION, IDENTITY_FILE_NAME, Identity, UNCOMMITTED_FILE_NAME,
@@ -40,7 +41,7 @@ use super::identity::{
     read_compatible_identity,
 };
 use super::options::ServerConfig;
-use crate::engine::{EngineId, EngineLayout};
+use crate::engine::{DriveIndex, EngineId, EngineLayout};
 
 /// A data directory that this server has taken over.
 #[derive(Debug)]
@@ -53,7 +54,7 @@ pub(super) struct DataDirectory {
     /// that is missing later is known to be lost.
     is_committed: AtomicBool,
     epoch: Arc<OwnershipEpoch>,
-    _lock: DirectoryLock,
+    drives: Drives,
 }
 
 impl DataDirectory {
@@ -61,6 +62,7 @@ impl DataDirectory {
         let path = create_private_directory(&config.data_directory)?;
         check_restore_completion(&path)?;
         let cluster_id = cluster.cluster_id().to_owned();
+        config.drives.check_identities(&path, &cluster_id)?;
         let founding_store = find_founding_store(&path, &cluster_id)?;
         // A server with the wrong cluster file must not supersede the owner.
         let read_identity =
@@ -68,23 +70,16 @@ impl DataDirectory {
         let identity = read_identity()?;
         // A server of format 1 has no epoch, and would not notice a takeover.
         let is_fenced = identity.is_none_or(|identity| identity.format_version > 1);
-        let mut lock =
-            DirectoryLock::acquire(&path, is_fenced.then_some(DirectoryLock::PROBE_TIMEOUT))
-                .map_err(describe_io("lock", &path))?
-                .ok_or_else(|| ServerError::DataDirectory {
-                    path: path.clone(),
-                    problem: "is in use by another server".into(),
-                })?;
-        lock.start_answering().map_err(describe_io("lock", &path))?;
+        let data_drive =
+            Drive::take_over(path.clone(), is_fenced.then_some(DirectoryLock::PROBE_TIMEOUT))?;
+        let epoch = Arc::clone(&data_drive.epoch);
+        let drives = Drives::take_over(data_drive, &config.drives, &cluster_id)?;
         let marker_medium = match config.settings.replica_count {
             1 => MarkerMedium::File,
             _ => MarkerMedium::Segment,
         };
         let rollback_marker_directory =
             open_rollback_markers(config, marker_medium, &path, &cluster_id)?;
-        let epoch = Arc::new(
-            OwnershipEpoch::acquire(&path.as_path()).map_err(describe_io("take over", &path))?,
-        );
         epoch
             .cancel_replacements(&path.join(IDENTITY_FILE_NAME))
             .map_err(describe_io("take over", &path))?;
@@ -104,7 +99,7 @@ impl DataDirectory {
             identity,
             is_committed,
             epoch,
-            _lock: lock,
+            drives,
         };
         if std::mem::replace(&mut directory.identity.format_version, FORMAT_VERSION)
             < FORMAT_VERSION
@@ -138,9 +133,11 @@ impl DataDirectory {
         Ok(())
     }
 
-    /// Fails if another server has taken over the directory.
+    /// Fails if another server has taken over the directory or a further drive.
     pub fn check_ownership(&self) -> Result<(), ServerError> {
-        self.epoch.check().map_err(describe_io("use the data directory", &self.path))
+        self.drives.as_slice().iter().try_for_each(|Drive { path, epoch, .. }| {
+            epoch.check().map_err(describe_io("use the data directory", path))
+        })
     }
 
     pub fn store(&self) -> StoreId {
@@ -151,9 +148,35 @@ impl DataDirectory {
         self.identity.layout
     }
 
-    /// Opens the directory of one log, and creates it if the store is new.
-    pub fn open_log(&self, engine: EngineId) -> Result<RealFileSystem, ServerError> {
-        let log_path = self.get_store_path().join(engine.to_string());
+    /// Lists the directory of the store on each drive. Those without a log need not exist.
+    pub fn list_store_paths(&self) -> Vec<PathBuf> {
+        self.drives
+            .as_slice()
+            .iter()
+            .map(|drive| get_store_path(&drive.path, self.store()))
+            .collect()
+    }
+
+    /// Returns the drive of the log of `engine`, or fails if the log is lost.
+    pub fn locate_log(&self, engine: EngineId) -> Result<DriveIndex, ServerError> {
+        match self.drives.find_log(self.store(), engine)? {
+            Some(drive) => Ok(drive),
+            None if !self.is_committed() => Ok(self.drives.choose_drive(engine)),
+            None => {
+                self.drives.check_loss(self.store(), engine)?;
+                let log_path = self.drives.get_log_path(0, self.store(), engine);
+                Err(ServerError::Damaged(format!("log {log_path:?} is missing")))
+            }
+        }
+    }
+
+    /// Opens the directory of one log on `drive`, and creates it if the store is new.
+    pub fn open_log(
+        &self,
+        engine: EngineId,
+        drive: DriveIndex,
+    ) -> Result<RealFileSystem, ServerError> {
+        let log_path = self.drives.get_log_path(drive, self.store(), engine);
         if !self.is_committed() {
             let store_path = create_private_directory(&self.get_store_path())?;
             File::create(store_path.join(UNCOMMITTED_FILE_NAME))
@@ -166,13 +189,16 @@ impl DataDirectory {
         ) {
             return Err(ServerError::Damaged(format!("log {log_path:?} is missing")));
         }
+        self.drives
+            .link_log(drive, self.store(), engine)
+            .map_err(describe_io("link to", &log_path))?;
         let marker_path = self.prepare_rollback_marker_path(engine)?;
         let mut file_system =
             RealFileSystem::open(&log_path).map_err(describe_io("open", &log_path))?;
         (file_system.set_rollback_marker(&marker_path, self.marker_medium))
             .map_err(describe_io("open", &marker_path))?;
         file_system.set_log_initialized(self.is_committed());
-        file_system.set_parent_epoch(Arc::clone(&self.epoch));
+        file_system.set_parent_epoch(Arc::clone(&self.drives.as_slice()[drive].epoch));
         Ok(file_system)
     }
 
@@ -260,10 +286,16 @@ impl DataDirectory {
             .flat_map(|placement| placement.members.iter().chain(&placement.retiring));
         let kept_stores: BTreeSet<_> =
             members.map(|member| member.store).chain([self.store()]).collect();
-        let (data_path, rollback_marker_directory) =
-            (self.path.clone(), self.rollback_marker_directory.clone());
-        let epoch = Arc::clone(&self.epoch);
-        move || delete_other_stores(&epoch, &data_path, &rollback_marker_directory, &kept_stores)
+        let rollback_marker_directory = self.rollback_marker_directory.clone();
+        // The data directory is last, so that no store on a further drive looks like that of another server.
+        let drives = self.drives.as_slice().iter().rev();
+        let drives =
+            Vec::from_iter(drives.map(|drive| (drive.path.clone(), Arc::clone(&drive.epoch))));
+        move || {
+            drives.iter().try_for_each(|(path, epoch)| {
+                delete_other_stores(epoch, path, &rollback_marker_directory, &kept_stores)
+            })
+        }
     }
 
     pub fn get_store_path(&self) -> PathBuf {
@@ -376,6 +408,7 @@ mod tests {
     use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 
     use super::*;
+    use crate::runtime::drives::DriveConfig;
 
     #[test]
     fn removed_marker_directory_is_recreated_private_and_refused_if_another_user_owns_it() {
@@ -383,6 +416,8 @@ mod tests {
         fs::set_permissions(&marker_parent, fs::Permissions::from_mode(0o1777)).unwrap();
         let marker_directory = marker_parent.path().join("markers");
         let identity_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/format-1");
+        let drive = Drive::take_over(data.path().to_owned(), None).unwrap();
+        let drive_config = DriveConfig::resolve(data.path(), &[], &[]).unwrap();
         let directory = DataDirectory {
             path: data.path().to_owned(),
             rollback_marker_directory: marker_directory.clone(),
@@ -392,11 +427,11 @@ mod tests {
             )
             .unwrap(),
             is_committed: false.into(),
-            epoch: Arc::new(OwnershipEpoch::acquire(&data.path()).unwrap()),
-            _lock: DirectoryLock::acquire(data.path(), None).unwrap().unwrap(),
+            epoch: Arc::clone(&drive.epoch),
+            drives: Drives::take_over(drive, &drive_config, "").unwrap(),
         };
         let open_log =
-            || directory.open_log(directory.layout().engines().next().unwrap()).map(drop);
+            || directory.open_log(directory.layout().engines().next().unwrap(), 0).map(drop);
         open_log().unwrap();
         assert_eq!(marker_directory.metadata().unwrap().mode() & 0o777, 0o700);
         // Only root can change the owner.

@@ -142,7 +142,7 @@ pub(super) fn read_compatible_identity(
     }
 }
 
-fn check_cluster_id(
+pub(super) fn check_cluster_id(
     data_path: &Path,
     stored_id: &str,
     cluster_id: &str,

@@ -17,6 +17,7 @@ mod coordination;
 mod copies;
 mod data_directory;
 mod disk;
+mod drives;
 mod engine_driver;
 mod error;
 mod event_loop;
@@ -73,7 +74,9 @@ pub use self::stop_record::read_run_records;
 pub use self::stopped_store::{RestoredStore, StoppedStore, StoreSummary, create_founding_store};
 use self::thread_layout::ThreadLayout;
 use self::threads::spawn_async_thread;
-use crate::engine::{ControlConfig, Engine, EngineConfig, EngineId, TupleLimits, open_engine};
+use crate::engine::{
+    ControlConfig, DriveIndex, Engine, EngineConfig, EngineId, TupleLimits, open_engine,
+};
 
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval between the log messages of a slow start.
@@ -296,18 +299,32 @@ fn open_engines(
     history: &ClusterHistory,
 ) -> Result<Vec<OpenedEngine>, ServerError> {
     let (store, layout) = (directory.store(), directory.layout());
-    let bulk_queue = Arc::new(BulkQueue::new(config.bulk_queue_size.0));
     let quota_bytes = config.disk_quota.map(|quota| quota.0);
-    let ballast = Arc::new(Ballast::new(directory.get_store_path(), quota_bytes));
-    let open = |id: EngineId| {
-        let mut file_system = directory.open_log(id)?;
-        file_system.set_ballast(Arc::clone(&ballast));
+    let create_drive_state = |store_path| {
+        (
+            Arc::new(BulkQueue::new(config.bulk_queue_size.0)),
+            Arc::new(Ballast::new(store_path, quota_bytes)),
+        )
+    };
+    let drive_states =
+        Vec::from_iter(directory.list_store_paths().into_iter().map(create_drive_state));
+    // A wrong mount must stop the start before any log is opened or taken for damaged.
+    let (drives, errors): (Vec<_>, Vec<_>) =
+        layout.engines().map(|id| directory.locate_log(id)).partition(Result::is_ok);
+    let errors = errors.into_iter().filter_map(Result::err);
+    if let Some(error) = errors.min_by_key(|error| matches!(error, ServerError::Damaged(_))) {
+        return Err(error);
+    }
+    let open = |id: EngineId, drive: DriveIndex| {
+        let (bulk_queue, ballast) = &drive_states[drive];
+        let mut file_system = directory.open_log(id, drive)?;
+        file_system.set_ballast(Arc::clone(ballast));
         match id.kind {
             ShardKind::Tuple => {
-                file_system.set_bulk_queue(Arc::clone(&bulk_queue), LogTraffic::Interactive)
+                file_system.set_bulk_queue(Arc::clone(bulk_queue), LogTraffic::Interactive)
             }
             ShardKind::Chunk | ShardKind::Checkpoint => {
-                file_system.set_bulk_queue(Arc::clone(&bulk_queue), LogTraffic::Bulk)
+                file_system.set_bulk_queue(Arc::clone(bulk_queue), LogTraffic::Bulk)
             }
             // Its snapshots must not wait behind the checkpoints that it admits.
             ShardKind::Control => {}
@@ -317,6 +334,7 @@ fn open_engines(
         host.stored_history = history.clone();
         let engine_config = EngineConfig {
             id,
+            drive,
             layout,
             store,
             host,
@@ -331,11 +349,12 @@ fn open_engines(
     };
     thread::scope(|scope| {
         let (sender, receiver) = mpsc::channel();
-        let spawn = |id| {
+        let spawn = |(id, drive)| {
             let sender = sender.clone();
-            scope.spawn(move || open(id).inspect(|_| _ = sender.send(id)))
+            scope.spawn(move || open(id, drive).inspect(|_| _ = sender.send(id)))
         };
-        let threads: Vec<_> = layout.engines().map(spawn).collect();
+        let threads: Vec<_> =
+            layout.engines().zip(drives.into_iter().flatten()).map(spawn).collect();
         drop(sender);
         report_progress(layout.engines().collect(), &receiver);
         let join = |thread: thread::ScopedJoinHandle<'_, _>| {

@@ -15,6 +15,7 @@ use tuplelog_replication::HostConfig;
 use tuplelog_transport::ClusterFile;
 
 use super::busy_poll::BusyPollConfig;
+use super::drives::DriveConfig;
 use super::error::ServerError;
 use super::pacing::PacingConfig;
 use crate::engine::EngineLayout;
@@ -37,6 +38,14 @@ pub struct ServerOptions {
     /// The directory for the logs and snapshots of this server; it is created if needed
     #[arg(long = "data-dir", value_name = "DIR")]
     pub data_directory: PathBuf,
+    /// An existing directory on a further drive, for the logs of large tuples; repeatable. A new store
+    /// spreads these logs over the directories, and a later start finds each in any of them
+    /// [default: the data directory]
+    #[arg(long = "chunk-dir", value_name = "DIR")]
+    pub chunk_directories: Vec<PathBuf>,
+    /// The same for the logs of checkpoints; it may also be a --chunk-dir
+    #[arg(long = "checkpoint-dir", value_name = "DIR")]
+    pub checkpoint_directories: Vec<PathBuf>,
     /// The name of this server [default: the host name]
     #[arg(long)]
     pub name: Option<String>,
@@ -53,7 +62,7 @@ pub struct ServerOptions {
     /// has not been replaced by a copy since this machine booted [default: /dev/shm]
     #[arg(long = "rollback-marker-dir", value_name = "DIR")]
     pub rollback_marker_directory: Option<PathBuf>,
-    /// The most disk space for tuples and chunks, such as 750GB [default: the free space]
+    /// The most disk space for tuples and chunks in each directory, such as 750GB [default: the free space]
     #[arg(long, value_name = "SIZE")]
     pub disk_quota: Option<ByteSize>,
     /// The most memory for the tuple index; puts wait above it [default: half of the memory of the
@@ -63,7 +72,7 @@ pub struct ServerOptions {
     /// The memory for recently written payloads [default: 128MiB for each log]
     #[arg(long, value_name = "SIZE")]
     pub cache_size: Option<ByteSize>,
-    /// The most bytes of large values, checkpoints and snapshots that the disk has in flight; slow
+    /// The most bytes of large values, checkpoints and snapshots that each drive has in flight; slow
     /// commits lower it. More suits a disk with a high latency, and delays small operations
     #[arg(long, value_name = "SIZE", default_value = "2MiB")]
     pub bulk_queue_size: ByteSize,
@@ -106,6 +115,7 @@ fn parse_address(text: &str) -> Result<SocketAddr, AddrParseError> {
 pub(super) struct ServerConfig {
     pub settings: ClusterSettings,
     pub data_directory: PathBuf,
+    pub drives: DriveConfig,
     pub rollback_marker_directory: Option<PathBuf>,
     pub name: String,
     pub rack: String,
@@ -148,6 +158,16 @@ impl ServerConfig {
         }
         let thread_count = options.thread_count.unwrap_or_else(count_cores);
         let settings = cluster.settings().expect("a server file has settings");
+        let drives = DriveConfig::resolve(
+            &options.data_directory,
+            &options.chunk_directories,
+            &options.checkpoint_directories,
+        )?;
+        if drives.has_further_drives() && settings.replica_count == 1 {
+            let message = "--chunk-dir and --checkpoint-dir need a replica_count of 3 or 5, because only \
+                           peers can detect an old copy of one drive; use RAID for --data-dir instead";
+            return Err(ArgumentError::Other(message.into()).into());
+        }
         Ok(Self {
             settings: settings.clone(),
             data_directory: options.data_directory,
@@ -164,7 +184,8 @@ impl ServerConfig {
             },
             uses_datagrams: !options.no_datagrams,
             allows_forwarding: !options.no_forwarding,
-            initial_layout: choose_layout(thread_count, settings),
+            initial_layout: choose_layout(thread_count, settings, &drives),
+            drives,
             disk_quota: options.disk_quota,
             bulk_queue_size: options.bulk_queue_size,
             memory_limit: options.memory_limit.unwrap_or_else(|| ByteSize(get_memory_bytes() / 2)),
@@ -251,16 +272,27 @@ fn resolve_host_name(host_name: &str) -> Result<SocketAddr, ServerError> {
 
 /// One engine encrypts, copies and checksums about 1 GB/s of chunks. An engine without a shard would
 /// only cost its reserve of disk space.
-fn choose_layout(thread_count: NonZeroU32, settings: &ClusterSettings) -> EngineLayout {
+fn choose_layout(
+    thread_count: NonZeroU32,
+    settings: &ClusterSettings,
+    drives: &DriveConfig,
+) -> EngineLayout {
+    let count_engines = |kind, threads_per_engine, max_count, shard_count: u32| {
+        let count = thread_count.get().div_ceil(threads_per_engine).min(max_count);
+        NonZeroU32::new(
+            count.next_multiple_of(drives.list_drives(kind).len() as u32).min(shard_count),
+        )
+    };
     EngineLayout {
         tuple_engine_count: divide_threads(thread_count, 3, 8),
-        chunk_engine_count: divide_threads(
-            thread_count.saturating_add(1),
+        chunk_engine_count: count_engines(ShardKind::Chunk, 2, 4, settings.chunk_shard_count)
+            .expect("a cluster has a chunk shard"),
+        checkpoint_engine_count: count_engines(
+            ShardKind::Checkpoint,
+            6,
             2,
-            settings.chunk_shard_count.min(4),
+            settings.checkpoint_shard_count,
         ),
-        checkpoint_engine_count: NonZeroU32::new(settings.checkpoint_shard_count)
-            .map(|shard_count| divide_threads(thread_count, 4, shard_count.get().min(2))),
     }
 }
 

@@ -163,7 +163,8 @@ fn is_sparse(metadata: &fs::Metadata) -> bool {
 
 /// Returns the space of the files under `path`, which the logs may be changing.
 fn sum_allocated_bytes(path: &Path) -> io::Result<u64> {
-    match fs::metadata(path) {
+    // A link leads to a log on another drive.
+    match fs::symlink_metadata(path) {
         Ok(metadata) if metadata.is_dir() => {
             fs::read_dir(path)?.map(|entry| sum_allocated_bytes(&entry?.path())).sum()
         }

@@ -26,6 +26,7 @@ fn build_config(id: EngineId, host: HostConfig) -> EngineConfig {
     let host = HostConfig { replica_count: 1, ..host };
     EngineConfig {
         id,
+        drive: 0,
         layout: LAYOUT,
         store: STORE,
         host,
