@@ -78,6 +78,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Rollback markers in memory](rollback-markers.md)
 - [Retiring, reopening and replacing single replicas](failed-replicas.md)
 - [Rollback markers in shared memory segments](marker-segments.md)
+- [Continuing after a reboot beside a dead server](exclusions.md)
 
 ## Storage
 

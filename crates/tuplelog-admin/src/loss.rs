@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::ClusterStatus;
-use tuplelog_protocol::message::{Refusal, Response, ServerRequest};
+use tuplelog_protocol::message::{Refusal, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_transport::RequestError;
 
@@ -42,7 +42,7 @@ pub enum LossError {
         "store {store} may have the only current copy of shard {shard}; start every server whose \
          data still exists, or pass --accept-data-loss to continue without the writes that only \
          this store has. There are none unless the data directory of another server has been \
-         restored from a copy, which only a clean stop or a rollback marker rules out"
+         restored from a copy"
     )]
     OnlyCurrentCopy { store: StoreId, shard: ShardId },
     #[error(
@@ -118,9 +118,7 @@ impl Admin {
         stores.named = Some(store);
         stores.unrecorded.extend(reports.values().flat_map(|report| &report.unrecorded_losses));
         stores.unrecorded.retain(|other| *other != store && !reports.contains_key(other));
-        let latest_copies =
-            reports.iter().filter_map(|(&store, it)| it.is_latest_copy.then_some(store)).collect();
-        let declaration = LossDeclaration { store, scope, accepts_data_loss, latest_copies };
+        let declaration = LossDeclaration { store, scope, accepts_data_loss };
         let is_running = reports.contains_key(&store);
         let unverified = reports.values().flat_map(|report| &report.unverified_replicas);
         let affected: Vec<_> = unverified.filter(|own| declaration.applies_to(own)).collect();
@@ -131,7 +129,9 @@ impl Admin {
             if let Some(replica) = affected.iter().find(|own| declaration.is_refused_by(own)) {
                 return Err(LossError::OnlyCurrentCopy { store, shard: replica.shard });
             }
-            self.request_each_server(ServerRequest::DeclareLoss(declaration)).await?;
+            // The next attempt shows whether it has arrived.
+            let request = ServerRequest::DeclareLoss(declaration);
+            let _ = self.dialer.request_each_server(request, self.timeout).await;
             return Err(LossError::StillAwaited { store, shard });
         }
         if scope == LossScope::DamagedReplicas {
@@ -175,41 +175,17 @@ impl Admin {
         Ok(())
     }
 
-    /// Explains the shards of `cluster` that have no leader because replicas are unverified.
-    pub(crate) async fn describe_verification_waits(
-        &self,
-        cluster: Option<&ClusterStatus>,
-    ) -> BTreeSet<String> {
-        if cluster.is_some_and(|cluster| cluster.shards.iter().all(|shard| shard.leader.is_some()))
-        {
-            return BTreeSet::new();
-        }
-        let reports = tokio::time::timeout(self.timeout, async {
-            self.with_timeout(self.timeout / 2).collect_verification_reports().await
-        });
-        let reports = reports.await.into_iter().flatten().flat_map(Reports::into_values);
-        let replicas = reports.flat_map(|report| report.unverified_replicas);
-        replicas.map(|replica| replica.describe_wait()).collect()
+    /// Returns the command that ends the wait of unverified replicas, with its cause and its risk.
+    pub async fn find_remedy(&self) -> Option<String> {
+        self.dialer.find_remedy(self.timeout.min(2 * ATTEMPT_TIMEOUT)).await
     }
 
     /// Returns what the replicas of each running server wait for. Fails if no server answers.
     async fn collect_verification_reports(&self) -> Result<Reports, AdminError> {
-        let responses = self.request_each_server(ServerRequest::GetVerification).await?;
-        let reports = responses.into_iter().filter_map(|(store, response)| match response {
-            Response::Verification(report) => Some((store, *report)),
-            _ => None,
-        });
-        (Some(reports.collect::<Reports>()).filter(|reports| !reports.is_empty()))
+        let reports = self.dialer.collect_verification_reports(self.timeout).await;
+        (Some(reports.map_err(|cause| RequestError::Connect(cause.into()))?))
+            .filter(|reports| !reports.is_empty())
             .ok_or_else(|| AdminError::NoServer(self.dialer.cluster().path().into()))
-    }
-
-    /// Returns the responses of the servers that answer `request` within the timeout.
-    async fn request_each_server(
-        &self,
-        request: ServerRequest,
-    ) -> Result<Vec<(StoreId, Response)>, AdminError> {
-        let responses = self.dialer.request_each_server(request, self.timeout).await;
-        Ok(responses.map_err(|cause| RequestError::Connect(cause.into()))?)
     }
 }
 
@@ -238,7 +214,7 @@ fn find_store(reports: &Reports, reference: &str) -> Result<StoreId, LossError> 
 /// Returns a stopped store for which a control replica waits, although it knows a majority without it.
 fn find_store_that_blocks_control(reports: &Reports) -> Option<StoreId> {
     (reports.values().flat_map(|report| &report.unverified_replicas))
-        .filter(|replica| replica.shard == ShardId::CONTROL && replica.known_majority.is_some())
+        .filter(|replica| replica.shard == ShardId::CONTROL && replica.has_majority)
         .flat_map(|replica| replica.awaited_stores.iter().copied())
         .find(|store| !reports.contains_key(store))
 }

@@ -256,7 +256,7 @@ pub async fn wait_until_stopped(
     let mut awaited_streams = AwaitedStreamCheck::default();
     let mut finished_peers = FinishedPeerCheck::default();
     loop {
-        let job = warn_if_slow(admin.get_job(id)).await?;
+        let job = warn_if_slow(admin, admin.get_job(id)).await?;
         observe(&job).await?;
         if !matches!(job.state, JobState::Running | JobState::Suspending) {
             admin.propagate_job_stop(&job, report_pending_shards).await?;
@@ -281,11 +281,20 @@ pub async fn wait_until_stopped(
 }
 
 /// Awaits a control request, and tells the user if that takes long.
-pub async fn warn_if_slow<T>(request: impl Future<Output = T>) -> T {
+pub async fn warn_if_slow<T>(admin: &Admin, request: impl Future<Output = T>) -> T {
     tokio::pin!(request);
     if let Ok(response) = tokio::time::timeout(WARNING_DELAY, &mut request).await {
         return response;
     }
     print_notice!("tuplelog: waiting for the control shard; `tuplelog status` shows what is down");
-    request.await
+    let report_remedy = async {
+        // Servers that have just started still wait for each other.
+        tokio::time::sleep(WARNING_DELAY).await;
+        admin.find_remedy().await.inspect(|remedy| print_notice!("tuplelog: {remedy}"));
+        std::future::pending().await
+    };
+    tokio::select! {
+        response = request => response,
+        never = report_remedy => never,
+    }
 }

@@ -1,8 +1,11 @@
 //! The limits and the timing of a host.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::ClusterHistory;
+
+use crate::token::TokenStore;
 
 /// The period of the Raft clock. Every Raft timeout is a multiple of it.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -49,6 +52,8 @@ pub struct HostConfig {
     pub peer_check_timeout: Duration,
     /// The history in which the store has served before this start.
     pub stored_history: ClusterHistory,
+    /// Without it no voter is excluded, so a replica that reboots waits for a dead peer.
+    pub token_store: Option<Arc<dyn TokenStore>>,
 }
 
 impl Default for HostConfig {
@@ -65,6 +70,7 @@ impl Default for HostConfig {
             has_fixed_replica_count: false,
             peer_check_timeout: Duration::from_secs(1),
             stored_history: ClusterHistory::default(),
+            token_store: None,
         }
     }
 }

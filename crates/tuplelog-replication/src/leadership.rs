@@ -48,6 +48,8 @@ pub(crate) struct Follower {
     pub is_snapshot_requested: bool,
     /// For how many consecutive ticks it has been current.
     pub current_tick_count: u64,
+    /// For how many consecutive ticks it has been silent.
+    pub silent_tick_count: u64,
 }
 
 impl<T> Leadership<T> {

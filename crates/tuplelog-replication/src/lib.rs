@@ -19,6 +19,7 @@ mod message;
 mod peers;
 mod replica;
 mod restore;
+mod token;
 mod transfer;
 
 pub use config::HostConfig;
@@ -27,3 +28,4 @@ pub use host::ReplicaHost;
 pub use job::{DiskCompletion, DiskJob};
 pub use message::PeerMessage;
 pub use restore::{CopySet, LogSummary, ReplicaEdit, ShardPlan, edit_log};
+pub use token::{MemoryTokenStore, Token, TokenResult, TokenStore};

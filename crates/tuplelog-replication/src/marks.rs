@@ -9,17 +9,33 @@ use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::ids::{ReplicaId, StoreId};
 use tuplelog_storage::LogMark;
 
+use crate::token::Token;
+
 /// Precedes the version of a record. A record without a version starts with a length in LEB128, and
 /// this is no shortest encoding of one.
 const VERSION_PREFIX: [u8; 2] = [0x80, 0x00];
-const RECORD_VERSION: u8 = 2;
+const RECORD_VERSION: u8 = 3;
 
-/// The highest mark of the newest replica on each store.
+/// The record that a replica ignores one of three voters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Exclusion {
+    pub peer: Member,
+    /// The third voter.
+    pub partner: Member,
+    pub token: Token,
+    /// Whether a readmission has started. The peer is still ignored, but the record proves nothing.
+    pub is_revoked: bool,
+}
+
+/// The lazy record of a replica: the highest mark of the newest replica on each store, and its exclusion.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PeerMarks {
     marks: BTreeMap<StoreId, LogMark>,
     /// The replica that sent each mark. Records of the first release lack it.
     senders: BTreeMap<StoreId, ReplicaId>,
+    /// The manifest of a backup omits it.
+    #[serde(skip)]
+    pub exclusion: Option<Exclusion>,
 }
 
 impl PeerMarks {
@@ -27,8 +43,12 @@ impl PeerMarks {
     pub fn decode(record: &Bytes) -> Result<Self, DecodeError> {
         match record.strip_prefix(&VERSION_PREFIX) {
             Some([RECORD_VERSION, contents @ ..]) => {
+                let (marks, senders, exclusion) = codec::decode(&record.slice_ref(contents))?;
+                Ok(Self { marks, senders, exclusion })
+            }
+            Some([2, contents @ ..]) => {
                 let (marks, senders) = codec::decode(&record.slice_ref(contents))?;
-                Ok(Self { marks, senders })
+                Ok(Self { marks, senders, exclusion: None })
             }
             Some([version, ..]) => Err(DecodeError::new::<Self>(format_args!(
                 "the record has version {version}; this build reads version {RECORD_VERSION}"
@@ -43,11 +63,11 @@ impl PeerMarks {
         let (marks, remainder) = codec::decode_prefix(record)?;
         let senders =
             if remainder.is_empty() { BTreeMap::new() } else { codec::decode(&remainder)? };
-        Ok(Self { marks, senders })
+        Ok(Self { marks, senders, exclusion: None })
     }
 
     pub fn encode(&self) -> Bytes {
-        codec::encode(&(VERSION_PREFIX, RECORD_VERSION, &self.marks, &self.senders))
+        codec::encode(&(VERSION_PREFIX, RECORD_VERSION, &self.marks, &self.senders, self.exclusion))
     }
 
     pub fn record_mark(&mut self, sender: Member, mark: LogMark) {
@@ -112,16 +132,18 @@ mod tests {
     }
 
     #[test]
-    fn unversioned_record_is_migrated_and_unknown_version_is_refused() {
+    fn earlier_records_are_migrated_and_unknown_version_is_refused() {
         let unversioned = [1, 7, 5, 1, 1, 1, 7, 3];
         let marks = PeerMarks::decode(&unversioned.to_vec().into()).unwrap();
         assert_eq!(
             [3, 4].map(|id| marks.get_highest_mark(build_member(id))),
             [Some(build_mark(5)), None]
         );
-        assert_eq!(marks.encode(), [&[0x80, 0, 2], &unversioned[..]].concat());
-        let error = PeerMarks::decode(&Bytes::from_static(&[0x80, 0, 3, 0, 0])).err().unwrap();
-        assert!(error.to_string().contains("version 3"), "{error}");
+        assert_eq!(marks.encode(), [&[0x80, 0, 3], &unversioned[..], &[0]].concat());
+        let version_2 = [&[0x80, 0, 2], &unversioned[..]].concat();
+        assert_eq!(PeerMarks::decode(&version_2.into()).unwrap().encode(), marks.encode());
+        let error = PeerMarks::decode(&Bytes::from_static(&[0x80, 0, 4, 0, 0])).err().unwrap();
+        assert!(error.to_string().contains("version 4"), "{error}");
     }
 
     #[test]

@@ -78,7 +78,7 @@ impl Membership {
     }
 
     /// Returns the voters before and after a joint change. Without one, they are equal.
-    fn get_voter_sets(&self) -> [&[Member]; 2] {
+    pub fn get_voter_sets(&self) -> [&[Member]; 2] {
         match &self.joint_change {
             Some(change) => [&change.old_voters, &change.new_voters],
             None => [&self.voters; 2],

@@ -10,6 +10,7 @@ use tuplelog_storage::LogMark;
 
 use crate::consensus::RaftMessage;
 use crate::membership::Membership;
+use crate::token::Token;
 use crate::transfer::{Invitation, Offer, Piece, PieceRequest};
 
 /// A message between two replicas of one shard. It may be lost, duplicated or reordered.
@@ -72,6 +73,12 @@ pub(crate) enum Body {
         index: Option<u64>,
         piece: Piece,
     },
+    /// Repeated by a leader, so that its other follower excludes this voter too.
+    SilentVoter(Member),
+    /// Repeated by a replica that has revoked the exclusion with this token, until the receiver has
+    /// synced the mark of the request.
+    MarkRequest(Token),
+    MarkResponse(Token),
     RepairRequest(PayloadId),
     RepairResponse(PayloadId, Payload),
 }

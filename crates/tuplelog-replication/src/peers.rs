@@ -9,6 +9,7 @@ use tuplelog_storage::WriteTicket;
 use crate::config::count_ticks;
 use crate::marks::PeerMarks;
 use crate::message::{CheckResponse, LogPosition};
+use crate::token::Token;
 
 /// A peer that sent nothing for this long is silent.
 const SILENCE_TICKS: u64 = count_ticks(600);
@@ -28,6 +29,8 @@ pub(crate) struct UnverifiedBoot {
 pub(crate) struct Peer {
     pub member: Member,
     pub unverified_boot: Option<UnverifiedBoot>,
+    /// The write that stores the mark with which the peer has revoked the exclusion of this token.
+    pub mark_write: Option<(Token, WriteTicket)>,
     /// The response of the peer in this boot. Until then the replica exchanges nothing else with it,
     /// so the peer cannot overwrite its evidence with a mark that an old disk reported.
     pub check: Option<CheckResponse>,
@@ -72,6 +75,7 @@ impl Peers {
             self.peers.push(Peer {
                 member,
                 unverified_boot: None,
+                mark_write: None,
                 check: None,
                 check_boot_id: 0,
                 check_request_tick: None,

@@ -208,6 +208,11 @@ impl Session {
         self.stall_monitor.poll_warning().or_else(|| self.context.warning.take())
     }
 
+    /// Returns whether the last stall was on a shard without a leader.
+    pub fn is_leader_missing(&self) -> bool {
+        self.stall_monitor.is_leader_missing
+    }
+
     /// Fails the session for a cause that only the driver sees, such as a rejected certificate.
     ///
     /// An outstanding take or read is then withdrawn; see [`Self::is_withdrawing`].

@@ -55,6 +55,8 @@ pub(crate) struct StallMonitor {
     warning: Option<String>,
     /// When a wait for capacity was last reported, while that wait lasts.
     reported_at: Option<Instant>,
+    /// Whether the longest stall was on a shard without a leader, at the last check that found one.
+    pub is_leader_missing: bool,
     /// When and why a server last refused a connection.
     connection_refusal: Option<(Instant, String)>,
 }
@@ -122,6 +124,7 @@ impl StallMonitor {
             let cause = self.describe_cause(cause, since);
             return Err(Error::Unavailable { shard, duration, cause });
         }
+        self.is_leader_missing = matches!(cause, StallCause::NoLeader);
         let (duration, cause) = (self.measure_stall(since, now), self.describe_cause(cause, since));
         let may_warn = self.warned_at.is_none_or(|warned_at| now - warned_at >= WARNING_INTERVAL);
         if duration >= WARNING_DELAY && may_warn {

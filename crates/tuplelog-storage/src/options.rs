@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::types::LogMark;
+
 /// The configuration of a log. Every value may change between opens.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -33,6 +35,19 @@ pub struct Options {
     pub corruption_policy: CorruptionPolicy,
     /// The number of replicas that an open loads at a time. With 1 it starts no thread.
     pub recovery_thread_count: usize,
+    /// It can take the place of the rollback marker, or void it.
+    pub previous_stop: PreviousStop,
+}
+
+/// What the owner of a log knows about the end of its last boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PreviousStop {
+    /// Nothing. The rollback marker decides.
+    Unrecorded,
+    /// The log was closed at this mark, and neither it nor a copy has been opened since.
+    Confirmed(LogMark),
+    /// The log was closed, and a copy may since have been trusted in its place.
+    Unconfirmed,
 }
 
 /// What an open does about damage to synced data.
@@ -57,6 +72,7 @@ impl Default for Options {
             scrub_period: Some(Duration::from_hours(24)),
             corruption_policy: CorruptionPolicy::Fail,
             recovery_thread_count: 1,
+            previous_stop: PreviousStop::Unrecorded,
         }
     }
 }
@@ -76,6 +92,7 @@ impl Options {
             scrub_period: Some(Duration::from_secs(10)),
             corruption_policy: CorruptionPolicy::Fail,
             recovery_thread_count: 1,
+            previous_stop: PreviousStop::Unrecorded,
         }
     }
 }

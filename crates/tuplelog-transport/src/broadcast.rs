@@ -1,5 +1,6 @@
 //! One request to every server, which needs no leader.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -8,10 +9,30 @@ use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{
     Channel, ClientMessage, ClientMessageBody, RequestId, Response, ServerMessage, ServerRequest,
 };
+use tuplelog_protocol::verification::{VerificationReport, describe_remedy};
 
 use crate::{ConnectError, Dialer, Purpose};
 
 impl Dialer {
+    /// Returns what the replicas of each server that answers within `timeout` wait for.
+    pub async fn collect_verification_reports(
+        &self,
+        timeout: Duration,
+    ) -> Result<BTreeMap<StoreId, VerificationReport>, ConnectError> {
+        let responses = self.request_each_server(ServerRequest::GetVerification, timeout).await?;
+        let reports = responses.into_iter().filter_map(|(store, response)| match response {
+            Response::Verification(report) => Some((store, *report)),
+            _ => None,
+        });
+        Ok(reports.collect())
+    }
+
+    /// Returns [`describe_remedy`] for the cluster, within `timeout`.
+    pub async fn find_remedy(&self, timeout: Duration) -> Option<String> {
+        let reports = tokio::time::timeout(timeout, self.collect_verification_reports(timeout / 2));
+        describe_remedy(&reports.await.ok()?.ok()?)
+    }
+
     /// Returns the responses of the servers that answer `request` within `timeout`.
     pub async fn request_each_server(
         &self,

@@ -110,7 +110,12 @@ impl State {
         }
         if let Some(warning) = session.poll_warning() {
             report_warning(&warning);
+            // Thousands of workers must not each ask every server.
+            if session.is_leader_missing() && self.shim.is_none() {
+                tokio::spawn(report_remedy(self.driver.dialer.clone()));
+            }
         }
+        let session = self.driver.endpoint_mut();
         while let Some(event) = session.poll_event() {
             match event {
                 Event::Opened { restored_checkpoint } => {
@@ -154,6 +159,16 @@ impl State {
 /// Ignores poisoning, because a handle is still dropped after a call has panicked.
 fn lock_state(state: &Mutex<State>) -> MutexGuard<'_, State> {
     state.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Reports the command that ends the wait of rebooted servers, if they wait. One handle asks at a time.
+async fn report_remedy(dialer: Dialer) {
+    static QUERY: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    if let Ok(_guard) = QUERY.try_lock()
+        && let Some(remedy) = dialer.find_remedy(WITHDRAWAL_TIMEOUT).await
+    {
+        report_warning(&remedy);
+    }
 }
 
 /// A program without a `tracing` subscriber must not hang in silence.

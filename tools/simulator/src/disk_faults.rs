@@ -13,7 +13,7 @@ use tuplelog_storage::fs::MemoryFileSystem;
 
 use crate::Violation;
 use crate::disk::{DamageKind, Disk};
-use crate::environment::Environment;
+use crate::environment::{Environment, Node};
 use crate::faults::FaultKind;
 use crate::server::Server;
 use crate::world::World;
@@ -30,12 +30,7 @@ pub(crate) fn select_declarations(
     report: &VerificationReport,
 ) -> Vec<LossDeclaration> {
     let declarations: Vec<_> = (environment.losses.iter())
-        .map(|(&store, &scope)| LossDeclaration {
-            store,
-            scope,
-            accepts_data_loss: true,
-            latest_copies: Vec::new(),
-        })
+        .map(|(&store, &scope)| LossDeclaration { store, scope, accepts_data_loss: true })
         .filter(|loss| report.unverified_replicas.iter().any(|replica| loss.applies_to(replica)))
         .collect();
     if declarations.is_empty() || environment.random.u32(..REPORTS_PER_DECLARATION) > 0 {
@@ -92,6 +87,71 @@ impl World {
         }
         self.faults.network_heals_at = Some(self.environment.now + Duration::from_secs(4));
         Ok(true)
+    }
+
+    /// Kills one server, and reboots server `index` once the dead one is excluded. That must be verified
+    /// without the dead one. In half of the runs those two first form majorities without the others, and
+    /// `index` then returns with a disk from before that. Returns whether the fault applies now.
+    pub fn reboot_beside_dead_server(&mut self, index: usize) -> Result<bool, Violation> {
+        let kind = FaultKind::RebootBesideDeadServer;
+        // It takes a large part of the fault phase.
+        if !self.is_data_loss_tolerable(kind)
+            || std::mem::replace(&mut self.faults.has_rebooted_beside_dead_server, true)
+        {
+            return Ok(false);
+        }
+        self.heal_faults();
+        self.run_for(SETTLING_TIME)?;
+        let now = self.environment.now;
+        let is_ready = |server: &Server| {
+            server.is_running() && !server.is_verifying() && server.disk_stalled_until <= now
+        };
+        let is_applied = self.is_data_loss_tolerable(kind)
+            && self.servers.iter().all(is_ready)
+            && self.faults.paused_until.values().all(|time| *time <= now)
+            && self.operator.status.iter().flat_map(|(status, _)| &status.shards).all(|shard| {
+                [3, 5].contains(&shard.placement.members.len())
+                    && shard.voters.len() == shard.placement.members.len()
+            });
+        if is_applied {
+            let offset = self.environment.random.usize(1..self.servers.len());
+            self.run_reboot(index, (index + offset) % self.servers.len())?;
+        }
+        self.environment.is_faulty = true;
+        Ok(is_applied)
+    }
+
+    fn run_reboot(&mut self, index: usize, dead: usize) -> Result<(), Violation> {
+        let delay = Duration::from_millis(100);
+        self.servers[dead].kill(&mut self.environment, true);
+        self.run_for(Duration::from_secs(5))?;
+        if self.environment.random.bool() {
+            self.servers[index].cut_power(&mut self.environment);
+            self.servers[index].schedule_start(&mut self.environment, delay);
+            self.run_for(Duration::from_secs(2))?;
+            self.run_until_clear(|world| {
+                let problem = format!("server {index} is not verified while server {dead} is dead");
+                world.servers[index].is_verifying().then_some(problem)
+            })?;
+            self.environment.increment_count("reboot verified beside a dead server");
+        } else {
+            let others = (0..self.servers.len()).filter(|other| ![index, dead].contains(other));
+            let links = others.flat_map(|other| [(other, index), (other, dead)]);
+            self.environment.cut_links = (links.flat_map(|(from, to)| [(from, to), (to, from)]))
+                .map(|(from, to)| (Node::Server(from), Node::Server(to)))
+                .collect();
+            self.faults.backups.insert(index, Backup::create(&self.servers[index].disk));
+            self.servers[dead].schedule_start(&mut self.environment, delay);
+            self.run_for(Duration::from_secs(4))?;
+            self.damage_disk(FaultKind::RestoreMachine, index);
+            self.servers[dead].kill(&mut self.environment, true);
+            self.environment.cut_links.clear();
+            self.servers[index].cut_power(&mut self.environment);
+            self.servers[index].schedule_start(&mut self.environment, delay);
+            self.run_for(Duration::from_secs(4))?;
+        }
+        self.servers[dead].schedule_start(&mut self.environment, delay);
+        Ok(())
     }
 
     /// Damages a server that holds no replica, so that nothing may find the damage before it gets some.

@@ -1,6 +1,7 @@
 //! Virtual time, the queue of future events, and the network.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::job::{AssignmentId, ExitCause};
 use tuplelog_protocol::message::{Channel, Role};
 use tuplelog_protocol::verification::LossScope;
-use tuplelog_replication::{DiskCompletion, DiskJob};
+use tuplelog_replication::{DiskCompletion, DiskJob, MemoryTokenStore};
 use tuplelog_router::{Endpoint, Transmit};
 use tuplelog_session::AgentEvent;
 
@@ -155,6 +156,7 @@ pub(crate) struct Environment {
     pub stores: BTreeMap<StoreId, usize>,
     /// The data that faults have destroyed, which the operator may declare lost.
     pub losses: BTreeMap<StoreId, LossScope>,
+    pub token_store: Arc<MemoryTokenStore>,
     pub lasting_fault: Option<LastingFault>,
     /// The machine of each execution that an agent started.
     pub worker_machines: BTreeMap<usize, usize>,
@@ -190,6 +192,7 @@ impl Environment {
             lost_worker_links: BTreeSet::new(),
             stores: BTreeMap::new(),
             losses: BTreeMap::new(),
+            token_store: Arc::default(),
             lasting_fault: None,
             worker_machines: BTreeMap::new(),
             muted_machine: None,

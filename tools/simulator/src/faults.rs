@@ -74,11 +74,13 @@ define_fault_kinds! {
     DrainServer: "server drained",
     DrainAgent: "agent drained",
     StallDisk: "disk stalled",
+    RebootBesideDeadServer: "server rebooted while another is dead",
 }
 
 impl FaultKind {
     /// These are enabled by draws of their own, so that a seed keeps the rest of its scenario.
-    pub const SEPARATELY_DRAWN: [Self; 2] = [Self::DrainAgent, Self::StallDisk];
+    pub const SEPARATELY_DRAWN: [Self; 3] =
+        [Self::DrainAgent, Self::StallDisk, Self::RebootBesideDeadServer];
 }
 
 /// What the faults so far have left to undo or to wait for.
@@ -88,6 +90,7 @@ pub(crate) struct FaultState {
     pub network_heals_at: Option<Instant>,
     disks_empty_at: Option<Instant>,
     pub data_lost_at: Option<Instant>,
+    pub has_rebooted_beside_dead_server: bool,
     pub backups: BTreeMap<usize, Backup>,
 }
 
@@ -113,11 +116,12 @@ impl World {
             return Ok(());
         };
         let index = random.usize(..self.servers.len());
-        let is_applied = if matches!(kind, FaultKind::RestoreQuorumDisk | FaultKind::RestoreMachine)
-        {
-            self.restore_quorum_disk(kind, index)?
-        } else {
-            self.apply_fault(kind, index).is_some()
+        let is_applied = match kind {
+            FaultKind::RestoreQuorumDisk | FaultKind::RestoreMachine => {
+                self.restore_quorum_disk(kind, index)?
+            }
+            FaultKind::RebootBesideDeadServer => self.reboot_beside_dead_server(index)?,
+            _ => self.apply_fault(kind, index).is_some(),
         };
         if is_applied {
             tracing::debug!(?kind, server = index, "fault");
@@ -251,7 +255,9 @@ impl World {
                 self.faults.backups.insert(index, Backup::create(&server.disk));
                 return None;
             }
-            FaultKind::RestoreQuorumDisk | FaultKind::RestoreMachine => {
+            FaultKind::RestoreQuorumDisk
+            | FaultKind::RestoreMachine
+            | FaultKind::RebootBesideDeadServer => {
                 unreachable!("these faults take time")
             }
             FaultKind::DamageUnusedDisk => self.damage_unused_disk()?,

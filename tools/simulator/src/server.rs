@@ -231,6 +231,7 @@ impl Server {
             environment.scenario.quota_bytes_per_log.map(|bytes| bytes * data_log_count);
         let open = |(id, log): (EngineId, &MemoryFileSystem)| {
             let mut host = environment.scenario.host.clone();
+            host.token_store = Some(environment.token_store.clone());
             host.storage.quota_bytes = quota_bytes.filter(|_| id.kind != ShardKind::Control);
             let engine = open_engine(
                 now,

@@ -1,15 +1,12 @@
-"""Full clusters, leaked chunks, and reboots."""
+"""Full clusters and leaked chunks."""
 
 import os
 import queue
-import signal
 import subprocess
 import threading
-import time
 
 import tuplelog
 from testbed.cluster import Cluster
-from testbed.processes import send_signal, wait_for_exit
 from testbed.space import Space, create_command
 from testbed.waiting import poll_until, wait_until
 
@@ -100,28 +97,6 @@ def test_cancelled_put_leaves_no_chunk(cluster: Cluster, is_control: bool) -> No
     space.run_job("--name", "drain", *create_command(consumer)).check_returncode()
     # A finished job keeps its last checkpoints, which have no chunk here.
     assert poll_until(lambda: cluster.get_status()["chunk_count"] == 0, 20)
-
-
-def test_rebooted_majority_serves(cluster: Cluster, is_control: bool) -> None:
-    """All servers are stopped in turn and rebooted, and one does not return."""
-    space, expected = start_small_cluster(cluster), [("value", index) for index in range(30)]
-    with space.open("producer") as producer:
-        producer.put_many(expected)
-    commands = {node: node.get_command() for node in cluster.get_nodes("server")}
-    for node in commands:
-        send_signal([node.pid], signal.SIGTERM)
-        wait_for_exit([node.pid])
-        time.sleep(2)
-        if not is_control:
-            node.remove_rollback_markers()
-    for node, command in list(commands.items())[:2]:
-        cluster.start_node(node.name, command)
-    time.sleep(10)
-    try:
-        with space.open("reader", deadline=10) as reader:
-            assert sorted(reader.read_all(("value", int))) == expected
-    except tuplelog.UnavailableError as error:
-        raise AssertionError("two intact servers of three do not serve") from error
 
 
 def test_open_simulator_seeds_pass(is_control: bool) -> None:

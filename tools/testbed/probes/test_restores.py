@@ -106,8 +106,6 @@ def test_lost_server_after_clean_stops(space: Space) -> None:
             servers.stop(1, 2)
             servers.reboot(0, 1, 2)
             servers.start(0, 3 - lost_index)
-            time.sleep(3)
-            servers.cluster.run_checked("node", "declare-lost", servers.nodes[lost_index].name)
             assert servers.space.read_all(TEMPLATE) == BLOCKS[:1], "the blocks differ"
 
 

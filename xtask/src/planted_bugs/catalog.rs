@@ -247,6 +247,16 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "None => Trust::Trusted,",
         }],
     },
+    // A rebooted replica relies on an exclusion whose token is gone.
+    PlantedBug {
+        name: "trust-ended-exclusion",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-replication/src/replica/exclusion.rs",
+            original: "result.get() == Some(&Some(true))",
+            replacement: "result.get().is_some()",
+        }],
+    },
     // A log checks its fence before it writes a frame, and not after the sync.
     PlantedBug {
         name: "check-storage-fence-before-write",

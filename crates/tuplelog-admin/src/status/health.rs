@@ -24,10 +24,12 @@ const MAX_LISTED_SHARD_COUNT: usize = 8;
 pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
     let (cluster, shard_ids) = find_shards(admin).await?;
     let time = Instant::now();
-    let (reports, verification_waits) = tokio::join!(
-        inspect_shards(admin, &shard_ids, Inspection::Statistics),
-        admin.describe_verification_waits(cluster.as_ref()),
-    );
+    let has_all_leaders = (cluster.as_ref())
+        .is_some_and(|cluster| cluster.shards.iter().all(|shard| shard.leader.is_some()));
+    let (reports, remedy) =
+        tokio::join!(inspect_shards(admin, &shard_ids, Inspection::Statistics), async {
+            if has_all_leaders { None } else { admin.find_remedy().await }
+        },);
     let mut shards = vec![describe_shard(ShardId::CONTROL, cluster.as_ref(), None)];
     shards.extend(shard_ids.into_iter().zip(reports).map(|(id, report)| match report {
         Some(Report::Statistics(counters)) => describe_shard(id, cluster.as_ref(), Some(counters)),
@@ -38,7 +40,7 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
         Err(error) => vec![error.to_string()],
     };
     problems.splice(..0, admin.dialer.find_refusal().map(|refusal| refusal.to_string()));
-    problems.extend(verification_waits);
+    problems.extend(remedy);
     let unavailable_shard_count = shards.iter().filter(|shard| !shard.available).count();
     let removed_servers = cluster.iter().flat_map(|cluster| &cluster.removed_servers);
     let servers = cluster.as_ref().map(describe_servers).unwrap_or_default();
@@ -211,7 +213,7 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
     if let Some(names) = join_names(degraded) {
         problems.push(format!("replicas of {names} are missing or catching up"));
     }
-    problems.extend(super::racks::describe_awaited_racks(&cluster.shards));
+    problems.extend(super::racks::describe_awaited_racks(cluster));
     problems.extend(
         cluster
             .servers

@@ -16,7 +16,7 @@ pub use activity::{
 pub use flushes::{FlushReport, RecoveryTargetRow, SlowRecoveryRow};
 use futures_util::future::join_all;
 pub use health::{describe_agents, describe_servers, get_status};
-pub use racks::RackRow;
+pub use racks::{RackRow, find_shortfall_without_rack};
 pub use report::{AgentRow, Rates, ServerRow, ShardRow, StatusReport};
 pub use stragglers::StragglerRow;
 pub use time_usage::TimeUsageRow;

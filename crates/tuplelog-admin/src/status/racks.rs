@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_protocol::inspect::{AgentSummary, ClusterStatus, ShardSummary};
+use tuplelog_protocol::inspect::{AgentSummary, ClusterStatus, ServerState, ShardSummary};
 use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
 
 use super::flushes::round_up_to_seconds;
@@ -73,17 +73,31 @@ fn loses_majority(shard: &ShardSummary, survivors: &BTreeSet<StoreId>) -> bool {
     2 * members.iter().filter(|member| survivors.contains(&member.store)).count() <= members.len()
 }
 
+/// Returns the number of active servers outside `rack`, if that is too low for a drain of the rack.
+pub fn find_shortfall_without_rack(cluster: &ClusterStatus, rack: &str) -> Option<usize> {
+    let remaining = (cluster.servers.iter())
+        .filter(|server| server.state == ServerState::Active && server.descriptor.rack != rack);
+    let count = BTreeSet::from_iter(remaining.map(|server| &server.descriptor.name)).len();
+    (count < cluster.settings.replica_count as usize).then_some(count)
+}
+
 /// Says why shards lack a replica although a server could take it.
-pub(super) fn describe_awaited_racks(shards: &[ShardSummary]) -> Option<String> {
-    let waiting = shards.iter().filter(|shard| !shard.awaited_racks.is_empty());
+pub(super) fn describe_awaited_racks(cluster: &ClusterStatus) -> Option<String> {
+    let waiting = cluster.shards.iter().filter(|shard| !shard.awaited_racks.is_empty());
     let racks = BTreeSet::from_iter(waiting.clone().flat_map(|shard| &shard.awaited_racks));
+    let drainable = racks.iter().find(|rack| find_shortfall_without_rack(cluster, rack).is_none());
+    let alternative = drainable.map_or(String::new(), |rack| {
+        format!(
+            ", or give up a rack with `tuplelog node drain --rack {rack}`, after which the loss of \
+             another can lose data"
+        )
+    });
     (!racks.is_empty()).then(|| {
         format!(
             "{} shards wait for a server with room in the racks {:?}, because no rack may have the \
-             majority of a shard; start or add a server there, or give up a rack with `tuplelog \
-             node drain --rack`",
+             majority of a shard; start or add a server there{alternative}",
             waiting.count(),
-            Vec::from_iter(racks)
+            Vec::from_iter(&racks)
         )
     })
 }

@@ -108,14 +108,16 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.print_rows(&jobs.iter().map(JobRow::from).collect::<Vec<_>>())?;
         }
         Arguments::Attach(reference) => {
-            let job = warn_if_slow(reference.find_job(&admin.with_timeout(Duration::MAX))).await?;
+            let job = warn_if_slow(&admin, reference.find_job(&admin.with_timeout(Duration::MAX)))
+                .await?;
             let mut monitor = JobMonitor::new(global, &admin, &job, BTreeSet::new());
             monitor.skip_existing_output();
             let job = monitor.follow_job().await?;
             return monitor.report_outcome(global, &job).await;
         }
         Arguments::Logs { reference, processes, follow: true } => {
-            let job = warn_if_slow(reference.find_job(&admin.with_timeout(Duration::MAX))).await?;
+            let job = warn_if_slow(&admin, reference.find_job(&admin.with_timeout(Duration::MAX)))
+                .await?;
             let mut monitor =
                 JobMonitor::new(global, &admin, &job, processes.into_iter().collect());
             monitor.follow_job().await?;

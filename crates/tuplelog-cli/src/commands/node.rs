@@ -1,14 +1,16 @@
 //! `tuplelog node`.
 
-use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use futures_util::future::join_all;
 use serde::Serialize;
 use tuplelog_admin::Admin;
 use tuplelog_admin::loss::LossError;
-use tuplelog_admin::status::{AgentRow, ServerRow, describe_agents, describe_servers};
+use tuplelog_admin::status::{
+    AgentRow, ServerRow, describe_agents, describe_servers, find_shortfall_without_rack,
+};
 use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ServerChange};
 use tuplelog_protocol::ids::{AgentId, StoreId};
@@ -36,16 +38,17 @@ pub enum Arguments {
     },
     /// Let a drained or removed server hold replicas again, or a drained or quarantined agent take processes
     Activate(NodeReference),
-    /// Declare the data of a server permanently lost, so that its replicas are rebuilt at once
+    /// Declare the data of servers permanently lost, so that their replicas are rebuilt at once
     ///
-    /// This also ends the wait of rebooted or moved servers for it, and needs no control shard.
+    /// This also ends the wait of rebooted or moved servers for them, and needs no control shard.
     DeclareLost {
-        #[command(flatten)]
-        reference: ServerReference,
-        /// Declare only its damaged replicas lost. The server keeps running with the others
+        /// The names of the servers, or their store ids
+        #[arg(required = true)]
+        servers: Vec<String>,
+        /// Declare only their damaged replicas lost. The servers keep running with the others
         #[arg(long)]
         damaged_replicas: bool,
-        /// Continue although the server may have the only copy of acknowledged writes
+        /// Continue although a server may have the only copy of acknowledged writes
         #[arg(long)]
         accept_data_loss: bool,
     },
@@ -109,19 +112,24 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let change = ServerChange::Activate;
             (reference.select_nodes(&admin.get_cluster_status().await?, change)?, change)
         }
-        Arguments::DeclareLost { reference, damaged_replicas, accept_data_loss } => {
+        Arguments::DeclareLost { servers, damaged_replicas, accept_data_loss } => {
             let scope =
                 if *damaged_replicas { LossScope::DamagedReplicas } else { LossScope::Store };
-            let servers =
-                match admin.declare_loss(&reference.server, scope, *accept_data_loss).await {
-                    Ok(()) => describe_servers(&admin.get_cluster_status().await?),
+            // The control shard may wait for all of them.
+            let declarations =
+                servers.iter().map(|own| admin.declare_loss(own, scope, *accept_data_loss));
+            let mut is_recorded = scope == LossScope::Store;
+            for result in join_all(declarations).await {
+                match result {
                     Err(notice @ LossError::Unrecorded { .. }) => {
                         print_notice!("{notice}");
-                        Vec::new()
+                        is_recorded = false;
                     }
-                    Err(error) => return Err(error.into()),
-                };
-            global.print_rows(&servers)?;
+                    result => result?,
+                }
+            }
+            let cluster = if is_recorded { Some(admin.get_cluster_status().await?) } else { None };
+            global.print_rows(&cluster.as_ref().map(describe_servers).unwrap_or_default())?;
             return Ok(ExitCode::SUCCESS);
         }
         Arguments::DeclareDead { agents, rack } => {
@@ -253,25 +261,26 @@ impl NodeReference {
         rack: &str,
         change: ServerChange,
     ) -> anyhow::Result<Selection> {
-        let (selected, others): (Vec<_>, Vec<_>) = (cluster.servers.iter())
+        let selected: Vec<_> = (cluster.servers.iter())
             .filter(|row| row.state != ServerState::Lost || change == ServerChange::Drain)
-            .partition(|row| row.descriptor.rack == rack && !self.agent);
+            .filter(|row| row.descriptor.rack == rack && !self.agent)
+            .collect();
         let agents = cluster.agents.iter().map(|row| &row.descriptor);
         let agents: Vec<_> = agents.filter(|row| row.rack == rack).map(|row| row.id).collect();
         ensure!(
             !selected.is_empty() || !agents.is_empty(),
             "there is no such node in rack {rack:?}; see `tuplelog node list`"
         );
-        let active = others.iter().filter(|row| row.state == ServerState::Active);
-        let remaining_count = BTreeSet::from_iter(active.map(|row| &row.descriptor.name)).len();
-        let replica_count = cluster.settings.replica_count as usize;
-        ensure!(
-            change != ServerChange::Drain
-                || selected.is_empty()
-                || remaining_count >= replica_count,
-            "draining rack {rack:?} would leave {remaining_count} active servers, and each shard \
-             needs {replica_count}; add a server first, or pass --agent for its agents alone"
-        );
+        if change == ServerChange::Drain
+            && !selected.is_empty()
+            && let Some(remaining_count) = find_shortfall_without_rack(cluster, rack)
+        {
+            bail!(
+                "draining rack {rack:?} would leave {remaining_count} active servers, and each shard \
+                 needs {}; add a server first, or pass --agent for its agents alone",
+                cluster.settings.replica_count
+            );
+        }
         Ok(Selection { stores: selected.iter().map(|row| row.descriptor.store).collect(), agents })
     }
 }

@@ -149,12 +149,14 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
     };
     let unbounded_admin = Admin::connect(&cluster_path)?.with_timeout(Duration::MAX);
     let previous = tokio::select! {
-        previous = warn_if_slow(check_request(&unbounded_admin, &request)) => previous?,
+        previous = warn_if_slow(&unbounded_admin, check_request(&unbounded_admin, &request)) => previous?,
         signal = signals.receive_signal() => return Ok(get_exit_code(signal)),
     };
     // A submission that has been sent may commit, and SIGTERM must then suspend its job.
-    let submission =
-        warn_if_slow(start_job(global, &unbounded_admin, &cluster_path, request, previous));
+    let submission = warn_if_slow(
+        &unbounded_admin,
+        start_job(global, &unbounded_admin, &cluster_path, request, previous),
+    );
     let (job, mut monitor) = match signals.defer_first_signal(submission).await {
         Ok(started) => started?,
         Err(signal) => {
@@ -171,7 +173,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         let follow_job = async {
             if let Some(change) = suspension {
                 let admin = &unbounded_admin;
-                warn_if_slow(async {
+                warn_if_slow(admin, async {
                     admin.change_job(&admin.get_job(job.id).await?, change).await
                 })
                 .await?;

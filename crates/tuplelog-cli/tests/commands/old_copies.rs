@@ -1,5 +1,6 @@
 //! Restored, copied and moved data directories.
 
+mod dead_peers;
 mod forked_histories;
 
 use std::fs;
@@ -20,6 +21,7 @@ use crate::network::run_in_private_network;
 use crate::support::{Background, EXECUTABLE, TestCluster, build_command, wait_until};
 
 const ITEM_COUNT: i64 = 100;
+const UNVERIFIED_WARNING: &str = "an unverified replica waits";
 
 fn start_with_items(server_arguments: &str) -> TestCluster {
     let server_arguments = server_arguments.split_whitespace().map(String::from).collect();
@@ -36,6 +38,18 @@ fn wait_for_log(cluster: &TestCluster, name: &str, text: &str) {
 
 fn wait_until_healthy(cluster: &TestCluster) {
     wait_for_status(cluster, "the cluster is healthy", |status| status.healthy);
+}
+
+/// Returns the arguments of the command that the status of a blocked cluster prints.
+fn wait_for_remedy(cluster: &TestCluster) -> String {
+    wait_until("the status prints a command", || {
+        let status = cluster.0.get_status(Duration::from_secs(2)).ok()?;
+        let problem = status.problems.iter().find(|problem| problem.contains("are unverified"))?;
+        assert!(!status.serving);
+        Some(problem.split_once("`tuplelog node")?.1.split_once('`')?.0.to_owned())
+    })
+    .split_whitespace()
+    .fold("node".into(), |command, word| format!("{command} {word}"))
 }
 
 fn back_up_server(cluster: &TestCluster, name: &str) {
@@ -113,11 +127,8 @@ fn verify_restored_machine_blocks(stop_servers: fn(&TestCluster, &Path, &Path)) 
     stop_servers(&cluster, &marker_backup, &markers);
     restore_server(&cluster, "server-0");
     spawn_servers(&mut cluster, &["server-0", "server-2"]);
-    wait_for_log(&cluster, "server-0", "start its server");
-    let status = wait_for_status(&cluster, "the status names the cause", |status| {
-        status.problems.iter().any(|problem| problem.contains("start its server"))
-    });
-    assert!(!status.serving);
+    wait_for_log(&cluster, "server-0", UNVERIFIED_WARNING);
+    assert_eq!(wait_for_remedy(&cluster), "node declare-lost server-1 --accept-data-loss");
     let (_, error) = cluster.expect_exit("node declare-lost server-1", 1);
     assert!(error.contains("may have the only current copy"), "{error}");
 
@@ -130,19 +141,15 @@ fn verify_restored_machine_blocks(stop_servers: fn(&TestCluster, &Path, &Path)) 
 #[test]
 fn moved_cluster_serves_once_its_missing_server_is_declared_lost() {
     let mut cluster = start_with_items("");
-    // A leader that is still moving would leave a follower one term behind.
-    cluster.0.kill_node("server-1").unwrap();
-    put_items(&cluster, ITEM_COUNT..2 * ITEM_COUNT);
-    wait_for_status(&cluster, "every shard has a leader", |status| status.serving);
     cut_power(&cluster);
     spawn_servers(&mut cluster, &["server-0", "server-2"]);
     // After a power loss, nothing shows that neither directory is an old copy.
     let (_, error) = cluster.expect_exit("node declare-lost server-1", 1);
     assert!(error.contains("may have the only current copy"), "{error}");
 
-    cluster.expect_exit("node declare-lost server-1 --accept-data-loss", 0);
+    cluster.expect_exit(&wait_for_remedy(&cluster), 0);
 
-    take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
+    take_items(&cluster, ITEM_COUNT, get_item_length);
 }
 
 #[test]
@@ -180,21 +187,19 @@ fn reboot_without_second_server(cluster: &mut TestCluster) {
 }
 
 #[test]
-fn server_is_declared_lost_without_data_loss_after_the_others_were_stopped_in_turn() {
+fn majority_that_was_stopped_in_turn_serves_after_a_reboot() {
     let mut cluster = stop_servers_in_turn();
     cluster.0.stop().unwrap();
-    reboot_without_second_server(&mut cluster);
 
-    cluster.expect_exit("node declare-lost server-1", 0);
+    reboot_without_second_server(&mut cluster);
 
     take_items(&cluster, ITEM_COUNT, get_item_length);
 }
 
-/// Stops a cluster cleanly, and removes its rollback markers and the data directory of `server-1`.
+/// Cuts the power of a cluster, and removes the data directory of `server-1`.
 fn stop_and_erase_second_server() -> TestCluster {
     let cluster = start_with_items("");
-    cluster.0.stop().unwrap();
-    SERVERS.iter().for_each(|name| cluster.0.remove_rollback_markers(name).unwrap());
+    cut_power(&cluster);
     fs::remove_dir_all(get_data_directory(&cluster, "server-1")).unwrap();
     cluster
 }
@@ -205,8 +210,10 @@ fn local_start_that_times_out_leaves_the_servers_running_for_a_declaration() {
 
     let error = cluster.0.start_stopped_nodes_with_timeout(Duration::ZERO).unwrap_err();
 
-    ["server-0", "server-2"].iter().for_each(|name| wait_for_log(&cluster, name, "declare-lost"));
-    cluster.expect_exit("node declare-lost server-1", 0);
+    ["server-0", "server-2"]
+        .iter()
+        .for_each(|name| wait_for_log(&cluster, name, UNVERIFIED_WARNING));
+    cluster.expect_exit(&wait_for_remedy(&cluster), 0);
     take_items(&cluster, ITEM_COUNT, get_item_length);
     assert!(error.to_string().contains("run until `tuplelog local stop`"), "{error}");
 }
@@ -215,8 +222,9 @@ fn local_start_that_times_out_leaves_the_servers_running_for_a_declaration() {
 fn retry_of_a_declaration_does_not_select_the_successor_with_the_same_name() {
     let (mut cluster, others) = (stop_and_erase_second_server(), ["server-0", "server-2"]);
     spawn_servers(&mut cluster, &SERVERS);
-    others.iter().for_each(|name| wait_for_log(&cluster, name, "declare-lost"));
-    let command = Background::spawn(&mut cluster.build_command("node declare-lost server-1"));
+    others.iter().for_each(|name| wait_for_log(&cluster, name, UNVERIFIED_WARNING));
+    let mut command = cluster.build_command("node declare-lost server-1 --accept-data-loss");
+    let command = Background::spawn(&mut command);
     others.iter().for_each(|name| wait_for_log(&cluster, name, "no longer waiting"));
     command.send_signal(rustix::process::Signal::STOP);
     wait_for_status(&cluster, "the old store is forgotten", |status| {
@@ -231,6 +239,18 @@ fn retry_of_a_declaration_does_not_select_the_successor_with_the_same_name() {
 
 #[test]
 fn two_servers_for_which_the_control_shard_waits_are_declared_lost_in_turn() {
+    verify_declaration_of_a_rack(|_, names| {
+        names.iter().map(|name| format!("node declare-lost {name} --accept-data-loss")).collect()
+    });
+}
+
+#[test]
+fn status_prints_one_command_for_a_rack_that_is_missing_after_a_power_loss() {
+    verify_declaration_of_a_rack(|cluster, _| vec![wait_for_remedy(cluster)]);
+}
+
+/// `list_commands` gets the names of the missing servers.
+fn verify_declaration_of_a_rack(list_commands: fn(&TestCluster, &[&str]) -> Vec<String>) {
     let options = LocalOptions { server_count: 6, rack_count: Some(3), ..Default::default() };
     let mut cluster = TestCluster::start_with(options);
     put_items(&cluster, 0..ITEM_COUNT);
@@ -242,15 +262,16 @@ fn two_servers_for_which_the_control_shard_waits_are_declared_lost_in_turn() {
     let rack = racks.clone().find(|rack| racks.clone().filter(|own| own == rack).count() == 2);
     let (lost, remaining): (Vec<_>, Vec<_>) =
         status.servers.iter().partition(|server| Some(&server.rack) == rack);
-    cluster.0.stop().unwrap();
+    status.servers.iter().for_each(|server| cluster.0.pause_node(&server.name).unwrap());
+    cluster.0.kill_all().unwrap();
     for server in &remaining {
         cluster.0.remove_rollback_markers(&server.name).unwrap();
         cluster.0.spawn_node(&server.name).unwrap();
     }
-    remaining.iter().for_each(|server| wait_for_log(&cluster, &server.name, "declare-lost"));
+    remaining.iter().for_each(|server| wait_for_log(&cluster, &server.name, UNVERIFIED_WARNING));
 
-    for server in &lost {
-        cluster.expect_exit(&format!("node declare-lost {}", server.name), 0);
+    for command in list_commands(&cluster, &Vec::from_iter(lost.iter().map(|own| &*own.name))) {
+        cluster.expect_exit(&command, 0);
     }
 
     let status = wait_for_status(&cluster, "the cluster serves", |status| status.serving);
@@ -306,9 +327,9 @@ fn copy_of_a_cleanly_stopped_server_does_not_substitute_once_the_original_has_ru
     }
 }
 
-/// The two servers find exactly what they find if every server has only been stopped and rebooted.
+/// Only the change times of the stop records differ from those after a stop and a reboot.
 #[test]
-fn cleanly_stopped_majority_blocks_because_one_may_be_restored_with_the_rendezvous_directory() {
+fn cleanly_stopped_server_that_is_restored_with_the_rendezvous_directory_blocks() {
     let mut cluster = stop_servers_in_turn();
     let rendezvous = cluster.0.directory().join("rendezvous");
     cluster.0.stop_node("server-1").unwrap();
@@ -321,10 +342,7 @@ fn cleanly_stopped_majority_blocks_because_one_may_be_restored_with_the_rendezvo
 
     reboot_without_second_server(&mut cluster);
 
-    let status = wait_for_status(&cluster, "the status names the cause", |status| {
-        status.problems.iter().any(|problem| problem.contains("start its server"))
-    });
-    assert!(!status.serving);
+    assert_eq!(wait_for_remedy(&cluster), "node declare-lost server-1 --accept-data-loss");
     spawn_servers(&mut cluster, &["server-1"]);
     let taken = open_process(&cluster, "second").try_take(&template!["item", ANY, ANY]).unwrap();
     assert_eq!(taken, None);
@@ -343,11 +361,11 @@ fn rebooted_cluster_with_a_lost_log_tail_serves_once_the_damaged_replicas_are_de
         }
     }
     spawn_servers(&mut cluster, &SERVERS);
-    wait_for_log(&cluster, "server-1", "--damaged-replicas");
+    wait_for_log(&cluster, "server-1", UNVERIFIED_WARNING);
     let (_, error) = cluster.expect_exit("node declare-lost server-0 --damaged-replicas", 1);
     assert!(error.contains("--accept-data-loss"), "{error}");
 
-    cluster.expect_exit("node declare-lost server-0 --damaged-replicas --accept-data-loss", 0);
+    cluster.expect_exit(&wait_for_remedy(&cluster), 0);
 
     take_items(&cluster, ITEM_COUNT, get_item_length);
     wait_until_healthy(&cluster);

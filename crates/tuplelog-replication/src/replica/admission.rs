@@ -25,6 +25,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.admission == VerificationState::Admitted
     }
 
+    pub(super) fn is_checking(&self) -> bool {
+        self.admission == VerificationState::Checking
+    }
+
     /// Returns whether the replica has neither a state nor a part in Raft yet. Each copy of its store
     /// creates it, and only one of them may join.
     pub(super) fn is_new(&self) -> bool {
@@ -71,8 +75,13 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.peers.get_peer(member.replica)?.check.as_ref()
     }
 
-    fn is_lost(&self, context: &Context<M, T>, store: StoreId) -> bool {
+    pub(super) fn is_lost(&self, context: &Context<M, T>, store: StoreId) -> bool {
         context.lost_stores.contains(&store) || self.declared_lost_stores.contains(&store)
+    }
+
+    /// Returns whether the verification depends on `peer`.
+    fn is_binding(&self, context: &Context<M, T>, peer: &Member) -> bool {
+        !self.is_lost(context, peer.store) && !self.has_proven_exclusion(context, peer)
     }
 
     /// Returns the required peers whose response is missing or leaves something in doubt.
@@ -91,7 +100,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             })
         };
         let mut members = self.list_required_peers();
-        members.retain(|member| !self.is_lost(context, member.store) && !has_responded(member));
+        members.retain(|member| self.is_binding(context, member) && !has_responded(member));
         members
     }
 
@@ -108,18 +117,18 @@ impl<M: StateMachine, T> Replica<M, T> {
             return Vec::new();
         }
         let mut members = self.list_required_peers();
-        members.retain(|member| !self.is_lost(context, member.store) && !is_informed(member));
+        members.retain(|member| self.is_binding(context, member) && !is_informed(member));
         members
     }
 
-    /// Returns the responses of the peers whose data the operator has not declared lost.
+    /// Returns the responses of the peers that are neither declared lost nor proven to be excluded.
     pub(super) fn iter_binding_responses(
         &self,
         context: &Context<M, T>,
     ) -> impl Iterator<Item = (Member, &CheckResponse)> {
         let responses =
             self.peers.iter().filter_map(|peer| Some((peer.member, peer.check.as_ref()?)));
-        responses.filter(|(member, _)| !self.is_lost(context, member.store))
+        responses.filter(|(member, _)| self.is_binding(context, member))
     }
 
     /// Returns whether the responses bound every vote and entry that the disk may have forgotten.

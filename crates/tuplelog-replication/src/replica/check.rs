@@ -53,8 +53,13 @@ fn merge_responses(earlier: CheckResponse, mut later: CheckResponse) -> CheckRes
         ReplicaView::Applying => later.view = earlier.view,
         _ => {}
     }
-    // Each response covers all that the peer had committed before this boot.
-    later.position = later.position.min(earlier.position);
+    // Each response covers all that the peer had committed before this boot. Only one that follows the
+    // announcement also covers what it has since committed with the source of a copied directory.
+    later.position = match (earlier.needs_announcement, later.needs_announcement) {
+        (true, false) => later.position,
+        (false, true) => earlier.position,
+        _ => later.position.min(earlier.position),
+    };
     later
 }
 
@@ -73,11 +78,12 @@ impl<M: StateMachine, T> Replica<M, T> {
             }
         }
         self.peers.forget_former_peers(tick);
+        let is_waiting = is_unverified || self.is_readmission_blocked(tick);
         for peer in self.peers.iter_mut() {
             let is_due =
                 peer.check_request_tick.is_none_or(|last| tick - last >= CHECK_INTERVAL_TICKS);
             // The responses can improve: a peer may apply more, or lose the end of its log.
-            if is_due && (peer.check.is_none() || is_unverified) {
+            if is_due && (peer.check.is_none() || is_waiting) {
                 peer.check_request_tick = Some(tick);
                 let evidence = peer.check.as_ref().and_then(|check| check.evidence);
                 let request = Body::CheckRequest(stage, evidence);
@@ -221,8 +227,13 @@ impl<M: StateMachine, T> Replica<M, T> {
                     false => ReplicaFault::Stale { peer: from.store },
                 });
             }
-            // `from` may have joined in a history that a restore of the whole group has abandoned.
+            // `from` may have joined in a history that a restore of the whole group has abandoned. Replica
+            // ids rise, so it is a former member instead if a current one has a higher id.
             if !is_known
+                && self
+                    .find_newest_membership()
+                    .iter_members()
+                    .all(|member| member.replica <= from.replica)
                 && !self.verification_peers.iter().any(|peer| peer.store == from.store)
                 && !context.lost_stores.contains(&from.store)
                 && !has_restarted_since_restore(&context.resources, &response)
@@ -264,7 +275,7 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// A replica whose peers are all declared lost is verified, but can commit nothing.
     fn may_have_served(&self, context: &Context<M, T>) -> bool {
-        self.admission != VerificationState::Checking && self.find_known_majority(context).is_some()
+        self.admission != VerificationState::Checking && self.has_known_majority(context)
     }
 
     /// Returns whether a membership or the placement lists `peer`, or it has answered a check. If the

@@ -11,7 +11,7 @@ use crate::config::ELECTION_TICKS;
 use crate::consensus::{RaftKind, RaftMessage, Role};
 use crate::context::{Context, Resources};
 use crate::job::ReplicaFault;
-use crate::message::{Body, LogPosition, PeerMessage};
+use crate::message::{Body, CheckStage, LogPosition, PeerMessage};
 
 impl<M: StateMachine, T> Replica<M, T> {
     pub fn handle_message(
@@ -25,6 +25,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.handle_check_request(&mut context.resources, from, message.mark, stage, evidence);
         }
         let is_superseded = self.peers.marks.is_superseded(from, message.mark);
+        let is_excluded = self.is_excluded(from.replica);
         let Some(peer) = self.peers.register_peer(from, tick) else { return Ok(()) };
         if let Body::CheckResponse(response) = message.body {
             return self.handle_check_response(context, from, message.mark, response);
@@ -33,7 +34,10 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.check_peers(context);
             return Ok(());
         }
-        if matches!(message.body, Body::CheckRequest(..)) {
+        if let Body::CheckRequest(stage, _) = message.body {
+            if is_excluded && stage == CheckStage::Trusted {
+                self.start_readmission(&mut context.resources);
+            }
             return Ok(());
         }
         if is_superseded {
@@ -41,6 +45,10 @@ impl<M: StateMachine, T> Replica<M, T> {
             let resources = &mut context.resources;
             let response = self.build_check_response(&resources.store, from, message.mark.boot_id);
             resources.send_message(self.address, from, Body::CheckResponse(response));
+            return Ok(());
+        }
+        if is_excluded {
+            self.start_readmission(&mut context.resources);
             return Ok(());
         }
         (peer.heard_tick, peer.available, peer.eviction) =
@@ -65,6 +73,9 @@ impl<M: StateMachine, T> Replica<M, T> {
                 self.handle_piece_request(resources, from, index, request);
             }
             Body::Piece { index, piece } => self.handle_piece(resources, index, piece),
+            Body::SilentVoter(voter) => self.prepare_exclusion(resources, voter),
+            Body::MarkRequest(token) => self.handle_mark_request(resources, from, token),
+            Body::MarkResponse(token) => self.handle_mark_response(from, token),
             Body::RepairRequest(payload) => self.handle_repair_request(resources, from, payload),
             Body::RepairResponse(payload, bytes) => {
                 self.repair_payload(resources, payload, bytes.0)

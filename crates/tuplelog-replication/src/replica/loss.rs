@@ -15,9 +15,13 @@ const FIRST_WARNING_TICKS: u64 = count_ticks(4_000);
 const WARNING_INTERVAL_TICKS: u64 = count_ticks(30_000);
 
 impl<M: StateMachine, T> Replica<M, T> {
-    /// Returns what the replica waits for, or `None` if it is admitted or has a rollback marker.
+    /// Returns what the replica waits for, or `None` if it can vote with all its peers.
     pub fn describe_verification(&self, context: &Context<M, T>) -> Option<UnverifiedReplica> {
-        let awaited = match self.get_check_stage(context) {
+        let stage = self.get_check_stage(context);
+        let awaited = match stage {
+            CheckStage::Trusted if self.is_readmission_blocked(context.resources.tick) => {
+                self.list_voters_awaited_for_readmission(context)
+            }
             CheckStage::Trusted => return None,
             _ if context.resources.trust == Trust::Trusted => return None,
             CheckStage::Verifying => self.list_awaited_peers(context),
@@ -33,29 +37,20 @@ impl<M: StateMachine, T> Replica<M, T> {
             shard: self.address.shard,
             awaited_stores: select_stores(&|_| true),
             damaged_stores: select_stores(&|peer| self.is_retired(peer)),
-            indispensable_stores: select_stores(&|peer| self.is_indispensable(context, peer)),
-            known_majority: self.find_known_majority(context),
+            indispensable_stores: select_stores(&|peer| {
+                stage != CheckStage::Trusted && self.is_indispensable(context, peer)
+            }),
+            has_majority: self.has_known_majority(context),
         })
     }
 
-    pub(super) fn find_known_majority(&self, context: &Context<M, T>) -> Option<Vec<StoreId>> {
+    pub(super) fn has_known_majority(&self, context: &Context<M, T>) -> bool {
         let is_known = |voter: &Member| {
             voter.replica == self.address.replica
                 || (self.iter_binding_responses(context))
                     .any(|(member, _)| member == *voter && !self.is_retired(voter))
         };
-        let membership = self.find_newest_membership();
-        let unproven_voters = membership
-            .voters
-            .iter()
-            .filter(|voter| is_known(voter) && !self.is_admitted_voter(voter));
-        membership.is_quorum(is_known).then(|| unproven_voters.map(|voter| voter.store).collect())
-    }
-
-    fn is_admitted_voter(&self, peer: &Member) -> bool {
-        self.get_response(peer).is_some_and(|check| {
-            matches!(check.view, ReplicaView::Applied { is_voter_without_later_change: true, .. })
-        })
+        self.find_newest_membership().is_quorum(is_known)
     }
 
     fn is_retired(&self, peer: &Member) -> bool {
@@ -90,6 +85,11 @@ impl<M: StateMachine, T> Replica<M, T> {
             return;
         }
         let Some(own) = self.describe_verification(context) else { return };
-        tracing::warn!(shard = %own.shard, "{}", own.describe_wait());
+        let stores = Vec::from_iter(own.awaited_stores.iter().map(StoreId::to_string)).join(", ");
+        tracing::warn!(
+            shard = %own.shard,
+            "an unverified replica waits for the stores [{stores}], as after a reboot or a move; \
+             `tuplelog status` prints the command that continues"
+        );
     }
 }

@@ -5,6 +5,7 @@ mod apply;
 mod catch_up;
 mod check;
 mod elect;
+mod exclusion;
 mod inbound;
 mod lead;
 mod log_tail;
@@ -29,6 +30,7 @@ use tuplelog_storage::{Entry, OwnershipTicket, ReadId, Trust, WriteTicket};
 
 use self::admission::VerificationState;
 use self::elect::ElectionBackoff;
+use self::exclusion::ExclusionProgress;
 pub(crate) use self::log_tail::{build_salvaged_tail, get_tail_end};
 pub(crate) use self::open::{Creation, SavedReplica, is_removal_of_retired_replica};
 use self::persist::Writes;
@@ -75,6 +77,7 @@ pub(crate) struct Replica<M, T> {
     creation_version: PlacementVersion,
     peers: Peers,
     admission: VerificationState,
+    exclusion: ExclusionProgress,
     /// An entry that a leader has committed without this replica since this boot began.
     leader_barrier: Option<LogPosition>,
     /// The stores that an operator declared lost while this replica waited for them.
@@ -124,6 +127,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context<M, T>) -> Result<(), ReplicaFault> {
+        self.advance_exclusion(context);
         self.check_peers(context);
         self.warn_of_blocked_admission(context);
         if self.admission == VerificationState::Checking {

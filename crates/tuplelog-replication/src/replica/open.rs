@@ -157,6 +157,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             creation_version: creation.version,
             peers: Peers::default(),
             admission: VerificationState::Checking,
+            exclusion: Default::default(),
             leader_barrier: None,
             declared_lost_stores: Vec::new(),
             verification_peers: Vec::new(),

@@ -136,9 +136,13 @@ impl<M: StateMachine, T> Replica<M, T> {
         let is_due = |(write_ticket, ownership_ticket, ..): &mut (_, _, _, _)| {
             *write_ticket <= durable_ticket && *ownership_ticket <= passed_ticket
         };
+        let excluded = self.peers.marks.exclusion.map(|exclusion| exclusion.peer.replica);
         for (_, _, to, message) in self.writes.held_messages.extract_if(.., is_due) {
+            // These two promise nothing, and the response of an excluded peer starts its readmission.
+            let is_probe = matches!(message.kind, RaftKind::Heartbeat | RaftKind::PreVote);
             if let Some(peer) = self.peers.get_peer(to)
                 && peer.check.is_some()
+                && (Some(to) != excluded || is_probe)
             {
                 let message = RaftMessage { applied_index: self.applied_index, ..message };
                 resources.send_message(self.address, peer.member, Body::Raft(message));

@@ -58,9 +58,10 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     /// Takes at most one step. It is called on every tick.
-    pub(super) fn reconcile_placement(&mut self, context: &Context<M, T>) {
+    pub(super) fn reconcile_placement(&mut self, context: &mut Context<M, T>) {
         let tick = context.resources.tick;
         self.track_followers(tick);
+        self.exclude_silent_followers(&mut context.resources);
         let (Some(leadership), Some(placement)) = (&self.leadership, &self.placement) else {
             return;
         };
@@ -121,6 +122,8 @@ impl<M: StateMachine, T> Replica<M, T> {
             if let Some(follower) = followers.and_then(|all| all.get_mut(&member.replica)) {
                 follower.current_tick_count =
                     if health == Health::Current { follower.current_tick_count + 1 } else { 0 };
+                follower.silent_tick_count =
+                    if health == Health::Silent { follower.silent_tick_count + 1 } else { 0 };
             }
         }
     }

@@ -26,9 +26,17 @@ fn has_several_frames_in_last_segment(disk: &MemoryFileSystem) -> bool {
     frame_count > 1
 }
 
-/// Flips a bit in the manifest at the start of the last segment.
+/// Flips a bit in each frame of the last segment, so that no manifest follows the damage.
 fn corrupt_last_segment(disk: &MemoryFileSystem) {
-    disk.edit_file(list_files(disk, ".log").last().unwrap(), |content| content[70] ^= 1);
+    disk.edit_file(list_files(disk, ".log").last().unwrap(), |content| {
+        content.iter_mut().skip(70).step_by(4096).for_each(|byte| *byte ^= 1)
+    });
+}
+
+/// Flips a bit in the frame at `block_index` of the last segment.
+fn corrupt_frame(disk: &MemoryFileSystem, block_index: usize) {
+    let name = list_files(disk, ".log").pop().unwrap();
+    disk.edit_file(&name, |content| content[block_index * 4096 + 70] ^= 1);
 }
 
 /// Leaves shard 0 on nodes 0, 1 and 3, and then loses node 1. Node 3 is then part of every majority.
@@ -67,7 +75,7 @@ fn replica_that_is_created_after_a_corruption_survives_its_discovery() {
     simulation.load_percent = 0;
     simulation.kill_node(3);
     simulation.start_node(3);
-    corrupt_last_segment(&simulation.nodes[3].disk);
+    corrupt_frame(&simulation.nodes[3].disk, 0);
     let segments = list_files(&simulation.nodes[3].disk, ".log");
 
     move_shard_to_node_3_and_lose_node_1(&mut simulation);
@@ -344,8 +352,7 @@ fn restart_and_declare_damaged_replicas_lost(simulation: &mut Simulation) {
     for accepts_data_loss in [false, true] {
         simulation.run_for(3_000);
         assert_eq!(simulation.find_leader(0), None);
-        let declaration =
-            LossDeclaration { store, scope, accepts_data_loss, latest_copies: Vec::new() };
+        let declaration = LossDeclaration { store, scope, accepts_data_loss };
         (0..3).for_each(|node| simulation.get_host(node).declare_loss(&declaration));
     }
 }
@@ -357,6 +364,23 @@ fn replica_with_a_corrupt_snapshot_supplies_the_entries_that_an_old_disk_has_for
     corrupt_snapshots(&simulation, 0, 0);
     (0..3).for_each(|node| simulation.start_node(node));
     simulation.verify_convergence();
+}
+
+#[test]
+fn power_failure_under_load_with_a_corrupt_entry_on_the_leader_needs_no_operator() {
+    for seed in 0..16 {
+        let mut simulation = Simulation::new(seed, 3, &[&[0, 1, 2], &[1, 2, 0]]);
+        let storage = &mut simulation.nodes[0].config.storage;
+        (storage.segment_bytes, storage.snapshot_log_bytes) = (1 << 30, 1 << 30);
+        simulation.kill_node(0);
+        simulation.start_node(0);
+        simulation.run_for(4_000 + seed);
+        (0..3).for_each(|node| simulation.cut_power(node));
+        corrupt_frame(&simulation.nodes[0].disk, 300);
+        (0..3).for_each(|node| simulation.start_node(node));
+        simulation.verify_convergence();
+        assert!(!simulation.nodes[0].failed_shards.is_empty());
+    }
 }
 
 #[test]

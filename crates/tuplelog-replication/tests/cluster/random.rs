@@ -38,7 +38,7 @@ fn start_cluster(seed: u64, shards: &[&[usize]]) -> Simulation {
 /// Injects or ends one fault that loses no synced data.
 fn inject_fault(simulation: &mut Simulation) {
     let (node, other) = (simulation.rng.usize(..HOST_COUNT), simulation.rng.usize(..HOST_COUNT));
-    match simulation.rng.u32(..18) {
+    match simulation.rng.u32(..19) {
         0 => simulation.kill_node(node),
         1 => simulation.cut_power(node),
         2 => {
@@ -57,6 +57,7 @@ fn inject_fault(simulation: &mut Simulation) {
         6 => simulation.nodes[node].is_disk_stalled = true,
         7..9 => resume_disks(simulation),
         9..12 => simulation.network.blocked_links.clear(),
+        12 => simulation.token_store.set_failing(other == 0),
         _ => (0..HOST_COUNT).for_each(|index| simulation.start_node(index)),
     }
 }
@@ -75,6 +76,7 @@ fn move_random_shard(simulation: &mut Simulation) {
 
 fn heal_cluster(simulation: &mut Simulation) {
     simulation.network = Network::default();
+    simulation.token_store.set_failing(false);
     resume_disks(simulation);
     (0..HOST_COUNT).for_each(|index| simulation.start_node(index));
 }
@@ -141,6 +143,42 @@ fn old_disk_among_other_faults_loses_nothing() {
         }
         simulation.verify_convergence();
         assert!(simulation.nodes.iter().all(|node| node.failure.is_none()));
+    }
+}
+
+/// Three voters are silent in turn, for long enough to be excluded. The disk of one is copied and
+/// restored meanwhile, and each commit must survive whether or not the shard then continues.
+#[test]
+fn old_disk_among_exclusions_loses_nothing() {
+    for seed in get_seeds() {
+        let mut simulation = start_cluster(seed, &SHARDS[..1]);
+        let (victim, mut copy) = (simulation.rng.usize(..3), None);
+        let restore_step = simulation.rng.usize(4..10);
+        for step in 0..14 {
+            let node = simulation.rng.usize(..3);
+            if step < restore_step && (copy.is_none() || simulation.rng.u32(..3) == 0) {
+                copy = Some(simulation.nodes[victim].disk.deep_copy());
+            } else if step == restore_step {
+                simulation.cut_power(victim);
+                simulation.nodes[victim].disk.restore_files(copy.as_ref().unwrap());
+            }
+            simulation.network.blocked_links.clear();
+            let is_failing = simulation.rng.u32(..6) == 0;
+            simulation.token_store.set_failing(is_failing);
+            if simulation.rng.u32(..4) == 0 {
+                simulation.cut_power((node + 1) % 3);
+            }
+            (0..3).for_each(|index| simulation.start_node(index));
+            match simulation.rng.u32(..4) {
+                0 => simulation.kill_node(node),
+                1 | 2 => simulation.network.isolate_node(node, HOST_COUNT),
+                _ => {}
+            }
+            let duration_ms = simulation.rng.u64(..6_000);
+            simulation.run_for(duration_ms);
+        }
+        heal_cluster(&mut simulation);
+        simulation.verify_convergence();
     }
 }
 

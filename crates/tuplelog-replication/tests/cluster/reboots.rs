@@ -4,21 +4,16 @@ use tuplelog_protocol::verification::{LossDeclaration, LossScope};
 
 use crate::simulation::Simulation;
 
-fn start_shard(node_count: usize, voters: &[usize]) -> Simulation {
+pub fn start_shard(node_count: usize, voters: &[usize]) -> Simulation {
     let mut simulation = Simulation::new(1, node_count, &[voters]);
     simulation.run_for(3_000);
     assert_eq!(simulation.find_leader(0), Some(0));
     simulation
 }
 
-fn declare_lost(simulation: &mut Simulation, node: usize, accepts_data_loss: bool) {
+pub fn declare_lost(simulation: &mut Simulation, node: usize, accepts_data_loss: bool) {
     let store = simulation.nodes[node].store;
-    let declaration = LossDeclaration {
-        store,
-        scope: LossScope::Store,
-        accepts_data_loss,
-        latest_copies: Vec::new(),
-    };
+    let declaration = LossDeclaration { store, scope: LossScope::Store, accepts_data_loss };
     let hosts = simulation.nodes.iter_mut().flat_map(|node| &mut node.host);
     hosts.for_each(|host| host.declare_loss(&declaration));
 }

@@ -1,13 +1,16 @@
 //! Runs hosts in steps of one millisecond, and checks every event against one history per shard.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
-use tuplelog_replication::{DiskJob, Event, HostConfig, RecoveryAction, ReplicaHost, StoreFailure};
+use tuplelog_replication::{
+    DiskJob, Event, HostConfig, MemoryTokenStore, RecoveryAction, ReplicaHost, StoreFailure,
+};
 use tuplelog_storage::JobQueue;
 use tuplelog_storage::fs::MemoryFileSystem;
 
@@ -59,6 +62,7 @@ pub struct Simulation {
     pub nodes: Vec<Node>,
     pub network: Network,
     pub controller: Controller,
+    pub token_store: Arc<MemoryTokenStore>,
     /// The chance that a leader gets requests in one step.
     pub load_percent: u32,
     pub min_disk_delay_ms: u64,
@@ -84,6 +88,7 @@ impl Simulation {
             nodes: Vec::new(),
             network: Network::default(),
             controller: Controller::default(),
+            token_store: Arc::default(),
             load_percent: 10,
             min_disk_delay_ms: 1,
             max_disk_delay_ms: 3,
@@ -113,7 +118,10 @@ impl Simulation {
         Node {
             store: StoreId(self.rng.u64(..)),
             disk: MemoryFileSystem::new(self.rng.u64(..)),
-            config: HostConfig::tiny(),
+            config: HostConfig {
+                token_store: Some(self.token_store.clone()),
+                ..HostConfig::tiny()
+            },
             host: None,
             led_shards: BTreeSet::new(),
             failure: None,

@@ -84,8 +84,6 @@ pub enum StoreRefusal {
 /// See the [module documentation](self).
 #[derive(Debug)]
 pub struct Coordinator {
-    /// See [`VerificationReport::is_latest_copy`].
-    pub is_latest_copy: bool,
     /// See [`ServerHeartbeat::placement_versions`]. The first map replaces those from the disk.
     pub placement_versions: BTreeMap<ShardId, PlacementVersion>,
     /// See [`ServerHeartbeat::history`].
@@ -144,7 +142,6 @@ impl Coordinator {
             server_list: ServerList::default(),
             reports: BTreeMap::new(),
             renewals: BTreeMap::new(),
-            is_latest_copy: false,
             placement_versions: BTreeMap::new(),
             history: HistoryReport { start_token: Some(seed as u32), ..Default::default() },
             refusal: None,
@@ -200,7 +197,6 @@ impl Coordinator {
             ServerRequest::GetUptime => Response::Uptime(now - self.started_at),
             ServerRequest::GetVerification => {
                 let mut merged = VerificationReport {
-                    is_latest_copy: self.is_latest_copy,
                     unrecorded_losses: self.unrecorded_losses.clone(),
                     ..Default::default()
                 };
@@ -253,14 +249,6 @@ impl Coordinator {
     /// Returns whether `engine` has reported its replicas.
     pub fn has_report(&self, engine: EngineId) -> bool {
         self.reports.contains_key(&engine)
-    }
-
-    /// Returns whether `engine` has reported that none of its replicas waits for a verification.
-    pub fn is_verified(&self, engine: EngineId) -> bool {
-        let report = self.reports.get(&engine);
-        report.is_some_and(|report| {
-            report.verification.unverified_replicas.is_empty() && !report.has_stopped_replica
-        })
     }
 
     /// An election alone does not end that.

@@ -256,7 +256,6 @@ impl<S: Service> ShardEngine<S> {
             disk_timings: self.disk_timers.each_mut().map(DiskTimer::take_timing),
             has_stopped_replica: host.has_stopped_replica(),
             verification: VerificationReport {
-                is_latest_copy: false,
                 unrecorded_losses: Default::default(),
                 unverified_replicas: host.list_unverified_replicas(),
                 known_servers: (host.get_unverified_state(ShardId::CONTROL))

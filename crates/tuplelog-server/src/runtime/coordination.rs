@@ -84,7 +84,6 @@ impl Coordination<'_> {
         let server = self.config.describe_server(store);
         let mut coordinator =
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
-        coordinator.is_latest_copy = self.stop_record.is_latest_copy();
         coordinator.placement_versions = self.creation_versions.clone();
         coordinator.history.is_unknown =
             self.creation_versions.is_empty() || self.history_file.is_damaged;
@@ -119,9 +118,6 @@ impl Coordination<'_> {
                 Ok(stores) => driver.endpoint_mut().handle_servers(Instant::now(), stores),
                 Err(cause) => tracing::warn!(%cause, "cannot discover the other servers"),
             }
-        }
-        if self.mailboxes.layout.engines().all(|engine| driver.endpoint_mut().is_verified(engine)) {
-            self.stop_record.record_verification();
         }
         self.mailboxes.stop(Ok(()));
         Ok(())

@@ -38,6 +38,7 @@ mod stop_record;
 mod stopped_store;
 mod thread_layout;
 mod threads;
+mod token_files;
 mod upload;
 
 use std::path::Path;
@@ -46,12 +47,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use tuplelog_protocol::cluster::ClusterHistory;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{Channel, Role};
-use tuplelog_replication::{RecoveryAction, StoreFailure};
-use tuplelog_storage::OpenError;
+use tuplelog_replication::{HostConfig, RecoveryAction, StoreFailure};
 use tuplelog_storage::fs::{Ballast, BulkQueue, LogTraffic, RealFileSystem};
+use tuplelog_storage::{OpenError, read_trusted_mark};
 use tuplelog_transport::{ClusterFile, DatagramServer, Dialer};
 
 use self::busy_poll::BusyPoller;
@@ -74,6 +74,7 @@ pub use self::stop_record::read_run_records;
 pub use self::stopped_store::{RestoredStore, StoppedStore, StoreSummary, create_founding_store};
 use self::thread_layout::ThreadLayout;
 use self::threads::spawn_async_thread;
+use self::token_files::TokenFiles;
 use crate::engine::{
     ControlConfig, DriveIndex, Engine, EngineConfig, EngineId, TupleLimits, open_engine,
 };
@@ -161,7 +162,14 @@ fn run_store(
 ) -> Result<(), ServerError> {
     let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
     let history_file = HistoryFile::read(directory);
-    let engines = open_engines(config, directory, &history_file.get_history())?;
+    let token_store = TokenFiles::locate(cluster).map(TokenFiles::spawn_store);
+    let history = history_file.get_history();
+    let engines = open_engines(config, directory, |id, host| {
+        (host.stored_history, host.token_store) = (history.clone(), token_store.clone());
+        host.storage.previous_stop = stop_record.get_previous_stop(id);
+    })?;
+    stop_record.remove_saved_markers()?;
+    let logs: Vec<_> = engines.iter().map(|(id, _, log)| (*id, Arc::clone(log))).collect();
     let replicas = engines.iter().flat_map(|(_, engine, _)| engine.list_creation_versions());
     let creation_versions = replicas.collect();
     abandoned_store::refuse_abandoned_store(
@@ -188,9 +196,8 @@ fn run_store(
             let event_loop = EventLoop::new(clients, engine, pacing, None);
             spawn_async_thread(scope, &mailboxes, name, move || event_loop.run());
         };
-        let logs = engines.iter().map(|(id, _, log)| (*id, Arc::clone(log))).collect();
-        spawn_async_thread(scope, &mailboxes, "markers".into(), move || {
-            keep_rollback_markers(directory, logs)
+        spawn_async_thread(scope, &mailboxes, "markers".into(), || {
+            keep_rollback_markers(directory, &logs)
         });
         let history_writes = history_file.write_changes(directory);
         spawn_async_thread(scope, &mailboxes, "history".into(), || history_writes.map(Ok));
@@ -264,8 +271,10 @@ fn run_store(
         });
     });
     mailboxes.take_result()?;
+    let marks = logs.iter().map(|(id, log)| Some((id.to_string(), read_trusted_mark(&**log)?)));
     if directory.check_ownership().is_ok()
-        && let Err(cause) = stop_record.write()
+        && let Some(marks) = marks.collect()
+        && let Err(cause) = stop_record.write(marks)
     {
         tracing::warn!(%cause, "cannot record that this server has stopped cleanly");
     }
@@ -275,7 +284,7 @@ fn run_store(
 /// Recreates the rollback markers of `logs` whenever another program removes them.
 async fn keep_rollback_markers(
     directory: &DataDirectory,
-    logs: Vec<(EngineId, Arc<RealFileSystem>)>,
+    logs: &[(EngineId, Arc<RealFileSystem>)],
 ) -> Result<(), ServerError> {
     let mut has_failed = false;
     loop {
@@ -296,7 +305,7 @@ type OpenedEngine = (EngineId, Box<dyn Engine>, Arc<RealFileSystem>);
 fn open_engines(
     config: &ServerConfig,
     directory: &DataDirectory,
-    history: &ClusterHistory,
+    configure_host: impl Fn(EngineId, &mut HostConfig) + Sync,
 ) -> Result<Vec<OpenedEngine>, ServerError> {
     let (store, layout) = (directory.store(), directory.layout());
     let quota_bytes = config.disk_quota.map(|quota| quota.0);
@@ -331,7 +340,7 @@ fn open_engines(
         }
         let file_system = Arc::new(file_system);
         let mut host = config.create_host_config(layout, id.kind);
-        host.stored_history = history.clone();
+        configure_host(id, &mut host);
         let engine_config = EngineConfig {
             id,
             drive,

@@ -2,39 +2,54 @@
 //!
 //! A server that stops cleanly writes one random token to its store and to the rendezvous directory.
 //! The next server of that store invalidates the second before it acknowledges anything. So equal tokens
-//! mean that no server has run since, from this directory or from a copy. Both may have been restored
-//! from one backup, so this only backs an operator's `declare-lost`, and replaces no rollback marker.
+//! mean that no server has run since, from this directory or from a copy. The stop also saves the rollback
+//! markers in the store, with the stamp of the record. Only the start that removes that record trusts them.
+//! Every other start from the directory trusts no marker at all, because a copy may run in its place.
 //!
 //! With `replica_count` 1 no peer can verify the store. Its server replaces the record by a start token
 //! instead of removing it, so a store that lacks the recorded token is an old copy, even after a crash.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 
+use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_storage::fs::{FenceDirectory, ignore_not_found};
+use tuplelog_storage::{LogMark, PreviousStop};
 use tuplelog_transport::{ClusterFile, create_short_record, read_short_record};
 
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
 use super::record_file::write_record_file;
+use super::token_files::{TokenFiles, read_stamp};
+use crate::engine::EngineId;
 
 /// A store keeps a start token as the name of an empty file, which needs no data block on a full disk.
 const START_TOKEN_PREFIX: &str = "started-";
 /// The name of the stop token in a store, and the extension of a record in the rendezvous directory.
 const STOP_TOKEN_NAME: &str = "stopped";
+const SAVED_MARKERS_NAME: &str = "saved-markers.json";
+
+#[derive(Default, Serialize, Deserialize)]
+struct SavedMarkers {
+    /// The text and the stamp of the record in the rendezvous directory.
+    record: (Vec<u8>, u64),
+    /// The last mark of each log, by its name.
+    marks: BTreeMap<String, LogMark>,
+}
 
 pub(super) struct StopRecord {
     store_path: PathBuf,
     /// `None` in a cluster that has only seeds.
     rendezvous_path: Option<PathBuf>,
     is_sole_replica: bool,
-    /// Whether the store has every write that it ever acknowledged.
-    is_latest_copy: AtomicBool,
+    /// Whether a stop saves the markers. That takes peers, and a shared rendezvous directory.
+    saves_markers: bool,
+    /// `None` if the store has no saved markers. It is empty if their record was gone.
+    saved_marks: Option<BTreeMap<String, LogMark>>,
 }
 
 impl StopRecord {
@@ -50,21 +65,63 @@ impl StopRecord {
         let rendezvous_path = rendezvous
             .as_ref()
             .map(|path| path.join(format!("{}.{STOP_TOKEN_NAME}", directory.store())));
-        let (is_sole_replica, mut is_latest_copy) = (replica_count == 1, false);
+        let is_sole_replica = replica_count == 1;
+        let saves_markers = !is_sole_replica && TokenFiles::locate(cluster).is_some();
+        let markers_path = store_path.with_file_name(SAVED_MARKERS_NAME);
+        let saved = match fs::read(&markers_path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
+            result => {
+                let bytes =
+                    result.map_err(ServerError::from_io(format!("read {markers_path:?}")))?;
+                Some(serde_json::from_slice::<SavedMarkers>(&bytes).unwrap_or_default())
+            }
+        };
+        let mut removed_record = None;
         if let Some((rendezvous, path)) = rendezvous.zip(rendezvous_path.as_ref())
             && let Some(record) = read_record(path)?
         {
-            is_latest_copy = read_short_record(&store_path).is_ok_and(|token| token == record);
             if !is_sole_replica {
-                fs::remove_file(path)
-                    .and_then(|()| File::open(rendezvous)?.sync_all())
+                let remove = || {
+                    let stamp = read_stamp(path)?;
+                    fs::remove_file(path)?;
+                    File::open(rendezvous)?.sync_all().map(|()| stamp)
+                };
+                let stamp = remove()
                     .map_err(ServerError::from_io(format!("remove the stop record {path:?}")))?;
-            } else if !is_latest_copy {
+                removed_record = Some((record, stamp));
+            } else if !read_short_record(&store_path).is_ok_and(|token| token == record) {
                 refuse_old_copy(directory, path, &record)?;
             }
         }
-        let is_latest_copy = is_latest_copy.into();
-        Ok(Self { store_path, rendezvous_path, is_sole_replica, is_latest_copy })
+        let is_confirmed =
+            saved.as_ref().is_some_and(|own| Some(&own.record) == removed_record.as_ref());
+        let saved_marks = saved.map(|own| if is_confirmed { own.marks } else { BTreeMap::new() });
+        let record =
+            Self { store_path, rendezvous_path, is_sole_replica, saves_markers, saved_marks };
+        if is_confirmed {
+            // The markers in memory then stay valid if this start fails.
+            record.remove_saved_markers()?;
+        }
+        Ok(record)
+    }
+
+    pub fn get_previous_stop(&self, log: EngineId) -> PreviousStop {
+        match self.saved_marks.as_ref().map(|marks| marks.get(&log.to_string())) {
+            None => PreviousStop::Unrecorded,
+            Some(None) => PreviousStop::Unconfirmed,
+            Some(Some(mark)) => PreviousStop::Confirmed(*mark),
+        }
+    }
+
+    /// If they are unconfirmed, every log must have been opened, which takes the trust from its marker.
+    pub fn remove_saved_markers(&self) -> Result<(), ServerError> {
+        if self.saved_marks.is_none() {
+            return Ok(());
+        }
+        let directory = self.store_path.with_file_name("");
+        remove_files(&directory, [SAVED_MARKERS_NAME.to_owned()].iter())
+            .and_then(|()| File::open(&directory)?.sync_all())
+            .map_err(ServerError::from_io(format!("remove {SAVED_MARKERS_NAME} in {directory:?}")))
     }
 
     /// With `replica_count` 1, outdates every other copy of the store in `directory`. It must follow
@@ -94,22 +151,25 @@ impl StopRecord {
         commit().map_err(describe_io())
     }
 
-    pub fn is_latest_copy(&self) -> bool {
-        self.is_latest_copy.load(Ordering::Relaxed)
-    }
-
-    /// Learns that a rollback marker or the peers have vouched for every replica.
-    pub fn record_verification(&self) {
-        self.is_latest_copy.store(true, Ordering::Relaxed);
-    }
-
-    /// Writes new tokens, unless the store may be an old copy. Every log must be closed.
-    pub fn write(self) -> io::Result<()> {
-        let Some(path) = self.rendezvous_path.as_ref().filter(|_| self.is_latest_copy()) else {
+    /// Writes new tokens, and saves the last `marks` of the logs, which must be trusted and closed.
+    pub fn write(self, marks: BTreeMap<String, LogMark>) -> io::Result<()> {
+        let Some(path) = &self.rendezvous_path else {
             return Ok(());
         };
         let token = format!("{:016x}\n", fastrand::u64(..));
-        [&self.store_path, path].into_iter().try_for_each(|path| write_record_file(path, &token))
+        [&self.store_path, path]
+            .into_iter()
+            .try_for_each(|path| write_record_file(path, &token))?;
+        if !self.saves_markers {
+            return Ok(());
+        }
+        let saved = SavedMarkers { record: (token.into(), read_stamp(path)?), marks };
+        let directory = self.store_path.with_file_name("");
+        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+        file.write_all(&serde_json::to_vec(&saved)?)?;
+        file.as_file().sync_all()?;
+        file.persist(directory.join(SAVED_MARKERS_NAME))?;
+        File::open(directory)?.sync_all()
     }
 }
 

@@ -25,6 +25,12 @@ pub(crate) struct RollbackMarker {
     pub failed_frame: Option<Location>,
 }
 
+/// Returns the last mark of a closed log, if its rollback marker vouches for it.
+pub fn read_trusted_mark(file_system: &dyn FileSystem) -> Option<LogMark> {
+    let marker = RollbackMarker::read(file_system).ok()??;
+    (marker.trust == Trust::Trusted && marker.failed_frame.is_none()).then_some(marker.mark)
+}
+
 impl RollbackMarker {
     /// Returns the newer valid slot, if any.
     pub(crate) fn read(file_system: &dyn FileSystem) -> Result<Option<Self>, FormatError> {

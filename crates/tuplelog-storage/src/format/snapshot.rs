@@ -22,7 +22,7 @@ const SLOT_BYTES: usize = 24;
 const ID_BYTES: usize = 8;
 
 /// Describes a snapshot file. The file takes effect when a log record with this value is durable.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SnapshotFile {
     pub file: FileId,
     pub index: LogIndex,

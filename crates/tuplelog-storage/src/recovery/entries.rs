@@ -8,6 +8,7 @@ use super::{Recovery, report_invalid_frame};
 use crate::entry_log::{EntryLog, EntrySlot};
 use crate::error::{Corruption, OpenError};
 use crate::format::record::{Manifest, Record, ReplicaManifest, Run};
+use crate::format::snapshot::SnapshotFile;
 use crate::format::{FileId, Location};
 use crate::types::Entry;
 
@@ -101,6 +102,31 @@ impl Recovery<'_> {
             (shard, builder.finish(manifest.replicas[&shard].state.hard_state.term))
         };
         Ok(builders.into_iter().map(finish).collect())
+    }
+
+    /// Returns the logs of the selected replicas from their commit index on, which damage to earlier
+    /// entries does not affect.
+    pub(crate) fn read_uncommitted_logs(
+        &mut self,
+        manifest: &Manifest,
+        is_selected: impl Fn(&ShardId) -> bool,
+    ) -> Result<BTreeMap<ShardId, Result<EntryLog, OpenError>>, OpenError> {
+        let shorten_log = |(shard, replica): (&ShardId, &ReplicaManifest)| {
+            let (mut replica, commit_index) = (replica.clone(), replica.state.hard_state.commit);
+            let is_in_log = (replica.state.get_snapshot_index().next()..=replica.get_last_index())
+                .contains(&commit_index);
+            (is_selected(shard) && is_in_log).then_some(())?;
+            replica.runs.retain(|run| run.last_index >= commit_index);
+            let index = LogIndex(commit_index.0 - 1);
+            replica.state.snapshot = Some(SnapshotFile { index, ..Default::default() });
+            Some((*shard, replica))
+        };
+        let shortened = Manifest {
+            replicas: manifest.replicas.iter().filter_map(shorten_log).collect(),
+            segment_ends: manifest.segment_ends.clone(),
+            ..Manifest::default()
+        };
+        self.read_entry_logs(&shortened, &mut |_, _| {})
     }
 
     /// Adds the entries that `runs` have in the valid frames of `segment`.

@@ -1,5 +1,7 @@
 //! The write path: records become frames, and frames become durable and raise the mark.
 
+use tuplelog_protocol::cluster::Pressure;
+
 use super::LogStore;
 use crate::boots::BootHistory;
 use crate::disk::sync_rollback_marker;
@@ -8,6 +10,7 @@ use crate::format::record::{Change, Manifest, Record, ReplicaManifest};
 use crate::format::{FileKind, Location};
 use crate::fs::FileSystem;
 use crate::job::{DiskJob, JobQueue};
+use crate::options::CorruptionPolicy;
 use crate::types::{DiskProgress, Event, LogMark, Trust, WriteTicket};
 use crate::writer::{Frame, FrameQueue, FrameWriter, SegmentSource};
 
@@ -22,6 +25,8 @@ pub(super) struct Commit {
     boots: BootHistory,
     /// The mark of the next frame.
     next_mark: LogMark,
+    /// The last manifest that [`LogStore::write_manifest`] has logged.
+    manifest_ticket: WriteTicket,
     trust: Trust,
     /// The rollback marker gets `trust` with this write. An earlier frame may lack a retirement.
     trust_ticket: WriteTicket,
@@ -54,6 +59,7 @@ impl Commit {
             boots,
             next_mark: LogMark { boot_epoch, boot_id, sync_count: 1 },
             trust,
+            manifest_ticket: WriteTicket(0),
             trust_ticket: WriteTicket(0),
             written_trust: trust,
             flushed_trust: trust,
@@ -125,7 +131,19 @@ impl LogStore {
         } else {
             self.start_segment();
         }
-        self.commit.frames.issue_ticket()
+        self.commit.manifest_ticket = self.commit.frames.issue_ticket();
+        self.commit.manifest_ticket
+    }
+
+    /// Logs the manifest if a later write is durable. Damage to a frame that no manifest follows hides
+    /// where the log of each replica ended, and rebooted peers then have to wait for an operator.
+    pub(super) fn refresh_manifest(&mut self) {
+        if self.options.corruption_policy == CorruptionPolicy::RetireReplicas
+            && self.commit.durable_ticket > self.commit.manifest_ticket
+            && self.get_pressure() < Pressure::Exhausted
+        {
+            self.write_manifest();
+        }
     }
 
     /// Makes room for records of `length` bytes that must be atomic.

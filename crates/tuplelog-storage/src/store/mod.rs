@@ -129,6 +129,7 @@ impl LogStore {
         self.retry_removals();
         self.retry_unreadable_replicas();
         self.write_lazy_records();
+        self.refresh_manifest();
         self.repeat_snapshot_requests();
         self.flush_rollback_marker();
         self.measure_free_space();

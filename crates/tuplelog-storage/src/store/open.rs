@@ -18,12 +18,12 @@ use crate::error::{Corruption, IoError, OpenError, Operation};
 use crate::files::FileSet;
 use crate::format::record::{Manifest, ReplicaManifest, ReplicaState};
 use crate::fs::FileSystem;
-use crate::options::{CorruptionPolicy, Options};
+use crate::options::{CorruptionPolicy, Options, PreviousStop};
 use crate::ownership::Ownership;
 use crate::parallel::map_in_parallel;
 use crate::recovery::{LogTail, Recovery};
 use crate::snapshot_chain::LoadedSnapshot;
-use crate::types::{DataLoss, Recovered, RecoveredReplica, SalvagedTail, Snapshot};
+use crate::types::{DataLoss, Recovered, RecoveredReplica, SalvagedTail, Snapshot, Trust};
 use crate::writer::{FrameQueue, FrameWriter};
 
 impl LogStore {
@@ -38,7 +38,18 @@ impl LogStore {
         let mut ownership = Ownership::acquire(file_system)?;
         let view = ownership.create_view(file_system);
         let mut recovery = Recovery::new(&view, ownership.get_sealed_end())?;
-        let result = recovery.read_tail().and_then(|(mut tail, rollback_marker)| {
+        let result = recovery.read_tail().and_then(|(mut tail, mut rollback_marker)| {
+            rollback_marker.trust = match options.previous_stop {
+                PreviousStop::Confirmed(mark)
+                    if tail.corruption.is_none()
+                        && mark.boot_id == rollback_marker.mark.boot_id
+                        && tail.manifest.boots.contains_mark(mark) =>
+                {
+                    Trust::Trusted
+                }
+                PreviousStop::Unconfirmed => Trust::RollbackMarkerMissing,
+                PreviousStop::Confirmed(_) | PreviousStop::Unrecorded => rollback_marker.trust,
+            };
             let loaded = load_replicas(&mut recovery, &mut tail, &options)?;
             Ok((tail, rollback_marker, loaded))
         });
@@ -153,7 +164,15 @@ fn load_replicas(
             loaded.retired.push((shard, retire_replica(&replica, DataLoss::Tail)));
         }
     }
-    let logs = recovery.read_entry_logs(&tail.manifest, &mut |_, _| {})?.into_iter().collect();
+    let logs = recovery.read_entry_logs(&tail.manifest, &mut |_, _| {})?;
+    let is_damaged = |shard: &ShardId| matches!(logs[shard], Err(OpenError::Corrupt(_)));
+    for (shard, log) in recovery.read_uncommitted_logs(&tail.manifest, is_damaged)? {
+        let commit_index = tail.manifest.replicas[&shard].state.hard_state.commit;
+        let salvaged =
+            log.ok().and_then(|log| salvage_tail(recovery.file_system, &log, commit_index));
+        loaded.salvaged_tails.extend(salvaged.map(|salvaged| (shard, salvaged)));
+    }
+    let logs = logs.into_iter().collect();
     let (recovery, manifests) = (&*recovery, &tail.manifest.replicas);
     let results = map_in_parallel(options.recovery_thread_count, logs, |(shard, log)| {
         let mut salvaged_tail = None;

@@ -26,8 +26,8 @@ pub(super) struct Retirement {
     pub states: BTreeMap<ShardId, ReplicaState>,
     /// The files that existed when damage was last found. A damaged replica cannot list its own.
     pub pinned_files: BTreeSet<FileId>,
-    /// The tails of the replicas that this open retired, or could not read, although their entries
-    /// are intact.
+    /// The tails of the replicas that this open retired, or could not read, although their
+    /// uncommitted entries are intact.
     pub salvaged_tails: BTreeMap<ShardId, SalvagedTail>,
     /// The write of the newest retirement of this open, or of the record of an unreadable replica.
     pub last_ticket: Option<WriteTicket>,

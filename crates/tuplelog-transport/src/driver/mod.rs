@@ -46,7 +46,8 @@ type Sources = SmallVec<[Source; 4]>;
 /// polled after every change through [`endpoint_mut`](Self::endpoint_mut).
 pub struct Driver<E> {
     endpoint: E,
-    dialer: Dialer,
+    /// It opens the connections.
+    pub dialer: Dialer,
     links: Vec<Link>,
     link_indexes: FxHashMap<(StoreId, Channel), usize>,
     /// The indexes of the links that may have a timeout, which spares a scan of all for each call.

@@ -1,0 +1,140 @@
+//! A replica that has excluded a silent voter does not wait for it after a reboot.
+
+use crate::reboots::{declare_lost, start_shard, verify_shard_blocks};
+use crate::simulation::Simulation;
+
+/// Stops `node` of three, and waits until the others have excluded it.
+fn start_without(node: usize) -> Simulation {
+    let mut simulation = start_shard(4, &[0, 1, 2]);
+    simulation.kill_node(node);
+    simulation.run_until(5_000, |this| this.token_store.count_tokens() == 2);
+    simulation.run_for(100);
+    simulation
+}
+
+fn reboot_node(simulation: &mut Simulation, node: usize) {
+    simulation.cut_power(node);
+    simulation.start_node(node);
+}
+
+#[test]
+fn any_reboots_beside_a_dead_voter_need_no_operator() {
+    for dead in [0, 2] {
+        let (mut simulation, other) = (start_without(dead), 2 - dead);
+        for rebooted in [&[1][..], &[other], &[1], &[1, other]] {
+            rebooted.iter().for_each(|node| reboot_node(&mut simulation, *node));
+            simulation.verify_convergence();
+            simulation.run_for(3_000);
+        }
+        simulation.start_node(dead);
+        simulation.verify_convergence();
+        assert_eq!(simulation.token_store.count_tokens(), 0);
+    }
+}
+
+#[test]
+fn reboot_during_the_replacement_of_a_dead_voter_needs_no_operator() {
+    for delay_ms in (0..2_000).step_by(100) {
+        let mut simulation = start_without(2);
+        simulation.move_shard(0, &[0, 1, 3]);
+        simulation.run_for(delay_ms);
+        reboot_node(&mut simulation, delay_ms as usize / 100 % 2);
+        simulation.verify_convergence();
+    }
+}
+
+#[test]
+fn excluded_voter_forms_a_majority_without_the_third() {
+    for dead in [0, 1] {
+        let mut simulation = start_without(2);
+        simulation.kill_node(dead);
+        simulation.start_node(2);
+        simulation.verify_convergence();
+    }
+}
+
+#[test]
+fn readmission_without_the_third_voter_survives_a_crash_before_its_writes() {
+    let mut simulation = start_without(2);
+    simulation.kill_node(0);
+    simulation.nodes[1].is_disk_stalled = true;
+    simulation.start_node(2);
+    simulation.run_for(3_000);
+    simulation.kill_node(1);
+    simulation.nodes[1].is_disk_stalled = false;
+    simulation.start_node(1);
+    simulation.verify_convergence();
+}
+
+#[test]
+fn excluded_voter_is_readmitted_while_the_token_store_fails() {
+    let mut simulation = start_without(2);
+    simulation.token_store.set_failing(true);
+    simulation.start_node(2);
+    simulation.verify_convergence();
+}
+
+#[test]
+fn readmission_without_the_third_voter_and_the_token_store_waits_for_a_harmless_declaration() {
+    let mut simulation = start_without(2);
+    simulation.token_store.set_failing(true);
+    simulation.kill_node(0);
+    simulation.start_node(2);
+    verify_shard_blocks(&mut simulation);
+    declare_lost(&mut simulation, 0, false);
+    simulation.verify_convergence();
+}
+
+/// Node 0 is cut off while nodes 1 and 2 commit, so it has no evidence against the old disk of node 1.
+#[test]
+fn old_disk_with_an_exclusion_that_has_ended_waits_for_the_excluded_voter() {
+    let mut simulation = start_without(2);
+    simulation.network.isolate_node(0, 4);
+    let copy = simulation.nodes[1].disk.deep_copy();
+    simulation.start_node(2);
+    let length = simulation.histories[0].len();
+    simulation.run_until(10_000, |this| this.histories[0].len() > length + 10);
+    (1..3).for_each(|node| simulation.cut_power(node));
+    simulation.nodes[1].disk.restore_files(&copy);
+    simulation.network.blocked_links.clear();
+    simulation.start_node(1);
+    verify_shard_blocks(&mut simulation);
+    simulation.start_node(2);
+    simulation.verify_convergence();
+}
+
+/// The token outlasts the readmission, so only the mark that node 0 has synced reveals the old disk.
+#[test]
+fn old_disk_with_an_exclusion_that_its_partner_has_ended_is_retired() {
+    let mut simulation = start_without(2);
+    simulation.load_percent = 0;
+    simulation.run_for(3_000);
+    let copy = simulation.nodes[1].disk.deep_copy();
+    simulation.token_store.set_failing(true);
+    simulation.start_node(2);
+    simulation.run_for(1_000);
+    simulation.kill_node(0);
+    (simulation.load_percent, simulation.delivers_maps) = (10, false);
+    let length = simulation.histories[0].len();
+    simulation.run_until(10_000, |this| this.histories[0].len() > length + 10);
+    (1..3).for_each(|node| simulation.cut_power(node));
+    simulation.nodes[1].disk.restore_files(&copy);
+    simulation.token_store.set_failing(false);
+    (0..2).for_each(|node| simulation.start_node(node));
+    verify_shard_blocks(&mut simulation);
+    assert!(simulation.nodes[1].failed_shards.contains(&0));
+}
+
+#[test]
+fn source_of_a_directory_that_has_moved_beside_a_dead_voter_never_readmits_it() {
+    let mut simulation = start_without(2);
+    simulation.kill_node(1);
+    let source = simulation.nodes[1].disk.deep_copy();
+    simulation.nodes[1].disk.remove_rollback_marker();
+    simulation.start_node(1);
+    simulation.verify_convergence();
+    (0..2).for_each(|node| simulation.kill_node(node));
+    simulation.nodes[1].disk = source;
+    (1..3).for_each(|node| simulation.start_node(node));
+    verify_shard_blocks(&mut simulation);
+}
