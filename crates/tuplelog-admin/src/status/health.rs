@@ -67,6 +67,7 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
         recovery_targets: (cluster.iter())
             .flat_map(|cluster| cluster.recovery_targets.iter().cloned().map(Into::into))
             .collect(),
+        spares: cluster.iter().flat_map(|cluster| cluster.spares.clone()).collect(),
         peer_checkpoint_warnings: (cluster.iter())
             .flat_map(|cluster| cluster.peer_checkpoint_warnings.clone())
             .collect(),

@@ -122,7 +122,7 @@ fn explain_slow_recovery(cluster: &ClusterStatus, agents: &[&AgentSummary]) -> O
     let [total, detection, start, download, replay] = [
         slowest.get_total_time(),
         slowest.detection_time?,
-        slowest.start_time,
+        slowest.start_time.saturating_sub(slowest.early_start.first_saving),
         slowest.download_time,
         slowest.replay_time,
     ]

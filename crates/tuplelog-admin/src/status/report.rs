@@ -41,6 +41,8 @@ pub struct StatusReport {
     pub removed_servers: Vec<String>,
     /// Every agent. Empty if the control shard did not answer.
     pub agents: Vec<AgentRow>,
+    /// Every group that has spares.
+    pub spares: Vec<tuplelog_protocol::inspect::SpareSummary>,
     /// For each agent whose checkpoints lack peer copies, why.
     pub peer_checkpoint_warnings: Vec<String>,
     /// Each space whose workers save peer checkpoints.

@@ -508,3 +508,36 @@ fn store_without_copies_and_workers_reports_only_changes() {
     assert!(receive_copy(&mut store, 1, 1));
     assert_eq!(count_reports(&mut store, 10), 10);
 }
+
+/// Returns a store whose prefetch is downloading checkpoint 7 from the holder 1.
+fn start_prefetch() -> Store {
+    let mut store = create_store();
+    store.start_prefetch(store.context.now, build_query());
+    assert!(run_search_round(&mut store, true, true));
+    store.context.actions.clear();
+    store
+}
+
+#[test]
+fn prefetched_copy_is_restored_without_another_download() {
+    let mut store = start_prefetch();
+    store.handle_fetch_result(store.context.now, store.last_search, Some(build_copy(1, 7, 1)));
+    assert_eq!((take_messages(&mut store), list_processes(&store)), (vec![], vec![1]));
+
+    start_search(&mut store, &[(1, 7)]);
+    store.handle_timeout(store.context.now + Duration::from_secs(1));
+
+    assert_eq!(store.poll_action(), build_reply(7, 1));
+}
+
+#[test]
+fn search_joins_the_download_of_a_prefetch() {
+    let mut store = start_prefetch();
+    let prefetch = store.last_search;
+    store.start_search(store.context.now, WORKER, build_query());
+    assert_eq!(store.poll_action(), None);
+
+    store.handle_fetch_result(store.context.now, prefetch, Some(build_copy(1, 7, 1)));
+
+    assert_eq!(store.poll_action(), build_reply(7, 1));
+}

@@ -7,7 +7,7 @@ use std::time::Instant;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::heartbeat::HEARTBEAT_TIMEOUT;
-use tuplelog_protocol::ids::{JobId, ProcessId, ShardId};
+use tuplelog_protocol::ids::{AgentId, JobId, ProcessId, ShardId};
 use tuplelog_protocol::job::{AgentEpoch, Assignment, MAX_POLL_HOLD_TIME, SpareGroup};
 use tuplelog_protocol::message::{Refusal, RequestId, Response};
 use tuplelog_router::{Completion, Router, RouterConfig};
@@ -22,6 +22,7 @@ pub(super) enum Purpose {
     Poll,
     Withdrawal,
     ExitReport(ProcessId),
+    SpareReport,
     Store(StorePurpose),
 }
 
@@ -37,6 +38,8 @@ pub(super) struct Context {
     /// Those of the latest list. That of a job changes only while the job has no assignment.
     pub submitter_contexts: BTreeMap<JobId, Arc<SubmitterContext>>,
     pub spares: SparePools,
+    /// The last report of those, which the next one replaces.
+    spare_request: Option<RequestId>,
     purposes: BTreeMap<RequestId, Purpose>,
 }
 
@@ -57,6 +60,7 @@ impl Context {
             actions: VecDeque::new(),
             submitter_contexts: BTreeMap::new(),
             spares: SparePools::default(),
+            spare_request: None,
             purposes: BTreeMap::new(),
         }
     }
@@ -76,6 +80,16 @@ impl Context {
 
     pub fn set_spare_groups(&mut self, groups: Vec<SpareGroup>) {
         self.spares.set_groups(self.now, groups, &self.submitter_contexts, &mut self.actions);
+    }
+
+    /// Starts the spares that are due, and reports them as those of `agent`.
+    pub fn advance_spares(&mut self, agent: AgentId) {
+        self.spares.start_due_spares(self.now, &mut self.actions);
+        if let Some(reports) = self.spares.poll_reports(self.now) {
+            let request = self
+                .send_control(ControlRequest::ReportSpares(agent, reports), Purpose::SpareReport);
+            self.spare_request.replace(request).into_iter().for_each(|id| self.cancel_request(id));
+        }
     }
 
     pub fn cancel_request(&mut self, id: RequestId) {

@@ -188,7 +188,7 @@ impl Agent {
             }
             !supervisor.is_done()
         });
-        context.spares.start_due_spares(now, &mut context.actions);
+        context.advance_spares(self.registration.get_agent_id());
         if matches!(self.phase, Phase::Withdrawing { deadline } if deadline <= now) {
             self.phase = Phase::Stopping;
         }
@@ -232,6 +232,7 @@ impl Agent {
                         *deadline = context.now;
                     }
                 }
+                Purpose::SpareReport => {}
                 Purpose::Store(purpose) => {
                     self.store_requests.remove(&purpose);
                     context.actions.push_back(Action::StoreResult(purpose, Box::new(result)));

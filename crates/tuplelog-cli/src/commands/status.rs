@@ -10,7 +10,7 @@ use tuplelog_admin::status::{
     ActivityReport, FlushReport, RackRow, Rates, StatusReport, TimeUsageRow, get_activity,
     get_status,
 };
-use tuplelog_protocol::inspect::{JobSummary, ShardStatistics};
+use tuplelog_protocol::inspect::{JobSummary, ShardStatistics, SpareSummary};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
 use tuplelog_transport::config_value::parse_duration;
@@ -148,6 +148,13 @@ impl Overview {
         lines.extend(self.rates.map(|Rates { operations_per_second, scatter_attempts_per_second }| {
             ("Rates", format!("{operations_per_second} operations/s, {scatter_attempts_per_second} scatter attempts/s"))
         }));
+        lines.extend(status.spares.iter().take(MAX_ROW_COUNT).map(|spares| {
+            let SpareSummary { job, group, running_count, expected_count, .. } = spares;
+            (
+                "Spares",
+                format!("{running_count} of {expected_count} for group {group:?} of job {job}"),
+            )
+        }));
         lines.extend(status.problems.iter().map(|problem| ("Problem", problem.clone())));
         lines.extend(self.warnings.iter().map(|warning| ("Warning", warning.clone())));
         lines
@@ -202,6 +209,15 @@ fn describe_failed_job(JobSummary { id, space, state, .. }: &JobSummary) -> Opti
     })
 }
 
+fn describe_failed_spares(spares: &SpareSummary) -> Option<String> {
+    let SpareSummary { job, group, failed_agent_count, failure, .. } = spares;
+    Some(format!(
+        "the spares for group {group:?} of job {job} keep exiting on {failed_agent_count} agents ({}); \
+         the log of the agent has their output",
+        failure.as_ref()?
+    ))
+}
+
 fn list_warnings(
     status: &StatusReport,
     activity: &ActivityReport,
@@ -252,6 +268,7 @@ fn list_warnings(
         .chain(describe_missed_deadline(&status.racks))
         .chain(quarantined.take(MAX_ROW_COUNT))
         .chain(status.peer_checkpoint_warnings.iter().take(MAX_ROW_COUNT).cloned())
+        .chain(status.spares.iter().filter_map(describe_failed_spares).take(MAX_ROW_COUNT))
         .chain(nearly_full)
         .chain(activity.time_usage.iter().find_map(describe_slow_rank))
         .collect()

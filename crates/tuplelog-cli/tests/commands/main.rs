@@ -15,6 +15,7 @@ mod discovery;
 mod disks;
 mod draining;
 mod drives;
+mod early_starts;
 mod events;
 mod exits;
 mod fencing;

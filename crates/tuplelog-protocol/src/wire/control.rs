@@ -20,7 +20,7 @@ use crate::ids::{
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{
     AgentDescriptor, AgentEpoch, Assignment, AssignmentId, AssignmentList, ExitCredentials,
-    ExitReport, JobSpec, StreamPosition,
+    ExitReport, JobSpec, SpareReport, StandbyMode, StreamPosition,
 };
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
@@ -103,6 +103,8 @@ pub enum ControlRequest {
     PollAssignments { agent: AgentDescriptor, known_version: Option<u64> },
     /// Agents only. Ends the assignment. The response is `Restart`.
     ReportExit(ExitReport, ExitCredentials),
+    /// Agents only. It is not logged.
+    ReportSpares(AgentId, Vec<SpareReport>),
     /// Agents only. The response is `HolderPlan`. It is not logged.
     ReportCopies(CopyReport),
     /// Agents only. The response is `Holders`: those that may have a peer checkpoint of `process`.
@@ -247,8 +249,10 @@ pub struct Opened {
     pub job: Option<JobId>,
     /// The revision of that job, or 0. A suspension with a lower revision has ended.
     pub job_revision: u64,
-    /// Whether the process gets a hot standby when its machine is silent, and so must send heartbeats.
-    pub uses_standbys: bool,
+    /// How far its replacement gets while its machine is silent.
+    pub standby_mode: StandbyMode,
+    /// Whether agents keep spares for it.
+    pub has_spares: bool,
     /// The lease of the cluster, after which a silent process is restarted.
     pub lease: Duration,
     /// The last committed checkpoint.

@@ -39,6 +39,8 @@ pub struct ClusterStatus {
     pub idle_time: Duration,
     /// Every agent.
     pub agents: Vec<AgentSummary>,
+    /// Every group that has spares.
+    pub spares: Vec<SpareSummary>,
     /// For each agent whose checkpoints lack peer copies, why, and for each worker whose checkpoint lacks a
     /// part, which stream has yet to save that.
     pub peer_checkpoint_warnings: Vec<String>,
@@ -50,6 +52,23 @@ pub struct ClusterStatus {
     pub flushes: FlushStatus,
     /// The newest version of the control feed.
     pub feed_version: FeedVersion,
+}
+
+/// The spares of one group on all agents.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpareSummary {
+    /// The job.
+    pub job: JobId,
+    /// The name of the group.
+    pub group: String,
+    /// The spares that the agents should keep.
+    pub expected_count: u64,
+    /// Those that are starting, or wait in `open`.
+    pub running_count: u64,
+    /// The agents that have given up, because their spares keep exiting.
+    pub failed_agent_count: u64,
+    /// The name of one of them, and the last exit there.
+    pub failure: Option<String>,
 }
 
 /// One server.

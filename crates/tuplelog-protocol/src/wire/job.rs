@@ -234,6 +234,22 @@ impl SpareGroup {
     }
 }
 
+/// How often an agent repeats its [`SpareReport`]s, which a new control leader lacks.
+pub const SPARE_REPORT_INTERVAL: Duration = crate::health::REPORT_INTERVAL.saturating_mul(5);
+
+/// The state of the spares of one [`SpareGroup`] on one agent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpareReport {
+    /// The job.
+    pub job: JobId,
+    /// The name of the group.
+    pub group: String,
+    /// The spares that have been started, and have not exited.
+    pub running_count: u32,
+    /// The last exit, if the agent has given up.
+    pub failure: Option<ExitCause>,
+}
+
 /// Everything that is assigned to one agent. The agent kills any other worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignmentList {

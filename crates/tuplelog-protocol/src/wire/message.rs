@@ -281,6 +281,7 @@ impl ControlRequest {
             }
             Self::PollAssignments { .. }
             | Self::ReportExit(..)
+            | Self::ReportSpares(..)
             | Self::ReportCopies(_)
             | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::control::Opened;
 use crate::ids::{Incarnation, ProcessId};
+use crate::job::StandbyMode;
 
 /// The time in which a process resumes after the loss of its rack.
 pub const RECOVERY_DEADLINE: Duration = Duration::from_secs(60);
@@ -15,6 +17,32 @@ const RECOVERY_SLACK: Duration = Duration::from_secs(3);
 /// How often a process repeats its [`SlowRecovery`] while that is true.
 pub const SLOW_RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
+/// The parts of the start of a program that a recovery from a lost machine does not wait for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlyStart {
+    /// In the first restart, which may find a spare.
+    pub first_saving: Duration,
+    /// In the restart after a second loss, when that spare may have no successor yet.
+    pub second_saving: Duration,
+}
+
+impl EarlyStart {
+    /// Returns the savings of the process of `opened`, whose program needs `time_to_open`. A standby starts within
+    /// the slack of the deadline. A hot one counts as warm, because a mass silence leaves it only the lease.
+    pub fn new(opened: &Opened, time_to_open: Duration) -> Self {
+        let second_saving = match opened.standby_mode {
+            StandbyMode::Cold => Duration::ZERO,
+            StandbyMode::Warm | StandbyMode::Hot => {
+                time_to_open.min(opened.lease.saturating_sub(RECOVERY_SLACK))
+            }
+        };
+        Self {
+            first_saving: if opened.has_spares { time_to_open } else { second_saving },
+            second_saving,
+        }
+    }
+}
+
 /// The parts of a recovery, if the machine of the process were lost now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryEstimate {
@@ -22,6 +50,8 @@ pub struct RecoveryEstimate {
     pub detection_time: Option<Duration>,
     /// From the launch of the program until its first step.
     pub start_time: Duration,
+    /// The parts of that which precede the end of the lease.
+    pub early_start: EarlyStart,
     /// The time to fetch its checkpoint.
     pub download_time: Duration,
     /// The time to replay from the newest checkpoint that another machine has.
@@ -33,26 +63,30 @@ pub struct RecoveryEstimate {
 }
 
 impl RecoveryEstimate {
-    /// Returns the time from the loss of a machine until the replay begins.
-    fn get_restart_time(&self) -> Duration {
+    /// Returns the times from the first and from the second loss of a machine until the replay begins.
+    fn get_restart_times(&self) -> [Duration; 2] {
         let detection_time = self.detection_time.unwrap_or_default();
-        detection_time.saturating_add(self.start_time).saturating_add(self.download_time)
+        [self.early_start.first_saving, self.early_start.second_saving].map(|saving| {
+            let start_time = self.start_time.saturating_sub(saving);
+            detection_time.saturating_add(start_time).saturating_add(self.download_time)
+        })
     }
 
     /// Returns the time until the process resumes, despite a second crash at the end of the replay.
     /// A failure of the worker repeats the start and the whole replay, and a lost holder costs no
     /// more. The loss of the machine repeats the restart and `unreplicated_replay_time`.
     pub fn get_total_time(&self) -> Duration {
+        let [first_restart, second_restart] = self.get_restart_times();
         let second_crash_time = (self.start_time.saturating_add(self.replay_time))
-            .max(self.get_restart_time().saturating_add(self.unreplicated_replay_time));
-        [self.get_restart_time(), self.replay_time, second_crash_time]
+            .max(second_restart.saturating_add(self.unreplicated_replay_time));
+        [first_restart, self.replay_time, second_crash_time]
             .into_iter()
             .fold(RECOVERY_SLACK, Duration::saturating_add)
     }
 
     /// Returns the longest replay that meets `deadline` without a second crash.
     pub fn get_max_single_replay_time(&self, deadline: Duration) -> Option<Duration> {
-        deadline.checked_sub(RECOVERY_SLACK.saturating_add(self.get_restart_time()))
+        deadline.checked_sub(RECOVERY_SLACK.saturating_add(self.get_restart_times()[0]))
     }
 
     /// Returns the longest replay with a total time within `deadline`, if `unreplicated_replay_time`
@@ -69,7 +103,7 @@ impl RecoveryEstimate {
             return Some(Duration::MAX);
         }
         let after_restart = self.get_max_single_replay_time(deadline)?;
-        let after_two_restarts = after_restart.saturating_sub(self.get_restart_time());
+        let after_two_restarts = after_restart.saturating_sub(self.get_restart_times()[1]);
         let machine_loss_limit =
             (after_two_restarts / 2).max(after_two_restarts.saturating_sub(max_unreplicated_time));
         let limit = machine_loss_limit.min(after_restart.saturating_sub(self.start_time) / 2);
@@ -147,6 +181,7 @@ mod tests {
         RecoveryEstimate {
             detection_time: Some(Duration::from_secs(10)),
             start_time: Duration::from_secs_f64(start),
+            early_start: EarlyStart::default(),
             download_time: Duration::ZERO,
             replay_time: Duration::from_secs_f64(replay),
             unreplicated_replay_time: Duration::from_secs_f64(unreplicated),
@@ -160,6 +195,16 @@ mod tests {
             [([22.0, 2.0, 2.0], 71), ([0.0, 20.0, 20.0], 63), ([3.0, 20.0, 5.0], 59)]
         {
             assert_eq!(create_estimate(seconds).get_total_time(), Duration::from_secs(expected));
+        }
+    }
+
+    #[test]
+    fn standby_and_spare_bring_a_slow_start_within_the_deadline() {
+        for (savings, expected) in [([0, 0], 71), ([7, 7], 57), ([22, 7], 42)] {
+            let [first_saving, second_saving] = savings.map(Duration::from_secs);
+            let early_start = EarlyStart { first_saving, second_saving };
+            let estimate = RecoveryEstimate { early_start, ..create_estimate([22.0, 2.0, 2.0]) };
+            assert_eq!(estimate.get_total_time(), Duration::from_secs(expected));
         }
     }
 

@@ -31,6 +31,7 @@ mod requests;
 mod scheduler;
 mod server_changes;
 mod servers;
+mod spares;
 mod standbys;
 mod suspensions;
 #[cfg(test)]
@@ -72,6 +73,7 @@ use self::progress::ProgressMonitor;
 pub use self::proposals::ControlLeader;
 use self::scheduler::Scheduler;
 use self::servers::ServerMonitor;
+use self::spares::SpareReports;
 use self::standbys::Standbys;
 use self::suspensions::Suspensions;
 use crate::{ConnectionId, Leader, Origin};
@@ -105,6 +107,7 @@ struct ControlService {
     long_strings: LongStringCache,
     holders: Holders,
     standbys: Standbys,
+    spares: SpareReports,
     scheduler: Scheduler,
     handovers: Handovers,
     capacity: CapacityMonitor,
@@ -137,6 +140,7 @@ impl ControlService {
             long_strings: LongStringCache::default(),
             holders: Holders::default(),
             standbys: Standbys::default(),
+            spares: SpareReports::default(),
             scheduler: Scheduler::default(),
             handovers: Handovers::default(),
             capacity: CapacityMonitor::default(),
@@ -434,6 +438,7 @@ impl ControlService {
             idle_time: self.health.get_idle_time(now),
             removed_servers: cluster.removed_servers().cloned().collect(),
             agents: self.health.summarize_agents(state, now),
+            spares: self.spares.summarize_spares(state),
             peer_checkpoint_warnings: [
                 self.parts.list_warnings(state, now),
                 self.holders.list_warnings(state, now),

@@ -55,6 +55,7 @@ impl ControlService {
             }
             Request::ReportLiveness(_)
             | Request::ReportSlowRecovery(_)
+            | Request::ReportSpares(..)
             | Request::ReportStrings(_)
             | Request::ResolveDigests(_)
             | Request::ReportCopies(_)
@@ -188,6 +189,10 @@ impl ControlService {
             }
             ControlRequest::ReportSlowRecovery(report) => {
                 self.flush_monitor.handle_report(report, now);
+                return Ok(Response::Done);
+            }
+            ControlRequest::ReportSpares(agent, reports) => {
+                self.spares.record_reports(agent, reports);
                 return Ok(Response::Done);
             }
             ControlRequest::ReportStrings(strings) => {

@@ -6,8 +6,11 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::admission::Reservation;
 use tuplelog_protocol::control::Opened;
+use tuplelog_protocol::job::StandbyMode;
 use tuplelog_protocol::peer::{CopyHeader, LogSize, TransferCost};
-use tuplelog_protocol::recovery_time::{RECOVERY_DEADLINE, RecoveryEstimate, RecoveryForecast};
+use tuplelog_protocol::recovery_time::{
+    EarlyStart, RECOVERY_DEADLINE, RecoveryEstimate, RecoveryForecast,
+};
 use tuplelog_protocol::space::SpaceLimits;
 
 use crate::agent::PeerCheckpointConfig;
@@ -98,6 +101,7 @@ pub(crate) struct CheckpointSchedule {
     match_bytes: u64,
     /// The lease, if an agent would restart the process.
     detection_time: Option<Duration>,
+    early_start: EarlyStart,
     start_time: StartTime,
     /// Since when the program has been computing; `None` while it waits for the session.
     computing_since: Option<Instant>,
@@ -144,6 +148,7 @@ impl CheckpointSchedule {
             usage: Usage::default(),
             match_bytes: 0,
             detection_time: is_supervised.then_some(opened.lease),
+            early_start: EarlyStart::new(opened, context.options.time_since_launch),
             start_time: StartTime::new(context.options.time_since_launch),
             computing_since: None,
             waiting_since: None,
@@ -164,7 +169,7 @@ impl CheckpointSchedule {
             period: None,
             goal: PeriodGoal {
                 recovery_target: opened.space.settings.limits.schedule.recovery_target,
-                has_hot_standby: opened.uses_standbys,
+                has_hot_standby: opened.standby_mode == StandbyMode::Hot,
             },
         };
         schedule.set_period(context, peer_config);
@@ -484,6 +489,7 @@ impl CheckpointSchedule {
     fn estimate_recovery_without_replay(&self) -> RecoveryEstimate {
         RecoveryEstimate {
             detection_time: self.detection_time,
+            early_start: self.early_start,
             start_time: self.start_time.get_total(),
             download_time: self.estimate_download_time(),
             replay_time: Duration::ZERO,

@@ -173,7 +173,8 @@ fn period_follows_the_recovery_target_within_the_cost_the_link_and_the_deadline(
 #[test]
 fn hot_standby_shortens_the_period_of_checkpoints_that_are_nearly_free() {
     for (cpu, expected_seconds) in [(0, 1.0), (40, 2.0), (200, 3.6)] {
-        let opened = Opened { uses_standbys: true, ..create_opened(1) };
+        let opened =
+            Opened { standby_mode: tuplelog_protocol::job::StandbyMode::Hot, ..create_opened(1) };
         let ([.., previous, last], _) = list_due_times(opened, 0, Costs { cpu, ..NO_COSTS });
         assert!((last - previous - expected_seconds).abs() < 0.13, "{previous} and {last}");
     }

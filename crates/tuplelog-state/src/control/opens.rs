@@ -4,7 +4,7 @@ use tuplelog_protocol::control::{
     ControlResponse, GroupOrigin, Open, OpenGuard, OpenStream, Opened,
 };
 use tuplelog_protocol::ids::{Incarnation, ProcessId, SpaceId};
-use tuplelog_protocol::job::{StandbyMode, StreamPosition};
+use tuplelog_protocol::job::StreamPosition;
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
@@ -232,7 +232,10 @@ impl ControlState {
             is_finished: false,
             job: log.job,
             job_revision: job.map_or(0, |job| job.revision),
-            uses_standbys: self.get_standby_mode(id) == Some(StandbyMode::Hot),
+            standby_mode: worker
+                .map(|worker| self.get_declared_standby_mode(worker))
+                .unwrap_or_default(),
+            has_spares: worker.is_some_and(|worker| self.has_spares(worker)),
             lease: self.cluster().settings().map(|settings| settings.lease).unwrap_or_default(),
             checkpoint: log.checkpoint,
             complete_checkpoint: worker.and_then(|worker| worker.complete_checkpoint),

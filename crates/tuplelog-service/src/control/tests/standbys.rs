@@ -16,9 +16,13 @@ fn start_job(agent_count: u64, process_count: u32) -> Harness {
 }
 
 fn start_job_with(agent_count: u64, spec: JobSpec) -> Harness {
+    start_job_in_mode(agent_count, StandbyMode::Hot, spec)
+}
+
+fn start_job_in_mode(agent_count: u64, standby_mode: StandbyMode, spec: JobSpec) -> Harness {
     let mut harness = Harness::start(3);
     (0..agent_count).for_each(|agent| harness.start_agent(agent));
-    let spec = JobSpec { standby_mode: StandbyMode::Hot, ..spec };
+    let spec = JobSpec { standby_mode, ..spec };
     harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
     for agent in 0..agent_count {
         for assignment in harness.list_assignments(agent) {
@@ -362,4 +366,140 @@ fn standby_ends_if_the_returned_agent_reports_no_exit() {
     let (mut harness, ..) = reboot_machine();
     harness.run_with_reports(2.0);
     assert_eq!(harness.list_standbys(), []);
+}
+
+impl Harness {
+    fn is_assigned(&self, (agent, standby): &(u64, Assignment)) -> bool {
+        self.leader.state.get_assigned_agent(standby.process, standby.epoch)
+            == Some(AgentId(*agent))
+    }
+}
+
+#[test]
+fn waiting_standbys_of_a_rack_replace_their_originals_with_the_command_that_ends_the_lease() {
+    for (mode, start_seconds) in [(StandbyMode::Cold, 2.0), (StandbyMode::Warm, 0.3)] {
+        let mut harness = start_job_in_mode(800, mode, build_job(6400));
+        (0..800).step_by(20).for_each(|agent| harness.disconnect_machine(agent));
+        harness.run_with_reports(start_seconds - 0.3);
+        assert_eq!(harness.list_standbys(), []);
+        harness.run_with_reports(0.9);
+        let standbys = harness.list_standbys();
+        assert_eq!(standbys.len(), 320);
+        assert!(standbys.iter().all(|(_, standby)| standby.standby_mode == Some(mode)));
+        let refusal = harness.call(build_promotion(standbys[0].1.get_id()));
+        assert!(matches!(refusal, Err(Refusal::Fenced { .. } | Refusal::Busy(_))), "{refusal:?}");
+
+        for _ in 0..100 {
+            harness.run_with_reports(0.1);
+            let is_any_lost = harness.leader.state.agents().values().any(|agent| agent.is_lost);
+            assert!(is_any_lost || !standbys.iter().any(|standby| harness.is_assigned(standby)));
+        }
+
+        assert!(standbys.iter().all(|standby| harness.is_assigned(standby)));
+    }
+}
+
+#[test]
+fn standby_is_no_hotter_than_its_streams_allow() {
+    for (stream_count, expected) in
+        [(0, StandbyMode::Cold), (1, StandbyMode::Warm), (2, StandbyMode::Warm)]
+    {
+        let mut harness = Harness::start(3);
+        (0..3).for_each(|agent| harness.start_agent(agent));
+        let mut spec = JobSpec { standby_mode: StandbyMode::Hot, ..build_job(3) };
+        spec.groups[0].stream_count = stream_count;
+        harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
+        // The only stream stays unopened.
+        if stream_count > 1 {
+            let assignment = harness.list_assignments(0).remove(0);
+            harness.open_process(&assignment.name, Some(assignment.epoch));
+        }
+        harness.run_with_reports(2.0);
+        harness.disconnect_machine(0);
+        harness.run_with_reports(4.0);
+        assert_eq!(harness.list_standbys()[0].1.standby_mode, Some(expected));
+    }
+}
+
+#[test]
+fn expired_worker_does_not_wait_for_a_standby_whose_machine_is_lost_too() {
+    let mut harness = start_job_in_mode(5, StandbyMode::Cold, build_job(1));
+    harness.disconnect_machine(0);
+    harness.run_with_reports(8.0);
+    let (host, standby) = harness.list_standbys().remove(0);
+    harness.disconnect_machine(host);
+    harness.run_with_reports(3.0);
+    let agent = harness.leader.state.get_process(standby.process).unwrap().agent();
+    assert!(agent.is_some_and(|agent| ![0, host].contains(&agent.0)), "{agent:?}");
+}
+
+#[test]
+fn drain_of_a_silent_machine_activates_its_standbys() {
+    let mut harness = start_job_in_mode(3, StandbyMode::Warm, build_job(1));
+    harness.disconnect_machine(0);
+    harness.run_with_reports(1.0);
+    let standby = harness.list_standbys().remove(0);
+    let change = tuplelog_protocol::control::AgentChange::Drain;
+    harness.call(ControlRequest::ChangeAgent { agent: AgentId(0), change }).unwrap();
+    harness.run_with_reports(6.0);
+    assert!(harness.is_assigned(&standby));
+}
+
+#[test]
+fn rebooted_machine_yields_its_worker_only_to_a_standby_that_has_started_the_program() {
+    for mode in [StandbyMode::Cold, StandbyMode::Warm] {
+        let mut harness = start_job_in_mode(3, mode, build_job(1));
+        let Assignment { process, epoch, .. } = harness.list_assignments(0).remove(0);
+        harness.disconnect_machine(0);
+        harness.run_with_reports(4.0);
+        let standby = harness.list_standbys().remove(0);
+        harness.start_agent(0);
+        harness.report_exit(ExitReport {
+            process,
+            epoch,
+            cause: ExitCause::Unknown,
+            output_tail: "".into(),
+        });
+        assert_eq!(harness.is_assigned(&standby), mode == StandbyMode::Warm);
+        assert_eq!(harness.list_assignments(0).len(), usize::from(mode == StandbyMode::Cold));
+    }
+}
+
+#[test]
+fn declared_death_ends_only_the_lease_of_a_silent_execution_of_an_agent() {
+    let mut harness = start_job_in_mode(3, StandbyMode::Cold, build_job(1));
+    let epoch = build_agent(0).epoch;
+    let declare_dead = |epoch| ControlRequest::DeclareDead(vec![(AgentId(0), epoch)]);
+    harness.report_liveness(vec![LeaseHolder::Agent(AgentId(0))], Duration::ZERO, true);
+    assert_eq!(harness.call(declare_dead(epoch)), Err(Refusal::Busy(BusyCause::OriginalAlive)));
+    harness.disconnect_machine(0);
+    harness.run_with_reports(1.1);
+    let other_epoch = tuplelog_protocol::job::AgentEpoch { start_count: 7, ..epoch };
+    assert!(matches!(harness.call(declare_dead(other_epoch)), Err(Refusal::Invalid(_))));
+    assert_eq!(harness.list_assignments(0).len(), 1);
+
+    harness.call(declare_dead(epoch)).unwrap();
+
+    assert_eq!(harness.list_assignments(1).len() + harness.list_assignments(2).len(), 1);
+    harness.run_with_reports(2.0);
+    assert!(harness.leader.state.agents()[&AgentId(0)].is_lost);
+    harness.reconnect_machine(0);
+    harness.run_with_reports(0.3);
+    assert!(!harness.leader.state.agents()[&AgentId(0)].is_lost);
+}
+
+#[test]
+fn outdated_program_restarts_without_a_failure() {
+    let mut harness = Harness::start(3);
+    harness.start_agent(0);
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(1) });
+    let Assignment { process, epoch, .. } = harness.list_assignments(0).remove(0);
+    harness.report_exit(ExitReport {
+        process,
+        epoch,
+        cause: ExitCause::ProgramOutdated,
+        output_tail: "".into(),
+    });
+    assert_eq!(harness.list_assignments(0)[0].epoch, epoch.next());
+    assert!(harness.leader.state.get_failure_history(process).is_none());
 }
