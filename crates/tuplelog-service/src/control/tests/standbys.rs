@@ -470,7 +470,7 @@ fn declared_death_ends_only_the_lease_of_a_silent_execution_of_an_agent() {
     let mut harness = start_job_in_mode(3, StandbyMode::Cold, build_job(1));
     let epoch = build_agent(0).epoch;
     let declare_dead = |epoch| ControlRequest::DeclareDead(vec![(AgentId(0), epoch)]);
-    harness.report_liveness(vec![LeaseHolder::Agent(AgentId(0))], Duration::ZERO, true);
+    harness.report_liveness(vec![LeaseHolder::Agent(AgentId(0))], Duration::ZERO);
     assert_eq!(harness.call(declare_dead(epoch)), Err(Refusal::Busy(BusyCause::OriginalAlive)));
     harness.disconnect_machine(0);
     harness.run_with_reports(1.1);
@@ -483,7 +483,7 @@ fn declared_death_ends_only_the_lease_of_a_silent_execution_of_an_agent() {
     assert_eq!(harness.list_assignments(1).len() + harness.list_assignments(2).len(), 1);
     harness.run_with_reports(2.0);
     assert!(harness.leader.state.agents()[&AgentId(0)].is_lost);
-    harness.reconnect_machine(0);
+    harness.report_liveness(vec![LeaseHolder::Agent(AgentId(0))], Duration::ZERO);
     harness.run_with_reports(0.3);
     assert!(!harness.leader.state.agents()[&AgentId(0)].is_lost);
 }
