@@ -109,6 +109,13 @@ impl StallMonitor {
         let is_worker = context.options.assignment.is_some();
         let stalled_since = find_call_stall(context, executor).filter(|_| is_worker);
         context.router.set_stall(now, self.measure_stall(stalled_since.unwrap_or(now), now));
+        if let Some(since) = context.get_output_sync_start() {
+            self.start_checking(now);
+            self.warn_if_due(context, now - since, || {
+                "a sync of the file systems of its machine; one is hung or has much unwritten data"
+                    .into()
+            });
+        }
         let Some((since, shard, cause)) = find_longest_stall(context, executor, |_| true) else {
             self.pauses.clear();
             return Ok(());
@@ -126,16 +133,27 @@ impl StallMonitor {
         }
         self.is_leader_missing = matches!(cause, StallCause::NoLeader);
         let (duration, cause) = (self.measure_stall(since, now), self.describe_cause(cause, since));
+        self.warn_if_due(context, duration, || {
+            format!(
+                "shard {shard}: {cause}; it continues when the shard does; see `tuplelog status`"
+            )
+        });
+        Ok(())
+    }
+
+    fn warn_if_due(
+        &mut self,
+        context: &Context,
+        duration: Duration,
+        describe: impl FnOnce() -> String,
+    ) {
+        let (now, process) = (context.now, &context.options.name);
         let may_warn = self.warned_at.is_none_or(|warned_at| now - warned_at >= WARNING_INTERVAL);
         if duration >= WARNING_DELAY && may_warn {
             self.warned_at = Some(now);
-            let process = &context.options.name;
-            self.warning = Some(format!(
-                "process {process:?} has waited {duration:.0?} for shard {shard}: {cause}; \
-                 it continues when the shard does; see `tuplelog status`"
-            ));
+            self.warning =
+                Some(format!("process {process:?} has waited {duration:.0?} for {}", describe()));
         }
-        Ok(())
     }
 
     /// Tells the control leader of a wait for capacity that makes no progress. A shard finds that for the

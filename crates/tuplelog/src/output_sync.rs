@@ -26,7 +26,7 @@ impl OutputSync {
     pub fn start(&self, session: &mut Session) {
         let (is_complete, waker) = (self.is_complete.clone(), self.waker.clone());
         let sync = move || {
-            rustix::fs::sync();
+            tuplelog_transport::sync_machine();
             is_complete.store(true, Ordering::Release);
             waker.wake();
         };

@@ -119,7 +119,7 @@ pub fn run_shim() -> io::Result<()> {
             if cause == ExitCause::Code(0)
                 && metadata.get_variable(environment::SYNC_OUTPUT) != Some("false")
             {
-                rustix::fs::sync();
+                tuplelog_transport::sync_machine();
             }
             // Whoever signals every process may have reached the worker before the shim.
             if cause == ExitCause::Code(0) && events.take_stop_signal() {

@@ -193,3 +193,16 @@ fn failed_sync_is_fatal() {
     assert_eq!(script.take_failure(), Error::OutputSync("disk error".into()));
     script.assert_no_request();
 }
+
+#[test]
+fn long_wait_for_a_sync_is_reported() {
+    for is_finish in [true, false] {
+        let mut script = open_with_sync(create_options());
+        match is_finish {
+            true => script.start_call(Call::Finish),
+            false => save_checkpoint(&mut script, "state", Durability::Immediate),
+        }
+        (0..12).for_each(|_| script.advance_time(Duration::from_millis(500)));
+        assert!(script.session.poll_warning().unwrap().contains("has waited 5s for a sync"));
+    }
+}

@@ -125,7 +125,7 @@ fn start_sync_thread() -> std::io::Result<mpsc::Sender<SharedStore>> {
     let (sender, stores) = mpsc::channel::<SharedStore>();
     std::thread::Builder::new().name("output-sync".into()).spawn(move || {
         for store in stores {
-            rustix::fs::sync();
+            tuplelog_transport::sync_machine();
             store.update(CheckpointStore::handle_output_sync);
         }
     })?;
