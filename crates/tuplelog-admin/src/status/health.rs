@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::{Member, Pressure};
-use tuplelog_protocol::health::DiskFault;
+use tuplelog_protocol::health::{DiskFault, EvictionCause};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{
     AgentSummary, ClusterStatus, Inspection, Report, ServerSummary, ShardStatistics, ShardSummary,
@@ -156,7 +156,10 @@ fn describe_server(server: &ServerSummary, cluster: &ClusterStatus) -> ServerRow
         up: server.is_up,
         state: format_variant(server.state),
         pressure: server.pressure.get_reported_level().1.to_owned(),
-        eviction: server.eviction.map(format_variant),
+        eviction: server.eviction.map(|cause| match cause {
+            EvictionCause::SlowDisk => "slow_disk".into(),
+            cause => format_variant(cause),
+        }),
         replica_count: members.filter(|member| member.store == store).count(),
         leader_count: cluster.shards.iter().filter(|shard| shard.leader == Some(store)).count(),
         copied_bytes: server.copied_bytes,

@@ -100,7 +100,7 @@ pub struct ServerRow {
     pub state: String,
     /// `normal`, `high`, `full` or `exhausted`.
     pub pressure: String,
-    /// Why it should lead no shard: `slow`, `unreachable` or `full`.
+    /// Why it should lead no shard: `slow`, `slow_disk`, `unreachable` or `full`.
     pub eviction: Option<String>,
     /// The number of replicas that are placed on it, retiring ones included.
     pub replica_count: usize,

@@ -22,6 +22,9 @@ use crate::engine::EngineLayout;
 
 /// Below this, the reserves of a log leave no room for data.
 const MIN_DISK_QUOTA: ByteSize = ByteSize::mib(256);
+/// Each chunk or checkpoint log reserves a chunk for each leader. With one log of a kind for this much
+/// quota, that stays within the write reserve.
+const QUOTA_PER_BULK_LOG: ByteSize = ByteSize::mib(256);
 /// Under a small quota segments shrink, so that the share of each log holds this many.
 const MIN_SEGMENT_COUNT: u64 = 32;
 /// The control log grows at any pressure, by a segment at a time. The other logs can absorb this
@@ -184,7 +187,7 @@ impl ServerConfig {
             },
             uses_datagrams: !options.no_datagrams,
             allows_forwarding: !options.no_forwarding,
-            initial_layout: choose_layout(thread_count, settings, &drives),
+            initial_layout: choose_layout(thread_count, options.disk_quota, settings, &drives),
             drives,
             disk_quota: options.disk_quota,
             bulk_queue_size: options.bulk_queue_size,
@@ -274,11 +277,16 @@ fn resolve_host_name(host_name: &str) -> Result<SocketAddr, ServerError> {
 /// only cost its reserve of disk space.
 fn choose_layout(
     thread_count: NonZeroU32,
+    disk_quota: Option<ByteSize>,
     settings: &ClusterSettings,
     drives: &DriveConfig,
 ) -> EngineLayout {
+    let affordable_count = disk_quota
+        .map_or(u64::MAX, |quota| quota.0 / QUOTA_PER_BULK_LOG.0)
+        .clamp(1, u32::MAX.into()) as u32;
     let count_engines = |kind, threads_per_engine, max_count, shard_count: u32| {
-        let count = thread_count.get().div_ceil(threads_per_engine).min(max_count);
+        let count =
+            thread_count.get().div_ceil(threads_per_engine).min(max_count).min(affordable_count);
         NonZeroU32::new(
             count.next_multiple_of(drives.list_drives(kind).len() as u32).min(shard_count),
         )
