@@ -12,7 +12,7 @@
 //! The second way says nothing about the chunks of a flush in progress, so that flush starts again.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::DeterminantPosition;
@@ -58,6 +58,8 @@ impl AcknowledgedCall {
 struct Check {
     started_at: Instant,
     uptime_request_ids: Vec<RequestId>,
+    /// When each server was last asked. A recovery defers hundreds of fences at one instant.
+    uptime_request_times: BTreeMap<StoreId, Instant>,
     ping_ids: Vec<RequestId>,
     /// When the first ping times out, until it has.
     timeout_at: Option<Instant>,
@@ -70,6 +72,7 @@ impl Check {
         Self {
             started_at,
             uptime_request_ids: Vec::new(),
+            uptime_request_times: BTreeMap::new(),
             ping_ids: Vec::new(),
             timeout_at: None,
             unconfirmed: AcknowledgedCall::default(),
@@ -95,6 +98,8 @@ pub(crate) struct RollbackDetector {
     repetition_count: u32,
     /// The latest transmission of each write that waits for the check.
     deferred_writes: VecDeque<Transmit>,
+    /// When the cancelled ones among them were last dropped.
+    pruned_at: Option<Instant>,
     /// When the first of them was deferred.
     pub deferred_since: Option<Instant>,
     /// The number of checks that could not exclude a restore from a backup that has the last call.
@@ -224,9 +229,11 @@ impl Context {
         let Some(check) = detector.check.as_mut().filter(|check| check.awaits_only_open()) else {
             return;
         };
-        let writes = detector.deferred_writes.range(start_index..);
-        for store in writes.map(|write| write.store).collect::<BTreeSet<_>>() {
-            check.uptime_request_ids.push(self.router.send_once(store, ServerRequest::GetUptime));
+        for &Transmit { store, .. } in detector.deferred_writes.range(start_index..) {
+            if check.uptime_request_times.insert(store, self.now) != Some(self.now) {
+                let id = self.router.send_once(store, ServerRequest::GetUptime);
+                check.uptime_request_ids.push(id);
+            }
         }
     }
 
@@ -347,10 +354,14 @@ impl Context {
                 return Some(transmit);
             }
             if detector.check.is_some() {
-                // The router has redirected this write, and may have cancelled others.
+                // The router has redirected this write, and may have cancelled others. Looking each
+                // up for each fence of a recovery would take quadratic time.
+                let keeps_cancelled =
+                    detector.pruned_at.replace(self.now) == Some(self.now) && !is_verified;
                 detector.deferred_writes.retain(|earlier| {
                     let id = earlier.message.id;
-                    id != transmit.message.id && self.router.get_stall(id).is_some()
+                    id != transmit.message.id
+                        && (keeps_cancelled || self.router.get_stall(id).is_some())
                 });
                 detector
                     .deferred_since
