@@ -12,6 +12,8 @@ use crate::config::RouterConfig;
 
 /// After this long, a keyed take or read counts as blocked.
 const BLOCKED_CALL_AGE: Duration = Duration::from_secs(1);
+/// The first query is hedged after its timeout divided by this.
+const HEDGE_DELAY_DIVISOR: u32 = 10;
 
 #[derive(Debug, Default)]
 pub(super) struct RouteQueries {
@@ -23,6 +25,9 @@ pub(super) struct RouteQueries {
     /// new connection, and handshakes are what makes servers slow when a whole job starts.
     query_timeout: Duration,
     query_count: u64,
+    /// When the first query is repeated at a second server, unless one has answered by then.
+    hedge_at: Option<Instant>,
+    has_queried: bool,
     query_pause_end: Option<Instant>,
     /// The moving average of the time in which requests to shards complete.
     mean_latency: Duration,
@@ -101,9 +106,22 @@ impl Router {
         }
     }
 
+    /// The replacements for a lost rack start while one of the servers is dead, and those that ask it
+    /// would delay the whole job by the timeout of a query. A request without a route keeps calling this.
+    fn hedge_first_query(&mut self, now: Instant) {
+        if self.queries.hedge_at.take_if(|hedge_at| *hedge_at <= now).is_some()
+            && let Some((first, _)) = self.queries.unanswered_query
+            && let Some(second) = self.routes.choose_server(&self.detector, now)
+            && second != first
+        {
+            self.send_untracked(second, ServerRequest::GetRoutes(Vec::new()));
+        }
+    }
+
     /// Asks one server for the routes of every shard with an overdue request.
     pub(super) fn query_routes(&mut self, now: Instant) {
         self.connect_followers(now);
+        self.hedge_first_query(now);
         let mut shards = Vec::new();
         let (mut fetch_targets, mut targets) = (Vec::new(), Vec::new());
         for request in self.pending.values_mut() {
@@ -147,6 +165,10 @@ impl Router {
         if shards.iter().any(|&shard| self.routes.get(shard).is_none()) {
             shards.clear();
         }
+        if !std::mem::replace(&mut self.queries.has_queried, true) {
+            self.queries.hedge_at =
+                Some(now + self.config.min_query_interval / HEDGE_DELAY_DIVISOR);
+        }
         self.queries.unanswered_query = Some((store, now));
         self.send_untracked(store, ServerRequest::GetRoutes(shards));
     }
@@ -157,6 +179,7 @@ impl Router {
         from: StoreId,
         routes: Vec<ShardRoute>,
     ) {
+        self.queries.hedge_at = None;
         if let Some((_, sent_at)) = self.queries.unanswered_query.take_if(|query| query.0 == from) {
             self.queries.query_timeout = (4 * (now - sent_at))
                 .max(3 * self.queries.query_timeout / 4)
