@@ -35,6 +35,8 @@ pub fn read_process_context() -> SubmitterContext {
 pub(crate) struct ProcessSettings {
     umask: Option<Mode>,
     limits: Vec<(Resource, Rlimit)>,
+    /// Whether the new session gets the priority of a recovery.
+    pub has_raised_priority: bool,
 }
 
 impl ProcessSettings {
@@ -56,11 +58,14 @@ impl ProcessSettings {
             }
             limits.push((resource, Rlimit { current, maximum }));
         }
-        Self { umask: context.umask.map(Mode::from_raw_mode), limits }
+        Self { umask: context.umask.map(Mode::from_raw_mode), limits, has_raised_priority: false }
     }
 
     /// This is async-signal-safe.
     pub fn apply_to_process(&self) -> io::Result<()> {
+        if self.has_raised_priority {
+            crate::priority::raise_priority_after_fork();
+        }
         self.umask.map(umask);
         Ok(self.limits.iter().try_for_each(|&(resource, limit)| setrlimit(resource, limit))?)
     }

@@ -15,6 +15,7 @@ mod error;
 mod free_memory;
 mod held_directory;
 pub mod output;
+mod priority;
 pub mod process;
 mod procfs;
 mod runtime;

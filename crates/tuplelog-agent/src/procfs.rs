@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::path::Path;
 use std::{fs, io};
 
+use procfs::process::Process;
 use rustix::io::Errno;
 use rustix::process::{Pid, RawPid};
 
@@ -60,9 +61,17 @@ impl ProcessStat {
     }
 }
 
-/// Returns whether the process `pid` exists and is stopped.
-pub fn is_process_stopped(pid: RawPid) -> bool {
-    matches!(ProcessStat::read(pid), Ok(Some(process)) if process.is_stopped)
+/// Returns whether a signal or a debugger has stopped a descendant of `pid`.
+///
+/// Unlike [`list_process_trees`], it may miss a process that is just starting, but reads only this tree.
+/// All shims of a machine call it at once when their agent is late.
+pub fn has_stopped_descendant(pid: RawPid) -> bool {
+    let threads = Process::new(pid).and_then(|process| process.tasks()).into_iter().flatten();
+    let mut children = threads.flatten().flat_map(|thread| thread.children().unwrap_or_default());
+    children.any(|child| {
+        matches!(ProcessStat::read(child as RawPid), Ok(Some(process)) if process.is_stopped)
+            || has_stopped_descendant(child as RawPid)
+    })
 }
 
 pub fn list_processes() -> Vec<ProcessStat> {

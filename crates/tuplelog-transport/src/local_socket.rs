@@ -85,11 +85,6 @@ impl LocalSocket {
         Ok(getsockopt(&self.0, PeerCredentials)?.uid())
     }
 
-    /// Returns the id of the process at the other end, or 0 if that is outside of the PID namespace.
-    pub fn read_peer_process_id(&self) -> io::Result<i32> {
-        Ok(getsockopt(&self.0, PeerCredentials)?.pid())
-    }
-
     /// Sends `message`, and shares `descriptor` with the receiver.
     pub async fn send(
         &self,

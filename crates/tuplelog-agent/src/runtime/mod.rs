@@ -43,6 +43,8 @@ const REDISCOVERY_COUNT: u32 = 7;
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
 /// instead, its workers continue, and the next agent with the same data directory adopts them.
 pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), AgentError> {
+    // A late agent delays replacements, and makes each of its shims connect to the servers.
+    crate::priority::raise_priority(rustix::process::getpid());
     let cluster_file = ClusterFile::load_for_role(cluster_file, Role::Agent)?;
     let directory = Arc::new(DataDirectory::lock(&options.data_dir)?);
     directory.bind_to_cluster(cluster_file.cluster_id())?;

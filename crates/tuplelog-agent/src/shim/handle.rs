@@ -23,6 +23,7 @@ use super::{CAUSE_KEY, SHIM_NAME, ShimSignal, TAIL_KEY};
 use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
+use crate::priority::raise_priority;
 use crate::process::{ProcessHandle, ProcessRecord, create_record, update_record};
 use crate::watchdog::Watchdog;
 
@@ -54,6 +55,10 @@ pub fn spawn_shim(
         .map_err(|error| format!("cannot record the worker in {:?}: {error}", directory.path()))?;
     let pid = spawn_process(&fifo, &record, watchdog)
         .map_err(|error| format!("cannot start a process: {error}"))?;
+    if metadata.standby_mode.is_some() {
+        // The shim ends this priority.
+        raise_priority(pid);
+    }
     Ok(ShimHandle { child: Some(pid), ..handle })
 }
 

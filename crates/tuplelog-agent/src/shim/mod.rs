@@ -37,7 +37,7 @@ use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use nix::sys::signal::SigSet;
-use rustix::process::{Pid, RawPid, getpid, getppid};
+use rustix::process::{getpid, getppid};
 use tuplelog_protocol::job::{ExitCause, StandbyMode, environment};
 
 use self::connections::StreamServer;
@@ -46,11 +46,12 @@ use self::events::{Event, EventSource, wait_until_readable};
 pub use self::handle::kill_workers;
 pub(crate) use self::handle::{ShimHandle, spawn_shim};
 use self::relay::OutputTail;
-use self::renewals::{AgentMonitor, AgentState};
+use self::renewals::AgentMonitor;
 pub(crate) use self::signals::ShimSignal;
 use self::streams::IncarnationEnd;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
+use crate::priority::RecoveryPriority;
 use crate::process::{ProcessHandle, ProcessRecord, Signal};
 use crate::procfs::is_reading_pipe;
 
@@ -84,7 +85,7 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(10);
 /// Runs one worker to its end. The process must exit when this returns.
 pub fn run_shim() -> io::Result<()> {
     let agent_pid = getppid();
-    let agent = AgentState { watchdog: spawn::take_watchdog()?, pid: Pid::as_raw(agent_pid) };
+    let watchdog = spawn::take_watchdog()?;
     // Slurm and systemd signal every process of a job. The worker gets its own copy.
     SigSet::all().thread_set_mask()?;
     // It also arrives when only the thread of the agent that started the shim has ended.
@@ -93,22 +94,28 @@ pub fn run_shim() -> io::Result<()> {
     rustix::process::set_child_subreaper(Some(getpid()))?;
     let record = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let (mut metadata, tail) = (read_metadata(&record)?, OutputTail::default());
+    let mut priority = RecoveryPriority::default();
+    if metadata.standby_mode.is_some() {
+        priority.raise(None);
+    }
     if metadata.standby_mode.take_if(|mode| *mode == StandbyMode::Cold).is_some()
         && ShimSignal::receive() != ShimSignal::Activate
     {
         return record_exit(&record, &ExitCause::Stopped, &tail);
     }
 
-    let start_worker = || worker::start_worker(&metadata, &record, tail.clone());
+    let start_worker = || worker::start_worker(&metadata, &record, &priority, tail.clone());
     let cause = match run_with_watchdog(&record, start_worker) {
         Ok((Ok((worker, mut events, mut server)), early_signals)) => {
             (events.agent_pid, events.early_signals) = (agent_pid, early_signals);
-            let mut monitor = AgentMonitor::new(agent);
+            let mut monitor = AgentMonitor::new(watchdog);
+            priority.extend();
             let cause = wait_for_worker(
                 worker,
                 &mut events,
                 &mut server,
                 &mut monitor,
+                &mut priority,
                 &record,
                 &mut metadata,
             );
@@ -203,6 +210,7 @@ fn wait_for_worker(
     events: &mut EventSource,
     server: &mut StreamServer,
     monitor: &mut AgentMonitor,
+    priority: &mut RecoveryPriority,
     record: &File,
     metadata: &mut WorkerMetadata,
 ) -> ExitCause {
@@ -211,11 +219,13 @@ fn wait_for_worker(
         if server.is_active() {
             events.release_output(metadata);
         }
-        let timeout =
-            kill_at.map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
+        priority.handle_timeout(worker.0.pid);
+        let timeout = (kill_at.into_iter().chain(priority.poll_timeout()).min())
+            .map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
         // A spare has no lease to keep.
         let monitor_descriptor = (!metadata.is_spare()).then(|| (*monitor).as_fd());
         match events.wait_for_event(timeout, Some(server.as_fd()), monitor_descriptor) {
+            None if kill_at.is_none_or(|time| Instant::now() < time) => {}
             None => {
                 worker.send_signal(Signal::KILL);
                 break None;
@@ -234,9 +244,13 @@ fn wait_for_worker(
                     kill_at.get_or_insert_with(|| Instant::now() + FAILURE_EXIT_TIMEOUT);
                 }
             }
-            Some(Event::Signal(ShimSignal::Activate)) => server.activate_standby(),
+            Some(Event::Signal(ShimSignal::Activate)) => {
+                priority.raise(Some(worker.0.pid));
+                server.activate_standby();
+            }
             Some(Event::Signal(ShimSignal::Assign)) => match read_metadata(record) {
                 Ok(assigned) => {
+                    priority.raise(Some(worker.0.pid));
                     server.assign_spare(&assigned);
                     *metadata = assigned;
                 }
@@ -255,7 +269,7 @@ fn wait_for_worker(
             }
             Some(Event::Exited(cause)) => break Some(cause),
             Some(Event::Orphaned) => monitor.handle_agent_exit(),
-            Some(Event::Monitor) => monitor.handle_event(metadata, worker.pid() as RawPid),
+            Some(Event::Monitor) => monitor.handle_event(metadata),
             // An ancestor that was stuck on a file system has reaped the suspended program.
             Some(Event::Drained) => break Some(ExitCause::Unknown),
         }

@@ -20,6 +20,7 @@ use super::events::EventSource;
 use super::relay::{OutputLocation, OutputTail, Relay};
 use crate::context::{ProcessSettings, create_input};
 use crate::directory::WorkerMetadata;
+use crate::priority::RecoveryPriority;
 use crate::process::{ProcessHandle, Signal};
 use crate::procfs::{ProcessStat, list_processes};
 
@@ -28,6 +29,7 @@ use crate::procfs::{ProcessStat, list_processes};
 pub(super) fn start_worker(
     metadata: &WorkerMetadata,
     record: &File,
+    priority: &RecoveryPriority,
     tail: OutputTail,
 ) -> Result<(ProcessHandle, EventSource, StreamServer), ExitCause> {
     // Creating the output directory could create the working directory too, below the mount point of
@@ -48,7 +50,8 @@ pub(super) fn start_worker(
     let mut server = StreamServer::bind(metadata).map_err(|error| {
         ExitCause::MachineFault(format!("cannot create the socket of the shim: {error}"))
     })?;
-    let settings = ProcessSettings::new(&metadata.context, |line| events.append_output(line));
+    let mut settings = ProcessSettings::new(&metadata.context, |line| events.append_output(line));
+    settings.has_raised_priority = priority.is_raised();
     let worker = spawn_worker(metadata, settings, record, &output)
         .map_err(|error| report_error(&metadata.launch, &error, &events))?;
     events.worker_pid = Some(worker.0.pid);
