@@ -14,8 +14,8 @@ use rustix::thread::{CapabilitySet, capabilities};
 /// The weight of 28 ordinary sessions.
 const RAISED_NICE: &[u8] = b"-15";
 const NORMAL_NICE: &[u8] = b"0";
-/// It bounds the delay of other processes to a fraction of a lease.
-const DURATION: Duration = Duration::from_secs(2);
+/// It bounds the effect on other processes. A replacement that is not done by then is slowed again.
+const DURATION: Duration = Duration::from_secs(5);
 
 /// Raises the priority of the session that `leader` leads, and returns whether that is permitted.
 pub(crate) fn raise_priority(leader: Pid) -> bool {

@@ -82,6 +82,12 @@ impl ProcessHandle {
         self.0.pid.as_raw_pid().unsigned_abs()
     }
 
+    /// Returns the parent, unless either has been reaped. That of a worker is its shim.
+    pub fn find_parent(&self) -> Option<Self> {
+        let parent = ProcessStat::read(self.read_stat().ok()??.parent).ok()??;
+        Some(Self(parent.identity))
+    }
+
     /// Sends `signal` to the process, unless it has exited.
     pub fn send_signal(&self, signal: Signal) {
         if self.is_running() {

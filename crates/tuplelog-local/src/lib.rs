@@ -18,4 +18,4 @@ pub use error::LocalError;
 pub use node::{Node, NodeRole, Worker};
 pub use options::LocalOptions;
 pub use temporary::clean_up_after_owner;
-pub use tuplelog_agent::process::Signal;
+pub use tuplelog_agent::process::{ProcessHandle, Signal};

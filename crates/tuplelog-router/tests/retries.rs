@@ -483,3 +483,15 @@ fn fetch_that_the_leader_refuses_waits_for_its_backoff() {
     fixture.reply(STORES[0], id, Err(Refusal::NotLeader(Some(fixture.route.clone()))));
     assert_eq!(fixture.advance(1), []);
 }
+
+#[test]
+fn first_query_is_hedged_once_if_its_server_is_silent() {
+    for silent_store in STORES {
+        let mut fixture = Fixture::new();
+        (fixture.silent_store, fixture.route) =
+            (Some(silent_store), create_route(1, Some(STORES[0])));
+        fixture.send(Request::ListReleases);
+        assert_eq!(fixture.advance(100), [STORES[0]], "{silent_store}");
+        assert_eq!(fixture.queried_stores.len(), 1, "{silent_store}");
+    }
+}

@@ -29,15 +29,15 @@ pub struct ProcessorSample {
 pub struct ProcessorUsage(BTreeMap<String, f64>);
 
 impl JobProcesses {
-    /// Lists the processes that run now. A shim is the parent of a worker.
+    /// Lists the processes that run now.
     pub fn find(cluster: &LocalCluster) -> Result<Self> {
         let list_nodes = |role| {
             cluster.nodes().iter().filter(move |node| node.role == role).map(|node| node.pid as i32)
         };
         let mut others: BTreeSet<_> = list_nodes(NodeRole::Agent).map(|id| ("agent", id)).collect();
         for worker in cluster.list_all_workers()? {
-            let stat = Process::new(worker.handle.pid() as i32)?.stat()?;
-            others.extend([("worker", stat.pid), ("shim", stat.ppid)]);
+            others.insert(("worker", worker.handle.pid() as i32));
+            others.extend(worker.handle.find_parent().map(|shim| ("shim", shim.pid() as i32)));
         }
         Ok(Self {
             servers: list_nodes(NodeRole::Server).collect(),

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::{Pid, kill_process};
+use rustix::thread::{CapabilitySet, capabilities};
 use tuplelog_local::{LocalOptions, Signal, Worker};
 use tuplelog_protocol::cluster::ClusterSettings;
 
@@ -277,4 +278,36 @@ fn spare_does_not_run_with_a_program_file_that_has_changed_since_its_digest() {
 fn spares_of_a_command_that_never_opens_are_refused() {
     let (_, error) = TestCluster::start(1).expect_exit("run --spares --stream-count 0 -- true", 1);
     assert!(error.contains("spare_count"), "{error}");
+}
+
+#[test]
+fn replacement_has_a_raised_priority_for_a_limited_time_if_that_is_permitted() {
+    let read_nice = |pid: u32| {
+        let text = fs::read_to_string(format!("/proc/{pid}/autogroup")).unwrap_or_default();
+        text.split_whitespace().last().map_or(0, |nice| nice.parse::<i32>().unwrap())
+    };
+    // Each start records its own priority, because a slow test could miss the raised one.
+    let prelude = r#"cat /proc/self/autogroup >> "$0.priorities""#;
+    let fixture = Fixture::start(ENDLESS_LEASE, "--standby=warm", prelude);
+    let agent_nice = read_nice(fixture.cluster.0.get_node(&fixture.get_agent()).unwrap().pid);
+    let required = CapabilitySet::SYS_ADMIN | CapabilitySet::SYS_NICE;
+    let is_permitted = capabilities(None).unwrap().effective.contains(required)
+        && Path::new("/proc/self/autogroup").exists();
+    assert_eq!(agent_nice < 0, is_permitted);
+
+    let machine = fixture.pause_machine();
+    let standby = fixture.wait_for_starts(2)[1];
+
+    if is_permitted {
+        let lines = wait_until("the standby has recorded its priority", || {
+            let text = fs::read_to_string(fixture.starts_path.with_extension("priorities")).ok()?;
+            (text.lines().count() == 2).then_some(text)
+        });
+        let nice_values = Vec::from_iter(lines.lines().filter_map(|line| line.rsplit(' ').next()));
+        assert_eq!(nice_values, ["0", &agent_nice.to_string()]);
+    }
+    wait_until("the priority has ended", || (read_nice(standby) == 0).then_some(()));
+    assert!(Path::new(&format!("/proc/{standby}")).exists());
+    fixture.resume_machine(&machine);
+    fixture.finish_job();
 }

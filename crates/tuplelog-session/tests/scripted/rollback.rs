@@ -384,3 +384,13 @@ fn frontier_is_not_reported_to_restored_servers() {
     script.assert_restore_detected();
     assert!(script.take_matching(is_report).is_empty());
 }
+
+#[test]
+fn fences_of_a_recovery_ask_their_server_for_its_uptime_once() {
+    let mut script = Script::new(create_options());
+    let open = script.take_request();
+    script.break_connection();
+    script.reply(&open, ControlResponse::Opened(create_opened(2)).into());
+    assert!(script.take_matching(|request| matches!(request, Request::Fence(_))).is_empty());
+    assert_eq!(script.uptime_request_count, 1);
+}

@@ -63,6 +63,7 @@ pub struct Script {
     /// Whether the server answers queries for routes.
     pub is_reachable: bool,
     pub server_uptime: Duration,
+    pub uptime_request_count: usize,
     /// Whether its leaders leave health checks unanswered.
     pub is_hung: bool,
     /// Whether it loses the queries for routes alone.
@@ -150,6 +151,7 @@ impl Script {
             is_reachable: true,
             is_hung: false,
             server_uptime: Duration::ZERO,
+            uptime_request_count: 0,
             loses_route_queries: false,
             lease_renewals: Vec::new(),
             sent: Vec::new(),
@@ -200,6 +202,7 @@ impl Script {
                     self.deliver(id, Ok(Response::Routes(list_routes())));
                 }
                 ClientMessageBody::Server(ServerRequest::GetUptime) => {
+                    self.uptime_request_count += 1;
                     self.deliver(id, Ok(Response::Uptime(self.server_uptime)));
                 }
                 ClientMessageBody::Shard(_, Request::Inspect(_))

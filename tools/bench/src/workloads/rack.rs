@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use tuplelog_local::{LocalCluster, Node, NodeRole, Signal, Worker};
+use tuplelog_local::{LocalCluster, Node, NodeRole, ProcessHandle, Signal, Worker};
 
 use crate::driver::Bench;
 
@@ -12,19 +12,22 @@ use crate::driver::Bench;
 pub struct Rack<'a> {
     name: &'a str,
     cluster: Option<&'a LocalCluster>,
-    workers: Vec<Worker>,
+    /// The workers and their shims. A shim that ran on would send heartbeats until its worker has stopped.
+    processes: Vec<ProcessHandle>,
 }
 
 impl<'a> Rack<'a> {
     /// Looks up the workers of the rack `name`.
     pub fn find(cluster: Option<&'a LocalCluster>, name: &'a str) -> Result<Self> {
-        let mut workers = Vec::new();
+        let mut processes = Vec::new();
         if let Some(cluster) = cluster {
             for agent in list_nodes(cluster, name).filter(|node| node.role == NodeRole::Agent) {
-                workers.extend(cluster.list_workers(&agent.name)?);
+                for Worker { handle, .. } in cluster.list_workers(&agent.name)? {
+                    processes.extend(handle.find_parent().into_iter().chain([handle]));
+                }
             }
         }
-        Ok(Self { name, cluster, workers })
+        Ok(Self { name, cluster, processes })
     }
 
     /// Tells the operator the `time` of the fault in advance.
@@ -41,7 +44,7 @@ impl<'a> Rack<'a> {
             return Ok(());
         };
         list_nodes(cluster, self.name).try_for_each(|node| cluster.pause_node(&node.name))?;
-        self.workers.iter().for_each(|worker| worker.handle.send_signal(Signal::STOP));
+        self.processes.iter().for_each(|process| process.send_signal(Signal::STOP));
         Ok(())
     }
 
@@ -52,12 +55,13 @@ impl<'a> Rack<'a> {
             return Ok(());
         };
         list_nodes(cluster, self.name).try_for_each(|node| cluster.resume_node(&node.name))?;
-        self.workers.iter().for_each(|worker| worker.handle.send_signal(Signal::CONT));
+        self.processes.iter().for_each(|process| process.send_signal(Signal::CONT));
         Ok(())
     }
 
     /// Ends the paused processes of a local cluster.
     pub fn kill_processes(&self) -> Result<()> {
+        self.processes.iter().for_each(|process| process.send_signal(Signal::KILL));
         self.cluster.map(|cluster| cluster.kill_rack(self.name)).transpose()?;
         Ok(())
     }
