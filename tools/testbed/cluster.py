@@ -17,7 +17,7 @@ from testbed.processes import kill_processes, list_started_pids, send_signal
 from testbed.waiting import poll_until
 
 COMMAND_TIMEOUT_SECONDS = 90
-LOG_KINDS = ("control", "tuple", "chunk")
+LOG_KINDS = ("control", "tuple", "chunk", "checkpoint")
 
 
 class Node(NamedTuple):

@@ -246,6 +246,10 @@ impl Injector<'_> {
                 self.network.drop_packets(server.ip, "numgen random mod 5 == 0")?;
                 server.name.clone()
             }
+            Fault::DropDatagrams => {
+                self.network.drop_datagrams(agent.ip)?;
+                agent.name.clone()
+            }
             Fault::IsolateMachine => {
                 effects.record.is_outage = true;
                 add_silent_machine(&mut effects.record, agent);
@@ -348,7 +352,9 @@ impl Injector<'_> {
         let servers = effects.random.choose_multiple(self.list_nodes(NodeRole::Server), 3);
         servers.iter().try_for_each(|server| self.cluster.kill_node(&server.name))?;
         let mut descriptions = Vec::new();
-        for (server, pattern) in servers.iter().zip(["/control-", "/tuple-", "/chunk-"]) {
+        let mut patterns = ["/control-", "/tuple-", "/chunk-", "/checkpoint-"];
+        effects.random.shuffle(&mut patterns);
+        for (server, pattern) in servers.iter().zip(patterns) {
             let locations = disk::corrupt_files(&server.data_dir, pattern, &mut effects.random)?;
             descriptions.push(format!("{} {locations:?}", server.name));
             self.cluster.spawn_node(&server.name)?;

@@ -65,6 +65,11 @@ impl PrivateNetwork {
         })
     }
 
+    pub fn drop_datagrams(&self, agent_address: Ipv4Addr) -> Result<()> {
+        let addresses = [agent_address, get_worker_address(agent_address)];
+        self.drop_packets_both_ways(&addresses, "meta l4proto udp")
+    }
+
     pub fn heal_links(&self) -> Result<()> {
         self.run_nft(
             "add table ip faults\n\

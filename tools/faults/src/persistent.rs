@@ -22,6 +22,7 @@ use crate::workload::get_failure_path;
 
 /// With fewer, two bad worker machines are most of them, and the cluster rightly moves nothing.
 const MIN_AGENT_COUNT_FOR_PAIR: usize = 5;
+const REBOOT_DELAY: Duration = Duration::from_secs(10);
 const SLOW_SYNC_DELAY: Duration = Duration::from_millis(300);
 
 impl Injector<'_> {
@@ -70,6 +71,7 @@ impl Injector<'_> {
                 self.network.drop_packets_both_ways(&[get_worker_address(agent.ip)], "")?;
             }
             PersistentFault::DropLargePackets => impairments.push((server, Impairment::SmallMtu)),
+            PersistentFault::DropDatagrams => self.network.drop_datagrams(agent.ip)?,
             PersistentFault::LosePackets => impairments.push((server, Impairment::Loss(3))),
             PersistentFault::StutterServer => impairments.push((server, Impairment::Stutter)),
             PersistentFault::ImpairServer => impairments.push((server, first_impairment)),
@@ -92,6 +94,22 @@ impl Injector<'_> {
                 self.check_nodes_running()?;
                 self.cluster.kill_node(&server.name)?;
                 disk.unmount()?;
+                self.cluster.spawn_node(&server.name)?;
+            }
+            PersistentFault::RebootBesideDeadServer => {
+                self.cluster.kill_node(&server.name)?;
+                sleep(REBOOT_DELAY);
+                let others = servers.iter().filter(|node| *node != server);
+                let count = if random.bool() { 1 } else { servers.len() };
+                let rebooted = random.choose_multiple(others, count);
+                rebooted.iter().try_for_each(|node| self.cluster.pause_node(&node.name))?;
+                for node in &rebooted {
+                    self.cluster.kill_node(&node.name)?;
+                    self.cluster.remove_rollback_markers(&node.name)?;
+                }
+                rebooted.iter().try_for_each(|node| self.cluster.spawn_node(&node.name))?;
+                record.descriptions[0] += &format!(", {} rebooted", rebooted.len());
+                sleep(round.duration);
                 self.cluster.spawn_node(&server.name)?;
             }
             PersistentFault::SlowDisk => delay_syncs(server.pid, SLOW_SYNC_DELAY, end)?,

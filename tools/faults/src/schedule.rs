@@ -70,6 +70,8 @@ pub enum Fault {
     DropLargePackets,
     /// Drops a fifth of the packets to one server, which makes it slow.
     DropRandomPackets,
+    /// Drops the UDP packets of one worker machine, whose TCP connections work.
+    DropDatagrams,
 }
 
 /// The only fault of a cluster, for longer than a job may stall.
@@ -82,11 +84,15 @@ pub enum PersistentFault {
     CutWorkersButNotAgent,
     /// One server drops packets of more than 1,500 bytes.
     DropLargePackets,
+    /// One worker machine loses its UDP packets, which is no cause to replace a worker.
+    DropDatagrams,
     /// One server loses 3% of its packets.
     LosePackets,
     /// One server is stopped for 450 ms of every 500.
     StutterServer,
     FillServerDisk,
+    /// One server dies, and 10 s later one or all of the others reboot.
+    RebootBesideDeadServer,
     /// Each sync of one server takes 300 ms longer.
     SlowDisk,
     /// No sync of one server returns.
@@ -174,6 +180,7 @@ const FAULTS: &[Fault] = {
         CutClientLinks,
         DropLargePackets,
         DropRandomPackets,
+        DropDatagrams,
     ]
 };
 

@@ -38,16 +38,18 @@ def verify_blocks(space: Space, blocks: list[tuple[str, int, bytes]]) -> None:
 
 
 def test_corrupt_logs(space: Space) -> None:
-    """Damages all servers at once. In three rounds each loses each of its logs."""
+    """Damages all servers at once. In four rounds each loses each of its logs."""
     cluster, blocks = space.cluster, []
     store_ids = cluster.get_store_ids()
-    for offset in range(3):
+    for offset in range(len(LOG_KINDS)):
         blocks += put_blocks(space, range(offset * 30, offset * 30 + 30))
         cluster.wait_until_healthy()
         servers = cluster.get_nodes("server")
         kill_processes(node.pid for node in servers)
         for index, server in enumerate(servers):
-            paths = server.data_directory.glob(f"*/{LOG_KINDS[(index + offset) % 3]}-*/*")
+            paths = server.data_directory.glob(
+                f"*/{LOG_KINDS[(index + offset) % len(LOG_KINDS)]}-*/*"
+            )
             corrupt_files(paths, random.Random(offset))
         cluster.start()
         verify_blocks(space, blocks)

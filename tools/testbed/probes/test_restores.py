@@ -1,11 +1,15 @@
 """Restored machines, copied clusters, and servers that have lost their file lock."""
 
 import contextlib
+import shutil
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
+from pathlib import Path
+
+import pytest
 
 import tuplelog
 from testbed.cluster import Cluster, copy_directory
@@ -43,6 +47,18 @@ class Servers(contextlib.ExitStack):
             name = self.nodes[index].name
             self.pids[index] = self.cluster.start_node(name, self._commands[index])
 
+    def add_drive(self, index: int) -> Path:
+        """Rebuilds a server with its chunk logs in a further directory, which it returns."""
+        kill_processes([self.pids[index]])
+        shutil.rmtree(self.nodes[index].data_directory)
+        (drive := self.nodes[index].data_directory.with_name("drive")).mkdir()
+        self._commands[index] += ["--chunk-dir", str(drive)]
+        old_store = self.cluster.get_store_ids()[self.nodes[index].name]
+        self.start(index)
+        wait_until(lambda: self.cluster.run("node", "declare-lost", old_store).returncode == 0)
+        self.cluster.wait_until_healthy()
+        return drive
+
     def stop(self, *indexes: int) -> None:
         """Stops the servers cleanly, in turn."""
         for index in indexes:
@@ -78,6 +94,38 @@ def test_restored_machine(space: Space) -> None:
         servers.start(1)
         assert space.read_all(TEMPLATE) == BLOCKS[:1], "the blocks differ"
         servers.cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("part", ["data-directory", "chunk-drive"])
+@pytest.mark.parametrize("is_readmission_known", [True, False])
+def test_old_copy_with_an_exclusion(
+    cluster: Cluster, part: str, is_readmission_known: bool
+) -> None:
+    """Server 0 forgets that it has readmitted server 2 and committed with it alone."""
+    with Servers(Space(cluster, "data")) as servers:
+        is_drive = part == "chunk-drive"
+        directory = servers.add_drive(0) if is_drive else servers.nodes[0].data_directory
+        kill_processes([servers.pids[2]])
+        assert servers.space.read_all(TEMPLATE) == BLOCKS
+        time.sleep(6)
+        with pause_processes([servers.pids[0]]):
+            copy_directory(directory, directory.with_name("backup"))
+        if is_readmission_known:
+            servers.start(2)
+            servers.cluster.wait_until_healthy()
+        kill_processes([servers.pids[1]])
+        if not is_readmission_known:
+            servers.start(2)
+        new_blocks = [create_block(index, 50_000) for index in range(100, 150)]
+        with servers.space.open("second") as producer:
+            producer.put_many(new_blocks)
+        servers.reboot(0, 1, 2)
+        copy_directory(directory.with_name("backup"), directory)
+        servers.start(0, 1)
+        with expect_error(tuplelog.UnavailableError):
+            servers.space.open("reader", deadline=15).read_all(TEMPLATE)
+        servers.start(2)
+        assert servers.space.read_all(TEMPLATE) == BLOCKS + new_blocks, "the blocks differ"
 
 
 def test_lost_server_after_reboot(space: Space) -> None:
@@ -222,3 +270,31 @@ def test_copied_cluster(space: Space) -> None:
     copy.stop()
     original.wait_until_healthy()
     assert original.get_store_ids() == store_ids
+
+
+def test_old_copy_after_a_start_without_the_rendezvous_directory(cluster: Cluster) -> None:
+    """The file system of that directory is mounted just after the start of server 0."""
+    with Servers(Space(cluster, "data")) as servers:
+        directory = servers.nodes[0].data_directory
+        rendezvous = servers.cluster.directory / "rendezvous"
+        kill_processes([servers.pids[2]])
+        # Server 0 can be verified without server 2 only after it has excluded it.
+        time.sleep(8)
+        servers.stop(0)
+        copy_directory(directory, directory.with_name("backup"))
+        with pause_processes([servers.pids[1]]):
+            rendezvous.rename(rendezvous.with_name("unmounted"))
+            servers.start(0)
+            time.sleep(2)
+            with pause_processes([servers.pids[0]]):
+                shutil.rmtree(rendezvous, ignore_errors=True)
+                rendezvous.with_name("unmounted").rename(rendezvous)
+        with servers.space.open("taker") as taker:
+            taker.take_each([("block", index, bytes) for index in range(1, len(BLOCKS))])
+        servers.reboot(0, 1)
+        copy_directory(directory.with_name("backup"), directory)
+        servers.start(0, 2)
+        with expect_error(tuplelog.UnavailableError):
+            servers.space.open("second", deadline=15).try_take(TEMPLATE)
+        servers.start(1)
+        assert servers.space.read_all(TEMPLATE) == BLOCKS[:1], "the blocks differ"
