@@ -247,3 +247,29 @@ That model changed these itself, so they have had no second reader:
 
 A third model compared the deleted `missing_mount_during_suspension…` with `file_system_error_on_batch_host_does_not_end_chain`. That injects the same fault during the same suspension,
 but ends it as soon as the job is suspended. An outage that lasts beyond that has no test.
+
+## Early replacements, home servers, reservations, exclusions and slow disks
+
+A model that wrote none of these features read each changed or deleted test. Changes that only follow a renamed field are omitted.
+
+| Test | Verdict |
+|---|---|
+| `checkpoint_of_an_asynchronous_replay…` | Stricter: it has the default output sync again. |
+| `checkpoint_leaves_the_process_only_after_the_sync…`, `part_is_neither_shared_nor_flushed…` | The agent now syncs, so the copy may reach it earlier. The new tests still forbid a flush before a sync, also with an agent that fails or hangs, and the simulator still rejects a restored checkpoint without one. |
+| The tests of the period in `peer_checkpoints.rs`, `parts.rs` and `schedule.rs` | They follow the new rule. The tolerance grew from 0.02 to 0.13 s, and two of them skip two more periods at the start. |
+| `process_that_only_waits_saves_once_its_log_is_larger…` | Deleted with its rule. A test of the opposite rule replaces it. |
+| `prepare_hang` runs `true` instead of `sleep 600` | As strict. Its job only makes the agent write a line. |
+| `preferred_leader_does_not_lead_while_its_disk_is_slower…` | It now sets the eviction itself. The detection has tests of its own, one with real processes, so the pair is as strict. |
+| The heartbeat tests of the router | A new mechanism. Four dead servers of five may now lose three heartbeats in a row, where four of nine lost one; a lost rack loses none. |
+| `loss_of_every_tenth_packet_shows_on_several_of_many_links` | **Weaker.** It required every report, under saturation. It now requires 60%, without saturation. Five other tests of links run as a server, and no longer as an agent. |
+| `machine_that_keeps_its_lease_and_loses_its_reports…` | Deleted with its rule, since a report now travels in the heartbeat. |
+| The simulator counted a machine as silent if only its agent was cut off. | **Weaker,** and it hid an earlier promotion than in 0.7.0. After the report, its author changed the product and restored the invariant. |
+| The scenarios of admission | About twenty tests of permits, tickets and overdue puts went with those mechanisms. One test covers large reads at the memory limit, so **their order and a crashed reader** have no test in virtual time. |
+| The three tests in `quota.rs` | A put that can never fit now stalls and suspends its job. `stalls.rs` covers that. |
+| `first_small_checkpoints_wait_at_the_disk_quota…` | Its producers got a deadline of an hour, because an external process without one now fails after 60 s of a full cluster. Its own assertions are unchanged. |
+| `every_flush_that_trims_is_due…` | Narrower with its rule: a flush must trim a sixteenth of what it writes, and the test takes 1,000 bytes instead of 100. |
+| Three tests of `declare-lost` after clean stops, and the probe `test_lost_server_after_clean_stops` | Clean stops no longer block, so they cut the power, or require service without a declaration. As strict, but a declaration without `--accept-data-loss` is tested less. |
+| `moved_cluster_serves_once_its_missing_server_is_declared_lost` | It no longer writes while that server is down, which would now exclude it and need no declaration. |
+| `corrupt_last_segment` | It damages every frame, since a manifest now follows the first. The old damage remains as `corrupt_frame`. |
+| The planner's model has one kind of bulk shard. | As strict as before. **Only the initial balance** is tested with checkpoint shards, beside the simulator. |
+| `test_rebooted_majority_serves` | A fixed issue. `majority_that_was_stopped_in_turn_serves_after_a_reboot` has its scenario. |
