@@ -1,4 +1,4 @@
-# A set-up call hides a slow start (open)
+# A set-up call hides a slow start
 
 **Found by** a model that tested recovery, and did not write it.
 
@@ -8,6 +8,8 @@ machine losses took 90 s, and `status` had not warned. A program with a measured
 **Cause.** `StartTime` counts only the time before the first call as the start. In the first incarnation the load follows that call,
 so the start is estimated as 0 s.
 
-**No fix was attempted.** It was found just before the release, and the estimate also decides when checkpoints are due.
+**Fix.** The set-up is the longest step up to the first checkpoint, less the longest other step. A long step that recurs cancels itself.
 
-**Test.** `tools/known_issues/setup_call_hides_slow_start.py`, with a load of 14 s, is expected to fail.
+**Cost.** One long step before the first checkpoint counts as a start until it recurs, which makes checkpoints somewhat more frequent.
+
+**Test.** `setup_is_a_long_step_that_precedes_the_first_checkpoint_and_does_not_recur`.

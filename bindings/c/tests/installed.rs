@@ -225,11 +225,13 @@ fn output_is_live_and_survives_sigkill_after_a_checkpoint() {
 fn killed_worker_restores_a_checkpoint_that_was_never_flushed() {
     let python =
         format!("\"$TUPLELOG_TEST_PYTHON\" '{BINDINGS_DIRECTORY}/c/tests/programs/peer.py'");
-    for script in ["programs/peer-c", "programs/peer-fortran", &python] {
+    let scripts = ["programs/peer-c", "programs/peer-fortran", &python];
+    for (script, spare_count) in scripts.into_iter().flat_map(|script| [(script, 0), (script, 1)]) {
         let cluster = TestCluster::start_with_agents(2);
         let mut command = cluster.create_command("../prefix/bin/tuplelog", "run");
         command
-            .args("run --space test --detach --replay-budget 1h -- sh -c".split(' '))
+            .args(["run", &format!("--spares={spare_count}")])
+            .args("--space test --detach --replay-budget 1h -- sh -c".split(' '))
             .arg(script);
         Program::start(command.current_dir(&*BUILD_DIRECTORY)).expect_success();
         cluster.wait_for_report(r#""held_checkpoint_sequence":0"#);

@@ -65,11 +65,13 @@ tasks = [task_type(target=run_stream, args=[index]) for index in range(3)]
 """
 
 
+@pytest.mark.parametrize("spare_count", [0, 1])
 @pytest.mark.parametrize(("tasks", "checkpoint"), [("threads", "variables"), ("processes", "file")])
 def test_streams_restore_their_parts_of_one_checkpoint(
-    job_cluster: Path, space: str, tmp_path: Path, tasks: str, checkpoint: str
+    job_cluster: Path, space: str, tmp_path: Path, tasks: str, checkpoint: str, spare_count: int
 ) -> None:
-    options = ["--stream-count=3", "--replay-budget=1s", "--", sys.executable]
+    options = ["--stream-count=3", "--replay-budget=1s", f"--spares={spare_count}"]
+    options += ["--", sys.executable]
     output = run_job(
         job_cluster, space, *options, write_program(tmp_path, STREAMS), tasks, checkpoint
     )

@@ -221,8 +221,9 @@ impl OpenOptions {
         let versions = self.is_worker_stream().then(|| {
             let versions =
                 FileVersions::read(self.script.as_ref(), list_declared_paths(&read_environment));
-            // Both keep their results, and repeat their errors after the wait.
-            let _ = (self.identify_program(&read_environment), self.get_shared_dialer());
+            // It keeps the digests, and repeats an error after the wait. The cluster file is read only then, because
+            // its credentials may be renewed meanwhile.
+            let _ = self.identify_program(&read_environment);
             versions
         });
         let wait_start = Instant::now();

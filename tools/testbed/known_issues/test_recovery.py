@@ -85,37 +85,6 @@ def test_second_crash_on_a_slow_link_is_recovered_in_time(
             assert poll_until(lambda: space.read_lines("progress-3"), deadline - time.monotonic())
 
 
-def test_start_after_a_setup_call_is_counted(cluster: Cluster, is_control: bool) -> None:
-    """A load of 14 s follows one call. A double crash takes at most 60 s, or `status` warns."""
-    program = """
-    if process.restored_checkpoint is None and sys.argv[1] == "False":
-        process.put(("started", process.name))
-    time.sleep(14)
-    for step in range(int(process.restored_checkpoint or 0), 10_000):
-        time.sleep(1)
-        process.put(("result", step))
-        write_event("step", step, process.incarnation)
-        if process.is_checkpoint_due():
-            print(step, file=open("due", "a"), flush=True)
-            time.sleep(0.3)
-            process.checkpoint(str(step + 1).encode())
-    """
-    space = start_cluster(cluster, 3, 5, spare_count=1)
-    space.submit_job(*create_command(PROLOGUE + program, is_control))
-    wait_until(lambda: len(space.read_lines("due")) >= 2, 90)
-    has_warning = False
-    for _ in range(60):
-        has_warning |= "would need" in cluster.run("status").stdout
-        if poll_until(lambda: len(space.read_lines("due")) >= 4, 1):
-            break
-    step = int(space.read_lines("due")[3])
-    wait_for_event(space, f"step-{step}-1").kill_machine()
-    crash_time = time.monotonic()
-    wait_for_event(space, f"step-{step - 1}-2", 70).kill_machine()
-    wait_for_event(space, f"step-{step}-3", 70)
-    assert time.monotonic() - crash_time <= 60 or has_warning
-
-
 def test_throttled_worker_completes_its_call_in_time(cluster: Cluster, is_control: bool) -> None:
     """It reads 16 MiB at 1 Mbit/s, while another machine is free."""
     program = """

@@ -35,6 +35,7 @@ impl ControlService {
             Request::CheckProgram(check) => {
                 self.program_lists.handle_check(leader, origin, check, now)
             }
+            Request::Promote(promotion) => self.handle_promotion(leader, origin, promotion),
             Request::AdmitFlush(request) => self.handle_flush_request(leader, origin, request),
             Request::ReportStall(report) => self.handle_stall(leader, origin, report),
             Request::ReportProgress(process) => {
@@ -90,13 +91,6 @@ impl ControlService {
         Ok(match request {
             Request::Open(open, guard) => Command::Open(open, guard),
             Request::OpenStream(open) => Command::OpenStream(open),
-            Request::Promote(promotion) if !self.may_promote(state, promotion.standby) => {
-                return Err(Refusal::Busy(BusyCause::OriginalAlive));
-            }
-            Request::Promote(promotion) => Command::Promote(
-                promotion,
-                self.measure_agent_silence(state, promotion.standby.process),
-            ),
             Request::ReportRecovery { process, incarnation, progress } => {
                 Command::ReportRecovery { process, incarnation, progress }
             }

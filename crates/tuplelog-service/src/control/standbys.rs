@@ -4,8 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tuplelog_protocol::control::Promotion;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport, StandbyMode};
+use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_state::control::{ControlCommand, ControlState, LeaseExpiry};
 
 use super::ControlService;
@@ -13,7 +15,7 @@ use super::clock::Uptime;
 use super::health::HealthTable;
 use super::leases::get_lease;
 use super::penalty::{Penalty, PenaltyConfig};
-use crate::Leader;
+use crate::{Leader, Origin};
 
 /// The further silence that a machine is allowed after a false suspicion.
 const BACKOFF: PenaltyConfig = PenaltyConfig {
@@ -42,6 +44,8 @@ pub(super) struct Standbys {
     heard_since: BTreeMap<AssignmentId, Uptime>,
     /// The standbys whose original has been killed, by the report of its agent.
     without_original: BTreeSet<AssignmentId>,
+    /// The promotions that wait only for [`MIN_PROMOTION_UPTIME`]. Retries would add their backoff to that.
+    early_promotions: Vec<(Origin, Promotion)>,
     pub is_change_unapplied: bool,
 }
 
@@ -176,14 +180,36 @@ impl ControlService {
         });
     }
 
-    /// Returns `false` unless the original of `standby` is known to be dead, or its machine to be silent. A new
-    /// leader does not know that yet. A standby that has ended or been promoted gets its answer from the log.
-    pub(super) fn may_promote(&self, state: &ControlState, standby: AssignmentId) -> bool {
+    /// Proposes `promotion` once its original is known to be dead, or its machine to be silent. A standby that has
+    /// ended or been promoted gets its answer from the log.
+    pub(super) fn handle_promotion(
+        &mut self,
+        leader: &mut impl Leader<Self>,
+        origin: Origin,
+        promotion: Promotion,
+    ) {
+        let (state, standby) = (leader.state(), promotion.standby);
         let original = state.get_standby_agent(standby).and(state.get_process(standby.process));
-        let Some(agent) = original.and_then(|process| process.agent()) else { return true };
-        if self.standbys.without_original.contains(&standby) {
-            return true;
+        let agent = original.and_then(|process| process.agent());
+        if let Some(agent) = agent.filter(|_| !self.standbys.without_original.contains(&standby)) {
+            if !self.is_original_silent(state, standby, agent) {
+                return leader.reply(origin, Err(Refusal::Busy(BusyCause::OriginalAlive)));
+            }
+            if self.clock.now() < MIN_PROMOTION_UPTIME {
+                return self.standbys.early_promotions.push((origin, promotion));
+            }
         }
+        let silence = self.measure_agent_silence(state, standby.process);
+        leader.propose(ControlCommand::Promote(promotion, silence), Some(origin));
+    }
+
+    /// A new leader does not know that yet.
+    fn is_original_silent(
+        &self,
+        state: &ControlState,
+        standby: AssignmentId,
+        agent: AgentId,
+    ) -> bool {
         let (evidence, now) = (&self.health.evidence, self.clock.now());
         let timeout = self.health.config.heartbeat_timeout;
         let is_silent = match self.health.is_machine_heard(agent, Duration::ZERO, now) {
@@ -195,12 +221,14 @@ impl ControlService {
             }
         };
         is_silent
-            && now >= MIN_PROMOTION_UPTIME
             && !evidence.agents.is_heard_within(agent, timeout, now)
             && !evidence.is_worker_heard(&self.health.config, standby.process, now)
     }
 
     pub(super) fn check_standbys(&mut self, leader: &mut impl Leader<Self>) {
+        for (origin, promotion) in std::mem::take(&mut self.standbys.early_promotions) {
+            self.handle_promotion(leader, origin, promotion);
+        }
         let (standbys, state, now) = (&mut self.standbys, leader.state(), self.clock.now());
         standbys.update_suspects(state, &self.health, now);
         standbys.update_originals(state, &self.health, now);

@@ -271,7 +271,7 @@ impl CheckpointSchedule {
     /// Returns the usage that a checkpoint of the current state covers.
     pub fn record_checkpoint_start(&mut self, now: Instant, length: u64) -> Usage {
         self.record_adoption(self.get_usage(now), length);
-        self.start_time.record_step(self.started_usage.compute_time);
+        self.start_time.record_checkpoint(self.started_usage.compute_time);
         self.record_pause(now);
         self.started_usage
     }

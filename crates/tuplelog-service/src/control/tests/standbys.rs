@@ -283,14 +283,23 @@ fn standby_is_promoted_only_while_the_leader_knows_its_original_to_be_silent() {
 
 #[test]
 fn standby_is_not_promoted_while_a_deposed_leader_may_receive_the_heartbeats() {
-    let mut harness = start_job(3, 1);
-    harness.disconnect_machine(0);
-    harness.run_with_reports(1.5);
-    let standby = harness.list_standbys()[0].1.get_id();
-    harness.change_leader();
-    harness.run_with_reports(1.3);
-    let request = build_promotion(standby);
-    assert_eq!(harness.call(request), Err(Refusal::Busy(BusyCause::OriginalAlive)));
+    for has_returned in [false, true] {
+        let mut harness = start_job(3, 1);
+        harness.disconnect_machine(0);
+        harness.run_with_reports(1.5);
+        let standby = harness.list_standbys()[0].1.get_id();
+        harness.change_leader();
+        harness.run_with_reports(1.3);
+        let origin = harness.send(build_promotion(standby));
+        harness.run_with_reports(0.1);
+        assert!(!harness.is_answered(origin) && harness.list_standbys().len() == 1);
+        if has_returned {
+            harness.report_liveness(vec![LeaseHolder::Agent(AgentId(0))], Duration::ZERO);
+        }
+        harness.run_with_reports(0.1);
+        let refusal = harness.leader.replies[&origin].clone().err();
+        assert_eq!(refusal, has_returned.then_some(Refusal::Busy(BusyCause::OriginalAlive)));
+    }
 }
 
 #[test]
@@ -376,7 +385,7 @@ impl Harness {
 }
 
 #[test]
-fn waiting_standbys_of_a_rack_replace_their_originals_with_the_command_that_ends_the_lease() {
+fn waiting_standbys_of_a_rack_replace_their_originals_only_when_the_lease_has_expired() {
     for (mode, start_seconds) in [(StandbyMode::Cold, 2.0), (StandbyMode::Warm, 0.3)] {
         let mut harness = start_job_in_mode(800, mode, build_job(6400));
         (0..800).step_by(20).for_each(|agent| harness.disconnect_machine(agent));
