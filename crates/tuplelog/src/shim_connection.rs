@@ -9,6 +9,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 
+use rustix::process::{Signal, getpid, kill_process};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tuplelog_protocol::job::environment;
@@ -133,10 +134,13 @@ pub(crate) async fn await_start() -> Result<WorkerIdentity> {
         let readiness =
             unsafe { AsyncFd::register_with_interest(socket.as_fd(), Interest::READABLE) }?;
         readiness.readable().await?.retain_ready();
-        match socket.receive()? {
-            ShimReply::Started(identity) => Ok(identity),
-            reply => Err(io::Error::other(format!("unexpected reply {reply:?}"))),
-        }
+        let Ok(ShimReply::Started(identity)) = socket.receive() else {
+            // The shim has discarded the worker, or has died. An error would run code that follows the open.
+            let _ = kill_process(getpid(), Signal::KILL);
+            // SAFETY: `_exit` runs no code of the program. The first process of a container ignores its own signal.
+            unsafe { libc::_exit(libc::EXIT_FAILURE) }
+        };
+        io::Result::Ok(identity)
     };
     request_identity.await.map_err(|cause| describe_unreachable_shim(path.as_ref(), &cause))
 }

@@ -41,7 +41,7 @@ use rustix::process::{getpid, getppid};
 use tuplelog_protocol::job::{ExitCause, StandbyMode, environment};
 
 use self::connections::StreamServer;
-use self::descendants::list_descendants;
+use self::descendants::{kill_all_at_once, list_descendants};
 use self::events::{Event, EventSource, wait_until_readable};
 pub use self::handle::kill_workers;
 pub(crate) use self::handle::{ShimHandle, spawn_shim};
@@ -254,10 +254,12 @@ fn wait_for_worker(
                     server.assign_spare(&assigned);
                     *metadata = assigned;
                 }
-                Err(_) => worker.send_signal(Signal::KILL),
+                Err(_) => kill_all_at_once(),
             },
             // The next agent starts its own spares.
-            Some(Event::Orphaned) if metadata.is_spare() => worker.send_signal(Signal::KILL),
+            Some(Event::Orphaned) if metadata.is_spare() => kill_all_at_once(),
+            // A handler, a script or a filter that saw the end of a waiting program would have effects.
+            Some(Event::Signal(ShimSignal::Stop(_))) if !server.is_active() => kill_all_at_once(),
             Some(Event::Signal(ShimSignal::Stop(signal))) => {
                 is_stopped = true;
                 match signal {

@@ -136,6 +136,23 @@ fn warm_standby_waits_in_open_and_ends_when_the_original_returns() {
 }
 
 #[test]
+fn no_process_of_a_warm_standby_sees_the_end_of_another() {
+    let prelude = r#""$@" | { while read line; do :; done; : > "$0.continued"; }; exit"#;
+    let fixture = Fixture::start(ENDLESS_LEASE, "--standby=warm", prelude);
+    let machine = fixture.pause_machine();
+    fixture.wait_for_starts(2);
+    let host = fixture.inspect_worker()["standby_agent"].as_str().unwrap().to_owned();
+
+    fixture.resume_machine(&machine);
+
+    let records_path = fixture.cluster.0.get_node(&host).unwrap().data_dir.join("workers");
+    wait_until("the standby has ended", || {
+        fs::read_dir(&records_path).unwrap().next().is_none().then_some(())
+    });
+    assert!(!fixture.starts_path.with_extension("continued").exists());
+}
+
+#[test]
 fn declared_death_activates_a_warm_standby_that_has_outlived_its_agent() {
     let mut fixture = Fixture::start(ENDLESS_LEASE, "--standby=warm", "");
     let machine = fixture.pause_machine();
