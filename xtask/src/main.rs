@@ -49,7 +49,12 @@ fn main() -> Result<()> {
         Task::Test => {
             let python = Python::install_tools()?;
             // No build overlaps a test, whose deadlines it would disturb.
-            run_concurrently(vec![define_lints(&python), define_build(), define_wheel(&python)])?;
+            let (lint_result, build_result) = std::thread::scope(|scope| {
+                let lints = scope.spawn(|| run_concurrently(vec![define_lints(&python)]));
+                let build_result = run_concurrently(vec![define_build(), define_wheel(&python)]);
+                (lints.join().expect("no stage panics"), build_result)
+            });
+            build_result?;
             python.install_extension()?;
             run_concurrently(vec![
                 define_rust_tests(),
@@ -59,7 +64,8 @@ fn main() -> Result<()> {
                 define_faults("faults", &[]),
                 define_faults("standby-faults", &["--standby".into(), "--idle-takers=64".into()]),
                 define_wheel_test(&Python::find_wheel()?),
-            ])
+            ])?;
+            lint_result
         }
         Task::Lint => define_lints(&Python::install_tools()?).run(),
         Task::Python => define_python_tests(&prepare_python()?).run(),
