@@ -123,13 +123,13 @@ impl CheckpointPeriod {
     }
 
     /// Returns the end of that period during a replay. A second crash repeats the rest of the replay,
-    /// so only the pause limits how often it saves.
+    /// so only the pause limits how often it saves. The replay of one short period saves nothing.
     pub fn get_replay_end(&self) -> Instant {
         self.last_checkpoint_at + self.get_replay_duration()
     }
 
     pub fn get_replay_duration(&self) -> Duration {
-        (self.estimate_pause() * self.config.max_period_per_cost).max(self.config.min_period)
+        (self.estimate_pause() * self.config.max_period_per_cost).max(2 * self.config.min_period)
     }
 
     /// Returns the longest recent delay until a holder had a checkpoint. The deadline must hold for each.
