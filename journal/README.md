@@ -29,6 +29,8 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Reused checkpoint buffers](checkpoint-buffers.md)
 - [The period follows from the cost and the deadline (R30)](recovery-deadline.md)
 - [The workers of a machine save in turn](checkpoint-turns.md)
+- [The period follows from a recovery target](recovery-target.md)
+- [Flushes by a write budget](flush-schedule.md)
 - [A second crash does not repeat the replay](replay-checkpoints.md)
 - [Checkpoints of named variables](named-checkpoints.md)
 - [Restart files beside other incarnations](restart-files.md)
@@ -36,6 +38,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [What outlives a restore of the servers](restored-backups.md)
 - [Checkpoints in parts](checkpoint-parts.md)
 - [Output files that outlast a power loss](durable-output.md)
+- [One sync for a machine](shared-sync.md)
 - [What a checkpoint and a finish wait for](last-checkpoint.md)
 - [Keeping the last checkpoint of a finished worker](retained-checkpoints.md)
 
