@@ -61,6 +61,7 @@ In one pair of runs, the agents' time for each call fell from 58 to 52 µs, less
 | The same with `10MB` | 3 | 2.4, 2.2, 2.3 | 202.7, 202.8, 202.5 | 2.6; 204.0 |
 | `--checkpoint-bytes 100MB`, 64 processes | 15 | 16.5, 17.4, 16.6 | 213.6, 213.7, 213.2 | 26.8; 203.4 |
 
-**The last row misses its target, and its steps are 5% slower than before.** That target was set on 32 cores. Here 64 workers and their agents share 9: the copies take 4 to 5 of them, the cost bound raises the period, and copies were 3.6 to 5.8 s old.
+**The last row misses its target on 16 cores, and its steps are 5% slower than before.** That target was set on 32, where one run on a quiet machine lost 14.5 s, with steps of 212.8 ms. Those steps probably
+pay for 6.4 GB of copies at once on one memory bus, which was not checked. On 16 cores, 64 workers and their agents share 9: the copies take 4 to 5 of them, the cost bound raises the period, and copies were 3.6 to 5.8 s old.
 The 21 replacements then need 0.4 s of processor time each at the same moment. Its third run, and one that lost 20.2 s with a copy of 6.3 s, are from a build before the syncs of a machine were shared.
 The steps of the benchmark sleep, and the network is loopback. A link of 1 Gbit/s was tested only in virtual time.
