@@ -2,6 +2,7 @@
 //!
 //! This crate depends on `tuplelog-protocol` and `tuplelog-transport`.
 
+mod abandoned_chunks;
 mod client;
 pub mod loss;
 mod propagation;

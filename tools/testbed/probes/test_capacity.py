@@ -1,6 +1,7 @@
-"""A program that needs more than the cluster has is stopped with its shortfall, and continues later."""
+"""A program that needs more than the cluster has stops with its shortfall, and leaks nothing."""
 
 import os
+import re
 
 import pytest
 
@@ -40,7 +41,7 @@ def test_job_whose_batch_exceeds_the_free_space_is_suspended_and_resumes(cluster
     result = cluster.run("job", "attach", "job")
     assert result.returncode == 75
     for text in result.stderr, str(cluster.get_status()["problems"]), str(space.get_events()):
-        assert "out of disk: a call needs 11" in text and "the shortfall is" in text, text
+        assert re.search(r"out of disk: a call needs 11\d{7} bytes, and the shortfall is", text)
     cluster.run_checked("space", "delete", "other")
     wait_until(lambda: space.get_job_state() != "suspended")
     space.wait_for_job()
@@ -65,3 +66,26 @@ def test_step_that_exceeds_the_quota_fails_with_its_shortfall(cluster: Cluster) 
 
     cluster.run_checked("space", "delete", "data")
     run_step(has_checkpoints=True)
+
+
+def test_cancelled_put_leaves_no_chunk_and_every_tuple_keeps_its_own(cluster: Cluster) -> None:
+    producer = """
+    import tuplelog
+    with tuplelog.open() as process:
+        for step in range(50):
+            process.put(("block", process.rank, bytes([step]) * (8 << 20)))
+            print(file=open("steps", "a"), flush=True)
+    """
+    cluster.start("--servers", "1", "--agents", "1")
+    space = Space(cluster, "job")
+    space.submit_job("-n", "8", *create_command(producer))
+    wait_until(lambda: len(space.read_lines("steps")) >= 8)
+
+    space.control_job("cancel")
+
+    status = cluster.get_status()
+    assert status["chunk_count"] == 3 * status["tuple_count"] > 0
+    with space.open() as consumer:
+        for _ in range(status["tuple_count"]):
+            block = consumer.take(("block", int, bytes))[2]
+            assert block == block[:1] * (8 << 20)

@@ -173,6 +173,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.check_unlogged_change("job cancel")?;
             let job = reference.change_job(&admin, JobChange::Cancel).await?;
             admin.propagate_job_stop(&job, report_pending_shards).await?;
+            admin.free_abandoned_chunks(&job.space, report_pending_shards).await?;
             global.print_record(&JobRow::from(&job))?;
         }
         Arguments::Delete(reference) => {

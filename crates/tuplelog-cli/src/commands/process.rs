@@ -221,8 +221,17 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Finish { reference, force } => {
             global.check_unlogged_change("process finish")?;
-            let ProcessSummary { id, name, incarnation, agent, group_position, job, state, .. } =
-                reference.find_stream(&admin, 0).await?;
+            let ProcessSummary {
+                id,
+                name,
+                space,
+                incarnation,
+                agent,
+                group_position,
+                job,
+                state,
+                ..
+            } = reference.find_stream(&admin, 0).await?;
             ensure!(
                 job.is_none() || state != ProcessState::Finished,
                 "{name:?} has already finished; `tuplelog job delete` frees its checkpoint"
@@ -236,6 +245,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             );
             admin.request_control(ControlRequest::ForceFinish { process: id, incarnation }).await?;
             admin.wait_for_feed(report_pending_shards).await?;
+            admin.free_abandoned_chunks(&space, report_pending_shards).await?;
             global.print_report(
                 &json!({ "finished": name }),
                 &format!("finished process {name:?}"),

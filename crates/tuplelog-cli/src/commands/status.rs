@@ -84,7 +84,7 @@ impl Overview {
     async fn complete(admin: &Admin, mut status: StatusReport, rates: Option<Rates>) -> Self {
         let activity = get_activity(admin, &status).await;
         let warnings = list_warnings(&status, &activity, rates);
-        status.problems.extend(activity.jobs.iter().filter_map(describe_failed_job));
+        status.problems.extend(activity.jobs.iter().filter_map(describe_stopped_job));
         status.healthy = status.problems.is_empty();
         Self { status, rates, warnings, activity }
     }
@@ -200,7 +200,14 @@ fn format_flushes(flushes: &FlushReport, retention_bytes_per_second: u64) -> Str
     }
 }
 
-fn describe_failed_job(JobSummary { id, space, state, .. }: &JobSummary) -> Option<String> {
+fn describe_stopped_job(
+    JobSummary { id, space, state, shortfall, .. }: &JobSummary,
+) -> Option<String> {
+    if let Some(shortfall) = shortfall {
+        return Some(format!(
+            "job {id} in space {space:?} is suspended until it fits; {shortfall}"
+        ));
+    }
     (*state == JobState::Failed).then(|| {
         format!(
             "job {id} in space {space:?} has failed; see `tuplelog job events {id}`, and then \

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::admission::Shortfall;
 use crate::call::{Access, CheckpointMark, Match};
 use crate::chunk::CheckpointManifest;
+use crate::chunk::{ChunkId, ChunkOwner};
 use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement, WorkerActivity};
 use crate::control::{RecoveryProgress, SuspensionRequester};
 use crate::flush::FlushStatus;
@@ -247,6 +248,20 @@ pub enum Inspection {
     },
     /// The response is `Report::FeedCursor`.
     FeedCursor,
+    /// Chunk shards: the response is `Report::Chunks`, with the last put of each finished process.
+    LastPutChunks {
+        /// The space of the processes.
+        space: SpaceId,
+        /// Where the page starts.
+        start: ProcessId,
+    },
+    /// Tuple shards: the response is `Report::ChunkOwners`.
+    ChunkOwners {
+        /// Lists only the tuples of these calls.
+        puts: Vec<(ProcessId, Sequence)>,
+        /// Where the page starts.
+        start: TupleId,
+    },
 }
 
 /// The answer to an [`Inspection`].
@@ -265,6 +280,20 @@ pub enum Report {
     },
     /// The version up to which the shard has applied the control feed.
     FeedCursor(FeedVersion),
+    /// One page of chunks.
+    Chunks {
+        /// The chunks.
+        chunks: Vec<ChunkId>,
+        /// Where the next page starts, if there is one.
+        next_page: Option<ProcessId>,
+    },
+    /// One page of the tuples that have chunks, and are live or pinned.
+    ChunkOwners {
+        /// The producer of each, and what its chunks belong to.
+        owners: Vec<(ProcessId, ChunkOwner)>,
+        /// Where the next page starts, if there is one.
+        next_page: Option<TupleId>,
+    },
 }
 
 /// The counters of one shard. Summing them over all shards counts everything once.

@@ -143,6 +143,8 @@ pub enum Request {
     FlushChunk(StoreChunk, Duration),
     /// Chunk shards: frees the chunks of a put that is about to store others.
     DiscardChunks(DiscardChunks),
+    /// Chunk shards: frees chunks of finished processes that no tuple has. The response is `Done`.
+    ReleaseAbandonedChunks(Vec<ChunkId>),
     /// Any replica of a chunk shard: returns `Payloads` with one element.
     FetchChunk(ChunkId, FetchMode),
 
@@ -264,6 +266,7 @@ impl Request {
             | Self::StoreChunk(_)
             | Self::FlushChunk(..)
             | Self::DiscardChunks(_)
+            | Self::ReleaseAbandonedChunks(_)
             | Self::FetchChunk(..)
             | Self::Fence(_)
             | Self::Revoke(_)

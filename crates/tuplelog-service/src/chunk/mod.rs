@@ -10,7 +10,7 @@ use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
 use crate::admission::ChunkAdmission;
-use crate::validation::{refuse_wrong_shard, validate_discard, validate_store};
+use crate::validation::{refuse_wrong_shard, require, validate_discard, validate_store};
 use crate::{Backlog, ConnectionId, Leader, Origin, Service};
 
 /// Serves the requests to a chunk shard.
@@ -47,6 +47,13 @@ impl ChunkService {
             Request::Fence(fence) => ChunkCommand::Fence(fence),
             Request::ApplyFeed(update) => ChunkCommand::ApplyFeed(update),
             Request::ReleaseChunks(chunks) => ChunkCommand::Release(chunks),
+            Request::ReleaseAbandonedChunks(chunks) => {
+                let sessions = leader.state().sessions();
+                require(chunks.iter().all(|chunk| sessions.is_finished(chunk.process)), || {
+                    "only the chunks of a finished process can be abandoned".into()
+                })?;
+                ChunkCommand::Release(chunks)
+            }
             Request::Gather { .. } | Request::Inspect(_) => {
                 leader.confirm(origin, request);
                 return Ok(());
@@ -141,6 +148,10 @@ impl Service for ChunkService {
             }
             Request::Inspect(Inspection::Activity) => {
                 report(Report::Activity(ShardActivity::default()))
+            }
+            Request::Inspect(Inspection::LastPutChunks { space, start }) => {
+                let (chunks, next_page) = state.list_last_put_chunks(space, start);
+                report(Report::Chunks { chunks, next_page })
             }
             Request::Inspect(Inspection::Tuples { .. }) => {
                 report(Report::Tuples { tuples: Vec::new(), next_page: None })

@@ -241,6 +241,14 @@ impl TupleService {
                 hot_keys: self.sampler.list_hot_keys(leader.now()),
                 scatters: self.sampler.list_scatters(leader.now()),
             }),
+            Inspection::LastPutChunks { .. } => {
+                Report::Chunks { chunks: Vec::new(), next_page: None }
+            }
+            Inspection::ChunkOwners { puts, start } => {
+                let (owners, next_page) =
+                    state.list_chunk_owners(&puts.into_iter().collect(), start);
+                Report::ChunkOwners { owners, next_page }
+            }
             Inspection::Tuples { space, template, start } => {
                 responses::report_tuples(leader, space, template.as_ref(), start)
             }

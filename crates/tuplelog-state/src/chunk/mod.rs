@@ -97,6 +97,38 @@ impl ChunkState {
         self.chunks.get(chunk).map(|record| record.payload)
     }
 
+    /// Returns the chunks of the last put that the shard has of each finished process of `space` from `start`
+    /// on, and where the next page starts.
+    pub fn list_last_put_chunks(
+        &self,
+        space: SpaceId,
+        start: ProcessId,
+    ) -> (Vec<ChunkId>, Option<ProcessId>) {
+        let owner = ChunkOwner::Put { sequence: Sequence(0), index: 0, digest: Digest([0; 16]) };
+        let (mut chunks, mut last_put, mut last_put_start) = (Vec::new(), (start, Sequence(0)), 0);
+        let mut process = start;
+        for (visited_count, &(chunk, record)) in
+            self.chunks.iter_from(ChunkId { process, owner, part: 0 }).enumerate()
+        {
+            if std::mem::replace(&mut process, chunk.process) != chunk.process
+                && visited_count >= SWEEP_BUDGET
+            {
+                return (chunks, Some(process));
+            }
+            let is_selected = record.space == space && self.sessions.is_finished(process);
+            let Some(put) = chunk.owner.get_put().filter(|_| is_selected) else { continue };
+            if process != last_put.0 {
+                last_put_start = chunks.len();
+            }
+            if (process, put.sequence) > last_put {
+                last_put = (process, put.sequence);
+                chunks.truncate(last_put_start);
+            }
+            chunks.extend(((process, put.sequence) == last_put).then_some(chunk));
+        }
+        (chunks, None)
+    }
+
     /// Returns whether a `CollectGarbage` command has something to do.
     pub fn has_garbage(&self) -> bool {
         self.sweep_cursor.is_some()

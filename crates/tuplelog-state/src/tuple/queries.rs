@@ -1,10 +1,11 @@
 //! What the leader of a tuple shard reads from its state. Stored payloads are never inline here.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use tuplelog_protocol::call::{Determinant, DeterminantPosition, Gathered, Match, Selector};
-use tuplelog_protocol::chunk::ReleaseBatch;
-use tuplelog_protocol::ids::{AttemptNumber, PayloadId, ProcessId, SpaceId, TupleId};
+use tuplelog_protocol::chunk::{ChunkOwner, ReleaseBatch};
+use tuplelog_protocol::ids::{AttemptNumber, PayloadId, ProcessId, Sequence, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{BlockedCall, SessionRetention, ShardStatistics};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
@@ -292,6 +293,20 @@ impl TupleState {
             }
         }
         (tuples, None)
+    }
+
+    /// Returns one page of the live or pinned tuples of `puts` that have chunks, and where the next starts.
+    pub fn list_chunk_owners(
+        &self,
+        puts: &BTreeSet<(ProcessId, Sequence)>,
+        start: TupleId,
+    ) -> (Vec<(ProcessId, ChunkOwner)>, Option<TupleId>) {
+        let mut values = self.store.iter_chunked_values(start);
+        let owners = values.by_ref().take(MAX_LISTING_SCAN_LENGTH).filter_map(|(_, value)| {
+            puts.contains(&(value.process, value.owner.get_put()?.sequence))
+                .then_some((value.process, value.owner))
+        });
+        (owners.collect(), values.next().map(|(id, _)| id))
     }
 
     fn get_untrimmed_log(

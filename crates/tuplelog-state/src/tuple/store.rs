@@ -216,6 +216,13 @@ impl TupleStore {
         self.records.iter_from(start)
     }
 
+    pub fn iter_chunked_values(
+        &self,
+        start: TupleId,
+    ) -> impl Iterator<Item = (TupleId, &ChunkedValue)> {
+        self.chunked_values.iter_from(start)
+    }
+
     /// Returns the length of the payload of tuple `id`, if this shard stores one.
     pub fn get_payload_length(&self, id: TupleId) -> Option<u32> {
         Some(self.get(id)?.payload_length).filter(|&length| length > 0)
