@@ -5,6 +5,9 @@ use std::time::{Duration, Instant};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+/// The default chunk threshold of a space, less the other fields of an item.
+const SMALL_TUPLE_BYTES: u64 = (32 << 10) - 64;
+
 /// A histogram of call latencies in microseconds, with three significant digits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
@@ -70,6 +73,10 @@ pub struct Measurement {
     pub byte_count: u64,
     /// The latencies of each second if the plan asks for that, and otherwise one histogram of all.
     latencies: Vec<Latencies>,
+    /// The latencies of the calls whose tuples have no chunks, and of the others.
+    pub small_latencies: Latencies,
+    /// See `small_latencies`.
+    pub large_latencies: Latencies,
     /// The longest time from making a call to its return.
     pub longest_call: Duration,
     /// When each global sum of an ensemble ended, from the start of the interval, in one member.
@@ -99,6 +106,10 @@ impl Measurement {
         let latency = sample.completed_at - sample.intended_at;
         let histogram_index = second.min(self.latencies.len() - 1);
         self.latencies[histogram_index].add_samples(latency.as_micros() as u64, 1);
+        let is_small = sample.byte_count <= SMALL_TUPLE_BYTES * sample.operation_count;
+        let latencies =
+            if is_small { &mut self.small_latencies } else { &mut self.large_latencies };
+        latencies.add_samples(latency.as_micros() as u64, 1);
         self.longest_call = self.longest_call.max(sample.completed_at - sample.started_at);
     }
 
@@ -106,6 +117,8 @@ impl Measurement {
     pub fn merge_measurement(&mut self, other: &Self) {
         merge_elements(&mut self.operation_counts, &other.operation_counts, |a, b| *a += b);
         merge_elements(&mut self.latencies, &other.latencies, Latencies::add_histogram);
+        self.small_latencies.add_histogram(&other.small_latencies);
+        self.large_latencies.add_histogram(&other.large_latencies);
         self.byte_count += other.byte_count;
         self.longest_call = self.longest_call.max(other.longest_call);
         if other.cycle_ends.len() > self.cycle_ends.len() {

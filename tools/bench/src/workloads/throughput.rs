@@ -50,7 +50,17 @@ pub async fn run_put_take(bench: &Bench, options: &BatchOptions, key_count: u32)
 /// Each worker puts, reads and takes at Zipf keys.
 pub async fn run_mixed(bench: &Bench, keys: KeyOptions) -> Result<Report> {
     let group = keys.create_mixed_group(&bench.options, bench.options.processes);
-    Ok(run_groups(bench, vec![group]).await?.create_report())
+    let results = run_groups(bench, vec![group]).await?;
+    let (mut report, measurement) =
+        (results.create_report(), results.merge_measurements(|_, _| true));
+    for (size, latencies) in
+        [("small", &measurement.small_latencies), ("large", &measurement.large_latencies)]
+    {
+        for (name, quantile) in [("p50", 0.5), ("p99", 0.99), ("max", 1.0)] {
+            report.add_detail(&format!("{size}_{name}_ms"), latencies.get_quantile_ms(quantile));
+        }
+    }
+    Ok(report)
 }
 
 /// Each worker takes any task and puts a new one.
