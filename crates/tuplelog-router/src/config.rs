@@ -18,8 +18,6 @@ pub struct RouterConfig {
     pub retransmit_timeout: Duration,
     /// The upper limit of both timeouts. Chunks start at it, since repeating one adds to an overload.
     pub max_timeout: Duration,
-    /// How long the reservation in a reply hides the higher ones of other servers.
-    pub reservation_duration: Duration,
 
     /// The lower limit of the interval between route queries, and of their timeout.
     pub min_query_interval: Duration,
@@ -74,7 +72,6 @@ impl Default for RouterConfig {
             failover_timeout: Duration::from_millis(750),
             retransmit_timeout: Duration::from_secs(4),
             max_timeout: Duration::from_secs(30),
-            reservation_duration: Duration::from_secs(2),
             min_query_interval: Duration::from_millis(250),
             max_query_interval: Duration::from_secs(2),
             max_first_query_delay: Duration::from_millis(750),

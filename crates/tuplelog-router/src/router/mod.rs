@@ -62,8 +62,7 @@ pub struct Router {
     /// No later than the first timer of any request. It is exact only after `handle_timeout`, which
     /// spares a scan of the requests for every reply. It has no meaning while none is pending.
     timeout: Option<Instant>,
-    /// The lowest reservation in the recent replies, and until when no higher one replaces it.
-    reservation: (Reservation, Option<Instant>),
+    reservation: Reservation,
     /// Whether a shard has refused any of the pending requests. It is exact only after `handle_timeout`.
     has_refusal: bool,
     claim: Claim,
@@ -173,9 +172,9 @@ impl Router {
         self.stall.take()
     }
 
-    /// Returns the lowest reservation in the last replies.
+    /// Returns the reservation in the last reply.
     pub fn reservation(&self) -> Reservation {
-        self.reservation.0
+        self.reservation
     }
 
     /// Returns the unanswered shard request that has been without a healthy leader for longest.
@@ -381,17 +380,6 @@ impl Router {
         }
     }
 
-    fn record_reservation(&mut self, now: Instant, reservation: Reservation) {
-        let (current, expires_at) = self.reservation;
-        if reservation.intersect(current) == reservation
-            || expires_at.is_none_or(|time| time <= now)
-        {
-            self.reservation = (reservation, Some(now + self.config.reservation_duration));
-        } else {
-            self.reservation.0 = reservation.intersect(current);
-        }
-    }
-
     fn send_untracked(&mut self, store: StoreId, request: ServerRequest) {
         self.send_with_id(store, RequestId(UNTRACKED_NUMBER), request);
     }
@@ -415,7 +403,7 @@ impl Endpoint for Router {
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
         self.detector.record_message(from);
         if let ServerMessage::Reply { reservation, .. } = message {
-            self.record_reservation(now, reservation);
+            self.reservation = reservation;
         }
         match message {
             ServerMessage::LeadersChanged(routes) => self.handle_routes(now, from, routes),
