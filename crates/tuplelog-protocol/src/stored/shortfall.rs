@@ -48,11 +48,14 @@ impl fmt::Display for Shortfall {
             Resource::Memory => ("memory", "--memory-limit"),
         };
         let request = if priority == Priority::Checkpoint { "checkpoint" } else { "call" };
+        let reason = match missing_bytes {
+            0 => "other requests use or await the rest".to_owned(),
+            _ => format!("the shortfall is {missing_bytes} bytes"),
+        };
         write!(
             formatter,
-            "the servers are out of {resource}: a {request} needs {needed_bytes} bytes, and the \
-             shortfall is {missing_bytes} bytes; take tuples, checkpoint, delete a space, raise \
-             {option}, or add servers"
+            "the servers are out of {resource}: a {request} needs {needed_bytes} bytes, and \
+             {reason}; take tuples, checkpoint, delete a space, raise {option}, or add servers"
         )
     }
 }
