@@ -97,6 +97,9 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 ## Flow control
 
 - [Admission that cannot deadlock](admission.md)
+- [Admission by budgets, reservations and a queue](reservations.md)
+- [A full cluster drains or names its shortfall](stalls.md)
+- [Long lists of matches in blocks](match-blocks.md)
 - [Small commits beside large values: the bulk window](bulk-window.md)
 - [Pacing flushes by the latency of calls](flush-pacing.md)
 - [One scheduler for bulk transfers](bulk-scheduler.md)

@@ -1,5 +1,7 @@
 # Admission that cannot deadlock
 
+[Budgets, reservations and a queue](reservations.md) have replaced the admission of puts and reads that this page describes.
+
 All figures are single runs of three servers on one machine of 32 cores with a load of 40 to 170, so the times are upper bounds.
 
 ## The problem

@@ -43,6 +43,8 @@ have kept until the deletion of the space. I built none of these:
 - Fence and gather before a cancel. It needs a new stored state of a job, and a chunk does not name its tuple shard, so a partly applied
   batch would stay undecided.
 
+They have since [been freed](bugs/cancelled-put-leaves-chunks.md), by the command that cancels.
+
 ## The disk quota
 
 Three servers with 268.4 MB each; the figure is the peak of any data directory, sampled every 20 ms.

@@ -19,3 +19,5 @@ that only has a backlog. `deadline` bounds the wait for a program that knows bet
 **Still open.** The limit for the error is the quota less a quarter of the write reserve. A batch just under that can never fit either, and only waits.
 
 **Tests.** `put_or_checkpoint_that_exceeds_the_quota_is_refused_with_the_cause` and `put_that_exceeds_the_free_space_waits_with_both_sizes`.
+
+**Since then,** such a batch ends as [a stall](../stalls.md), unless a consumer is active.

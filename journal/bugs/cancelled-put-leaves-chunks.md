@@ -1,13 +1,6 @@
-# A cancelled put of a large tuple leaves its chunks
+**Fix.** `job cancel` and `process finish` list the chunks of the last put of each process. Once every shard refuses the process, no tuple can appear any more, so the command asks
+the tuple shards which of those chunks have a tuple, and releases the others. That needs no stored state, and an ordinary finish costs nothing.
 
-**Open. Found by** a model that ran the fault harness, which checks that a finished cluster is empty.
+**What remains.** If the command is killed in between, the chunks stay until it is repeated.
 
-**How it showed.** After `job cancel`, and after another job had taken every tuple, `status` still counted 3 to 9 chunks.
-
-**Cause.** Chunks are stored before their tuple. A chunk shard cannot tell whether the tuple of a cancelled process was ever put, and must
-not free the chunks of one that was. [Known faults](../known-faults.md) has the designs that were rejected.
-
-**Bound.** One call for each cancelled process, until `space delete`.
-
-**Test.** `test_cancelled_put_leaves_no_chunk`, expected to fail. The cancel must
-hit a put, so it can pass.
+**Test.** `test_cancelled_put_leaves_no_chunk_and_every_tuple_keeps_its_own` replaces the test that was expected to fail. The cancel must hit a put, so it can pass without the fix.

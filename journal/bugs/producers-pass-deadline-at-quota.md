@@ -41,3 +41,5 @@ no order: an older one may not be the one that a consumer needs.
 
 **Tests.** `new_put_does_not_overtake_a_refused_one_under_any_leader`, `refused_chunks_are_admitted_in_the_order_of_their_waits`,
 `long_queue_admits_its_oldest_third_at_once` and `refused_chunk_is_sent_again_only_after_a_successful_probe` failed before. `crashed_producers_delay_the_next_put_briefly_and_no_covered_put` limits the cost.
+
+**Since then,** [a queue without polling](../reservations.md) has replaced the probes and the backoff.

@@ -14,3 +14,5 @@
 whose consumer is late. `peers_that_put_many_tuples_before_they_take_complete_at_exhausted_memory` shows it, and is expected to fail.
 
 **Tests.** `exchanges_that_await_each_other_complete_at_exhausted_memory` and `each_process_may_put_a_few_more_tuples_than_it_took_at_exhausted_memory` in the scenarios of `admission.rs`.
+
+**Since then,** [the share of each tag](../reservations.md) has replaced the limit on expanding puts.

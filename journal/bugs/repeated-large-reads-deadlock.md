@@ -72,3 +72,7 @@ The delay keeps the earlier bound for every job that drains without them.
 
 **Tests.** `process_completes_two_large_reads_before_a_checkpoint_at_depleted_memory` failed before.
 `depleted_memory_admits_few_reads_of_a_process_that_never_checkpoints` limits the cost.
+
+## The permits were removed
+
+[Compact determinants and one queue](../match-blocks.md) have replaced the permits and the tickets. `exhausted_memory_admits_some_large_reads_of_every_process_for_each_checkpoint` covers the cases that were open.

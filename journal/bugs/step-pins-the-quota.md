@@ -25,3 +25,5 @@ On real servers the step failed with its cause in all of five runs, with tuples 
 **A regression of the first version.** It compared the pinned tuples with the quotas of the servers of chunk shards alone. With six servers and one chunk shard, a put
 that would have fitted failed. A model that tested the fix, and did not write it, found that on real processes. The limit now counts all servers, and that case completes.
 If the shards are placed unevenly, a step can therefore still wait.
+
+**Since then,** [the rule for stalls](../stalls.md) has replaced this check and its tests. It also covers several processes, and disks without a quota.
