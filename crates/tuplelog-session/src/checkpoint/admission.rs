@@ -28,10 +28,12 @@ pub(super) struct FlushGoal {
 
 /// Returns whether the servers refuse the flush for lack of disk space, and no other flush may free that.
 pub(super) fn is_flush_refused(context: &Context) -> bool {
-    context.list_stalls().any(|(purpose, stall, _)| match (purpose, stall.cause) {
-        (Purpose::Checkpoint(_), Some(BusyCause::NoCheckpointCapacity(_))) => true,
-        (Purpose::Checkpoint(CheckpointRequest::Chunk), Some(BusyCause::Full(_))) => true,
-        _ => false,
+    context.list_stalls().any(|(purpose, stall, _)| {
+        matches!(
+            (purpose, stall.cause),
+            (Purpose::Checkpoint(_), Some(BusyCause::NoCheckpointCapacity(_)))
+                | (Purpose::Checkpoint(CheckpointRequest::Chunk), Some(BusyCause::Full(_)))
+        )
     })
 }
 
