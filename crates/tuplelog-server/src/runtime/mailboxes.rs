@@ -66,6 +66,7 @@ pub(super) enum ForwarderMessage {
     Disconnected(ConnectionId),
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each report")]
 pub(super) enum CoordinatorMessage {
     Report(EngineReport),
     Request(Origin, ServerRequest, OwnedSemaphorePermit),
