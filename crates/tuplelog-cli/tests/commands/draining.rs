@@ -40,7 +40,10 @@ impl Pipeline {
             &format!("--disk-quota {}", self.quota_bytes),
         );
         let first_length = self.payload_lengths[0];
-        let item_count = (self.quota_bytes * 9 / 8 / first_length) as i64;
+        // Each blocked producer has started an item that is not stored.
+        let item_count = (self.quota_bytes * 9 / 8 / first_length)
+            .max(self.quota_bytes / first_length + self.producer_count)
+            as i64;
         // A put waits until the backlog before it has drained, which takes a commit for each item. So
         // the producers have no deadline. A deadlock fails the consumer, which needs every item.
         let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
