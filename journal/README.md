@@ -35,6 +35,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Checkpoints of named variables](named-checkpoints.md)
 - [Restart files beside other incarnations](restart-files.md)
 - [Standbys](standbys.md)
+- [Cold and warm standbys, spares, and proof of death](early-replacements.md)
 - [What outlives a restore of the servers](restored-backups.md)
 - [Checkpoints in parts](checkpoint-parts.md)
 - [Output files that outlast a power loss](durable-output.md)
