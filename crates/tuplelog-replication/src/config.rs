@@ -5,12 +5,17 @@ use std::time::Duration;
 
 use tuplelog_protocol::cluster::ClusterHistory;
 
+use crate::contacts::ContactTable;
 use crate::token::TokenStore;
 
 /// The period of the Raft clock. Every Raft timeout is a multiple of it.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A leader sends heartbeats every 100 ms.
 pub(crate) const HEARTBEAT_TICKS: usize = 2;
+/// Two servers with a quiet group exchange some message at this interval.
+pub(crate) const CONTACT_TICKS: u64 = 2 * HEARTBEAT_TICKS as u64;
+/// The interval of the heartbeats of a quiet group.
+pub(crate) const KEEP_ALIVE_TICKS: u64 = 20 * HEARTBEAT_TICKS as u64;
 /// A follower campaigns after 600 to 1000 ms of silence: in its turn if it has a leader.
 pub(crate) const ELECTION_TICKS: std::ops::RangeInclusive<usize> = 12..=20;
 
@@ -54,6 +59,8 @@ pub struct HostConfig {
     pub stored_history: ClusterHistory,
     /// Without it no voter is excluded, so a replica that reboots waits for a dead peer.
     pub token_store: Option<Arc<dyn TokenStore>>,
+    /// All hosts of one server share it. Without it, each tracks the other servers by itself.
+    pub contact_table: Option<Arc<ContactTable>>,
 }
 
 impl Default for HostConfig {
@@ -71,6 +78,7 @@ impl Default for HostConfig {
             peer_check_timeout: Duration::from_secs(1),
             stored_history: ClusterHistory::default(),
             token_store: None,
+            contact_table: None,
         }
     }
 }

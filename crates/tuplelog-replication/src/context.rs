@@ -10,6 +10,7 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::{LogStore, Trust, WriteTicket};
 
 use crate::config::HostConfig;
+use crate::contacts::Contacts;
 use crate::event::{Event, StoreFailure};
 use crate::job::{Computation, Computed};
 use crate::message::{Body, PeerMessage};
@@ -38,6 +39,7 @@ pub(crate) struct Resources {
     pub memory_bytes: u64,
     /// Why the replicas should not lead, if they should not.
     pub eviction: Option<EvictionCause>,
+    pub contacts: Contacts,
     pub supplier: Supplier,
     pub import_slots: ImportSlots,
     /// The number of snapshots that the host holds for sending.
@@ -127,6 +129,7 @@ impl Resources {
             is_trusted: self.store.get_durable_trust() == Trust::Trusted,
             body,
         };
+        self.contacts.receivers.insert(to.store);
         self.transmits.push_back((to.store, message));
     }
 }

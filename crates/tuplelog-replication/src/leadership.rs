@@ -189,6 +189,10 @@ impl<T> Confirmations<T> {
         self.waiting.push(token);
     }
 
+    pub fn is_in_flight(&self) -> bool {
+        !self.in_flight.is_empty()
+    }
+
     pub fn can_start_round(&self) -> bool {
         !self.is_paused && self.in_flight.is_empty() && !self.waiting.is_empty()
     }

@@ -6,6 +6,7 @@
 
 mod config;
 mod consensus;
+mod contacts;
 mod context;
 mod entry;
 mod event;
@@ -23,6 +24,7 @@ mod token;
 mod transfer;
 
 pub use config::HostConfig;
+pub use contacts::ContactTable;
 pub use event::{Event, RecoveryAction, StoreFailure};
 pub use host::ReplicaHost;
 pub use job::{DiskCompletion, DiskJob};

@@ -73,6 +73,10 @@ pub(crate) enum Body {
         index: Option<u64>,
         piece: Piece,
     },
+    /// Shows the receiving server that the sending one runs. It reaches no replica.
+    Contact,
+    /// Ends the quiet between two replicas, as any message without `is_quiet` does.
+    Wake,
     /// Repeated by a leader, so that its other follower excludes this voter too.
     SilentVoter(Member),
     /// Repeated by a replica that has revoked the exclusion with this token, until the receiver has

@@ -40,6 +40,8 @@ pub(crate) struct Peer {
     pub check_request_tick: Option<u64>,
     /// The tick of the last message other than a check, unless the connection has failed since.
     pub heard_tick: Option<u64>,
+    /// The tick of the last message, if that was quiet.
+    pub quiet_tick: Option<u64>,
     pub applied_index: u64,
     pub available: Available,
     pub eviction: Option<EvictionCause>,
@@ -80,6 +82,7 @@ impl Peers {
                 check_boot_id: 0,
                 check_request_tick: None,
                 heard_tick: None,
+                quiet_tick: None,
                 applied_index: 0,
                 available: Available::default(),
                 eviction: None,

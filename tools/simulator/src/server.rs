@@ -229,8 +229,10 @@ impl Server {
         let data_log_count = layout.engines().count() as u64 - 1;
         let quota_bytes =
             environment.scenario.quota_bytes_per_log.map(|bytes| bytes * data_log_count);
+        let contact_table = std::sync::Arc::default();
         let open = |(id, log): (EngineId, &MemoryFileSystem)| {
             let mut host = environment.scenario.host.clone();
+            host.contact_table = Some(std::sync::Arc::clone(&contact_table));
             host.token_store = Some(environment.token_store.clone());
             host.storage.quota_bytes = quota_bytes.filter(|_| id.kind != ShardKind::Control);
             let engine = open_engine(

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use shlex::try_quote;
 use tuplelog_protocol::cluster::ClusterSettings;
@@ -22,6 +22,10 @@ pub struct Arguments {
     /// The cluster starts to serve when this many servers have registered
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     servers: u32,
+    /// Create enough shards for growth to this many servers [default: 3 times --servers for up to 8,
+    /// twice for up to 12, and otherwise --servers]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    max_servers: Option<u32>,
     /// The address of a server, for machines that do not share DIR; repeatable
     #[arg(long = "seed", value_name = "HOST:PORT", requires = "data_dir")]
     seeds: Vec<String>,
@@ -39,13 +43,13 @@ pub struct SettingsOptions {
     /// The replicas of each shard: 1, 3 or 5 [default: 3, or 1 with fewer than 3 servers]
     #[arg(long, value_name = "COUNT")]
     replicas: Option<u32>,
-    /// The number of tuple shards [default: 2 per server, at least 12]
+    /// The number of tuple shards [default: 2 for each server of the largest size, at least 12]
     #[arg(long, value_name = "COUNT")]
     tuple_shards: Option<u32>,
-    /// The number of chunk shards, for large tuples [default: 9 for 3 servers, and 160 for 20]
+    /// The number of chunk shards, for large tuples [default: about 2 to 8 for each server of the largest size]
     #[arg(long, value_name = "COUNT")]
     chunk_shards: Option<u32>,
-    /// The number of checkpoint shards [default: half of --chunk-shards, or else 3 for 3 servers, and 80 for 20]
+    /// The number of checkpoint shards [default: half of --chunk-shards, or of its default]
     #[arg(long, value_name = "COUNT")]
     checkpoint_shards: Option<u32>,
     /// A process has crashed when it and its agent are silent for this long, 3s to 24h [default: 10s]
@@ -75,7 +79,16 @@ impl SettingsOptions {
 }
 
 pub fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let settings = arguments.settings.override_settings(ClusterSettings::new(arguments.servers));
+    let server_count = arguments.servers;
+    let max_count = arguments
+        .max_servers
+        .unwrap_or(ClusterSettings::get_default_max_server_count(server_count));
+    ensure!(
+        max_count >= server_count,
+        "--max-servers is {max_count}, which is less than the {server_count} of --servers"
+    );
+    let defaults = ClusterSettings::new(server_count).size_for_growth(max_count);
+    let settings = arguments.settings.override_settings(defaults);
     let directory = std::path::absolute(&arguments.dir)?;
     let data_path =
         arguments.data_dir.map(|path| create_empty_directory(&path, 0o700)).transpose()?;

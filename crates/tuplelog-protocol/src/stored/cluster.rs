@@ -11,6 +11,14 @@ use crate::stored::format::AddedIn;
 /// A cluster gets no more chunk and checkpoint shards than this for the sake of its repairs.
 const MAX_REPAIR_SHARD_COUNT: u32 = 240;
 
+/// By default no cluster is sized to grow beyond this many servers. Each recovery, checkpoint and scatter
+/// costs in proportion to the tuple shards; see `journal/growth.md`.
+const MAX_DEFAULT_GROWTH: u32 = 24;
+
+/// From this size on, the members of the control shard lead no data shard. The other servers then lead
+/// at most a fifth more.
+pub const MIN_LARGE_SERVER_COUNT: u32 = 30;
+
 /// What `init` chooses for a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
@@ -31,6 +39,11 @@ pub struct ClusterSettings {
     pub checkpoint_shard_count: u32,
 }
 
+fn count_leading_servers(server_count: u32) -> u32 {
+    let is_large = server_count >= MIN_LARGE_SERVER_COUNT;
+    server_count - if is_large { CONTROL_REPLICA_COUNT as u32 } else { 0 }
+}
+
 impl ClusterSettings {
     /// Returns the default settings for a cluster that starts with `server_count` servers.
     pub fn new(server_count: u32) -> Self {
@@ -41,15 +54,37 @@ impl ClusterSettings {
             .max(2)
             .max(12 / server_count.max(1));
         // A third of those store checkpoints. Each server leads equally many of either kind.
-        let checkpoint_shard_count = (chunk_shards_per_server / 3).max(1) * server_count;
+        let leader_count = count_leading_servers(server_count);
+        let checkpoint_shard_count = (chunk_shards_per_server / 3).max(1) * leader_count;
         Self {
             initial_server_count: server_count,
             replica_count: if server_count < 3 { 1 } else { 3 },
-            tuple_shard_count: (2 * server_count).max(12),
-            chunk_shard_count: chunk_shards_per_server * server_count - checkpoint_shard_count,
+            tuple_shard_count: (2 * leader_count).max(12),
+            chunk_shard_count: chunk_shards_per_server * leader_count - checkpoint_shard_count,
             lease: Duration::from_secs(10),
             repair_delay: Duration::from_secs(30),
             checkpoint_shard_count,
+        }
+    }
+
+    /// Returns the size to which a cluster of `server_count` servers can grow by default: its largest
+    /// multiple up to 3 that is at most `MAX_DEFAULT_GROWTH`, or itself.
+    pub fn get_default_max_server_count(server_count: u32) -> u32 {
+        server_count * (MAX_DEFAULT_GROWTH / server_count.max(1)).clamp(1, 3)
+    }
+
+    /// Adds the shards with which each of `max_server_count` servers leads two tuple shards, two chunk
+    /// shards and a checkpoint shard. A space keeps its shards, so it gains only from servers that get some.
+    pub fn size_for_growth(self, max_server_count: u32) -> Self {
+        if max_server_count <= self.initial_server_count {
+            return self;
+        }
+        let leader_count = count_leading_servers(max_server_count);
+        Self {
+            tuple_shard_count: self.tuple_shard_count.max(2 * leader_count),
+            chunk_shard_count: self.chunk_shard_count.max(2 * leader_count),
+            checkpoint_shard_count: self.checkpoint_shard_count.max(leader_count),
+            ..self
         }
     }
 

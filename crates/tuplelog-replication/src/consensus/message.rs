@@ -37,7 +37,7 @@ pub(crate) const MESSAGE_TYPES: [(RaftKind, MessageType); 9] = [
     (RaftKind::TimeoutNow, MessageType::MsgTimeoutNow),
 ];
 
-/// The fields of a raft-rs message, with the same names, and the applied index of its sender.
+/// The fields of a raft-rs message, with the same names, and two of its sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
     pub kind: RaftKind,
@@ -53,6 +53,8 @@ pub(crate) struct RaftMessage {
     pub entries: Vec<(u64, Payload)>,
     /// It is set when the message leaves.
     pub applied_index: u64,
+    /// Whether contacts between the two servers may replace the next heartbeats. It is set then too.
+    pub is_quiet: bool,
 }
 
 impl RaftMessage {
@@ -72,6 +74,7 @@ impl RaftMessage {
             context: Payload(message.context),
             entries: entries.collect(),
             applied_index: 0,
+            is_quiet: false,
         })
     }
 

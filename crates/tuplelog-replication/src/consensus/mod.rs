@@ -182,6 +182,10 @@ impl RaftNode {
         catch_panic(|| self.0.tick()).map(drop)
     }
 
+    pub fn send_heartbeats(&mut self) {
+        self.0.ping();
+    }
+
     /// Returns the ticks that count toward the election timeout.
     pub fn get_election_ticks(&self) -> usize {
         self.0.raft.election_elapsed

@@ -1,5 +1,6 @@
 //! Routes placements, ticks and the output of the store to the replicas.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
@@ -147,6 +148,18 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         self.context.resources.send_message(address, from, Body::CheckResponse(response));
     }
 
+    fn exchange_contacts(&mut self, now: Instant) {
+        let peers = self.replicas.values().flat_map(|replica| replica.iter_quiet_peers());
+        let peers = BTreeMap::from_iter(peers.map(|(from, to)| (to.store, (from, to))));
+        let resources = &mut self.context.resources;
+        for store in resources.contacts.handle_tick(now, peers.keys().copied()) {
+            let (from, to) = peers[&store];
+            resources.send_message(from, to, Body::Contact);
+            // The table already has the time of this one.
+            resources.contacts.receivers.remove(&store);
+        }
+    }
+
     pub(super) fn dispatch_tick(&mut self, now: Instant) {
         let memory_bytes = self.estimate_memory_bytes();
         let resources = &mut self.context.resources;
@@ -154,6 +167,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         resources.store.handle_tick(now);
         resources.memory_bytes = memory_bytes;
         self.is_store_active = true;
+        self.exchange_contacts(now);
         self.update_all_replicas(Replica::handle_tick);
         self.reload_stopped_replicas();
         // Without a map, an old disk could lack a replica that it once had.

@@ -23,6 +23,7 @@ use tuplelog_storage::{
 use self::faults::FaultHistory;
 use crate::config::{HostConfig, TICK_INTERVAL};
 use crate::consensus::INVALID_REPLICA;
+use crate::contacts::Contacts;
 use crate::context::{Context, Resources};
 use crate::event::{Event, StoreFailure};
 use crate::job::{DiskCompletion, DiskJob, Job};
@@ -73,6 +74,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let next_tick_time = now + TICK_INTERVAL.mul_f64(rng.f64());
         let resources = Resources {
             history: config.stored_history.clone(),
+            contacts: Contacts::new(config.contact_table.clone().unwrap_or_default()),
             config,
             memory_bytes: 0,
             eviction: None,
@@ -188,8 +190,12 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
 
     /// Handles a message that the store `from` sent.
     pub fn handle_peer_message(&mut self, from: StoreId, message: PeerMessage) {
+        self.context.resources.contacts.senders.insert(from);
         let from = Member { replica: message.from, store: from };
-        if from.replica == message.to || from.replica == INVALID_REPLICA {
+        if from.replica == message.to
+            || from.replica == INVALID_REPLICA
+            || matches!(message.body, Body::Contact)
+        {
             return;
         }
         if let Body::CheckRequest(stage, contained_evidence) = message.body {

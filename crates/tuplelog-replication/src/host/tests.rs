@@ -100,6 +100,7 @@ fn draw_body(rng: &mut fastrand::Rng, term: u64, boot_id: u64) -> Body {
             reject: rng.bool(),
             reject_hint: draw_number(),
             applied_index: 0,
+            is_quiet: false,
             context: Payload(draw_number().to_le_bytes().to_vec().into()),
             entries: (0..rng.u32(..3)).map(|_| (draw_number(), Payload::default())).collect(),
         }),
@@ -205,6 +206,7 @@ fn delayed_rejection_does_not_rewind_follower_below_its_acknowledgement() {
             reject,
             reject_hint: 1,
             applied_index: 0,
+            is_quiet: false,
             context: Payload::default(),
             entries: Vec::new(),
         })

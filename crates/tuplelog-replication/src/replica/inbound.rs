@@ -27,6 +27,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let is_superseded = self.peers.marks.is_superseded(from, message.mark);
         let is_excluded = self.is_excluded(from.replica);
         let Some(peer) = self.peers.register_peer(from, tick) else { return Ok(()) };
+        peer.quiet_tick = None;
         if let Body::CheckResponse(response) = message.body {
             return self.handle_check_response(context, from, message.mark, response);
         }
@@ -54,14 +55,15 @@ impl<M: StateMachine, T> Replica<M, T> {
         (peer.heard_tick, peer.available, peer.eviction) =
             (Some(tick), message.available, message.eviction);
         if let Body::Raft(message) = &message.body {
-            peer.applied_index = message.applied_index;
+            (peer.applied_index, peer.quiet_tick) =
+                (message.applied_index, message.is_quiet.then_some(tick));
         }
         (peer.is_trusted, peer.unverified_boot) = (message.is_trusted, None);
         self.peers.marks.record_mark(from, message.mark);
         let resources = &mut context.resources;
         match message.body {
             Body::Raft(message) => self.handle_raft_message(context, from, message)?,
-            Body::CheckRequest(..) | Body::CheckResponse(_) => {}
+            Body::CheckRequest(..) | Body::CheckResponse(_) | Body::Contact | Body::Wake => {}
             Body::LogTail { previous, entries, commit_index } => {
                 self.append_log_tail(previous, entries, commit_index)
             }
@@ -150,7 +152,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// timeout remains; pre-vote makes a false alarm harmless.
     pub fn handle_peer_unreachable(&mut self, store: StoreId) {
         for peer in self.peers.iter_mut().filter(|peer| peer.member.store == store) {
-            peer.heard_tick = None;
+            (peer.heard_tick, peer.quiet_tick) = (None, None);
             self.node.stop_streaming(peer.member.replica);
             if self.node.get_leader() == Some(peer.member.replica) {
                 let tick_count = self.node.get_election_ticks().max(*ELECTION_TICKS.start());

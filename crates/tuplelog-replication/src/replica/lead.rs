@@ -29,6 +29,7 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     pub(super) fn end_leadership(&mut self, context: &mut Context<M, T>) {
         let Some(leadership) = self.leadership.take() else { return };
+        self.wake_peers(&mut context.resources);
         context.resources.store.set_follower_index(self.address.shard, None);
         context.unapplied_bytes -= leadership.proposals.sum_lengths();
         for export in leadership.followers.into_values().filter_map(|follower| follower.export) {

@@ -12,6 +12,7 @@ mod log_tail;
 mod loss;
 mod open;
 mod persist;
+mod quiet;
 mod reconcile;
 mod repair;
 mod replicate;
@@ -133,7 +134,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         if self.admission == VerificationState::Checking {
             return Ok(());
         }
-        self.tick_node(context)?;
+        if !self.tick_quiet_peers(&mut context.resources) {
+            self.tick_node(context)?;
+        }
         self.update_leadership(context);
         self.reconcile_placement(context);
         self.pin_entries_for_followers(&mut context.resources);

@@ -137,17 +137,23 @@ impl<M: StateMachine, T> Replica<M, T> {
             *write_ticket <= durable_ticket && *ownership_ticket <= passed_ticket
         };
         let excluded = self.peers.marks.exclusion.map(|exclusion| exclusion.peer.replica);
-        for (_, _, to, message) in self.writes.held_messages.extract_if(.., is_due) {
+        let mut held_messages = std::mem::take(&mut self.writes.held_messages);
+        for (_, _, to, message) in held_messages.extract_if(.., is_due) {
             // These two promise nothing, and the response of an excluded peer starts its readmission.
             let is_probe = matches!(message.kind, RaftKind::Heartbeat | RaftKind::PreVote);
             if let Some(peer) = self.peers.get_peer(to)
                 && peer.check.is_some()
                 && (Some(to) != excluded || is_probe)
             {
-                let message = RaftMessage { applied_index: self.applied_index, ..message };
+                let is_quiet =
+                    matches!(message.kind, RaftKind::Heartbeat | RaftKind::HeartbeatResponse)
+                        && self.is_quiet_toward(peer.member);
+                let message =
+                    RaftMessage { applied_index: self.applied_index, is_quiet, ..message };
                 resources.send_message(self.address, peer.member, Body::Raft(message));
             }
         }
+        self.writes.held_messages = held_messages;
     }
 
     /// Saves the applied state, so that the store can truncate the log and free payloads.

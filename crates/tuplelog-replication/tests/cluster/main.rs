@@ -9,6 +9,7 @@ mod machine;
 mod model;
 mod network;
 mod panics;
+mod quiet;
 mod racks;
 mod random;
 mod reboots;

@@ -38,7 +38,7 @@ fn start_cluster(seed: u64, shards: &[&[usize]]) -> Simulation {
 /// Injects or ends one fault that loses no synced data.
 fn inject_fault(simulation: &mut Simulation) {
     let (node, other) = (simulation.rng.usize(..HOST_COUNT), simulation.rng.usize(..HOST_COUNT));
-    match simulation.rng.u32(..19) {
+    match simulation.rng.u32(..21) {
         0 => simulation.kill_node(node),
         1 => simulation.cut_power(node),
         2 => {
@@ -57,6 +57,7 @@ fn inject_fault(simulation: &mut Simulation) {
         6 => simulation.nodes[node].is_disk_stalled = true,
         7..9 => resume_disks(simulation),
         9..12 => simulation.network.blocked_links.clear(),
+        13 | 14 => simulation.load_percent = [0, 0, 0, 2, 7][other],
         12 => simulation.token_store.set_failing(other == 0),
         _ => (0..HOST_COUNT).for_each(|index| simulation.start_node(index)),
     }

@@ -72,6 +72,7 @@ pub struct Simulation {
     /// The longest history that any replica of each shard has applied.
     pub histories: Vec<Vec<u64>>,
     pub confirmation_count: u64,
+    pub message_count: u64,
     read_payload_count: usize,
     leaders: BTreeMap<(ShardId, Term), usize>,
     /// The receiving node, its store, the sender and the encoding of the messages that arrive at each time.
@@ -96,6 +97,7 @@ impl Simulation {
             time_ms: 0,
             histories: vec![Vec::new(); shards.len()],
             confirmation_count: 0,
+            message_count: 0,
             read_payload_count: 0,
             leaders: BTreeMap::new(),
             messages: BTreeMap::new(),
@@ -365,6 +367,7 @@ impl Simulation {
             (0..self.histories.len() as u32).for_each(|shard| self.check_agreement(index, shard));
         }
         while let Some((to, message)) = self.get_host(index).poll_transmit() {
+            self.message_count += 1;
             for receiver in 0..self.nodes.len() {
                 if self.nodes[receiver].store != to {
                     continue;

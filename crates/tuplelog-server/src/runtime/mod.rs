@@ -163,9 +163,10 @@ fn run_store(
     let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
     let history_file = HistoryFile::read(directory);
     let token_store = TokenFiles::locate(cluster).map(TokenFiles::spawn_store);
-    let history = history_file.get_history();
+    let (history, contact_table) = (history_file.get_history(), Arc::default());
     let engines = open_engines(config, directory, |id, host| {
         (host.stored_history, host.token_store) = (history.clone(), token_store.clone());
+        host.contact_table = Some(Arc::clone(&contact_table));
         host.storage.previous_stop = stop_record.get_previous_stop(id);
     })?;
     stop_record.remove_saved_markers()?;
@@ -197,7 +198,7 @@ fn run_store(
             spawn_async_thread(scope, &mailboxes, name, move || event_loop.run());
         };
         spawn_async_thread(scope, &mailboxes, "markers".into(), || {
-            keep_rollback_markers(directory, &logs)
+            keep_rollback_markers(directory, &logs, &stop_record)
         });
         let history_writes = history_file.write_changes(directory);
         spawn_async_thread(scope, &mailboxes, "history".into(), || history_writes.map(Ok));
@@ -285,10 +286,14 @@ fn run_store(
 async fn keep_rollback_markers(
     directory: &DataDirectory,
     logs: &[(EngineId, Arc<RealFileSystem>)],
+    stop_record: &StopRecord,
 ) -> Result<(), ServerError> {
     let mut has_failed = false;
     loop {
         tokio::time::sleep(MARKER_CHECK_INTERVAL).await;
+        if let Err(cause) = stop_record.remove_missed_record() {
+            tracing::debug!(%cause, "cannot remove the stop record");
+        }
         let result =
             logs.iter().try_for_each(|(id, log)| directory.restore_rollback_marker(*id, log));
         // Without a marker the log still serves, and its peers verify it at the next start.

@@ -113,6 +113,18 @@ impl StopRecord {
         }
     }
 
+    /// Removes a record that [`Self::take`] has missed, as before the mount of the rendezvous directory.
+    /// It would vouch for a copy from before this start.
+    pub fn remove_missed_record(&self) -> io::Result<()> {
+        let is_unconfirmed = self.saved_marks.as_ref().is_some_and(BTreeMap::is_empty);
+        let Some(path) = self.rendezvous_path.as_ref().filter(|_| is_unconfirmed) else {
+            return Ok(());
+        };
+        ignore_not_found(
+            fs::remove_file(path).and_then(|()| File::open(path.with_file_name(""))?.sync_all()),
+        )
+    }
+
     /// If they are unconfirmed, every log must have been opened, which takes the trust from its marker.
     pub fn remove_saved_markers(&self) -> Result<(), ServerError> {
         if self.saved_marks.is_none() {

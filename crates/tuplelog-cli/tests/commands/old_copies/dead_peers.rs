@@ -79,6 +79,22 @@ fn source_of_a_cleanly_moved_directory_forms_no_majority_although_it_has_its_mar
 }
 
 #[test]
+fn stop_record_that_appears_after_the_start_is_removed() {
+    let mut cluster = start_with_items("");
+    cluster.0.stop_node("server-0").unwrap();
+    let path = list_run_records(&cluster).remove(0);
+    let hidden_path = cluster.0.directory().join("record");
+    fs::rename(&path, &hidden_path).unwrap();
+    fs::write(cluster.0.get_log_path("server-0"), "").unwrap();
+    spawn_servers(&mut cluster, &["server-0"]);
+    wait_for_log(&cluster, "server-0", " serving name=");
+
+    fs::rename(&hidden_path, &path).unwrap();
+
+    wait_until("the record is removed", || (!path.exists()).then_some(()));
+}
+
+#[test]
 fn waiting_run_prints_the_command_that_continues() {
     let mut cluster = start_with_items("");
     cut_power(&cluster);

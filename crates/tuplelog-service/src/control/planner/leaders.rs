@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
+use tuplelog_protocol::cluster::MIN_LARGE_SERVER_COUNT;
 use tuplelog_protocol::ids::{ShardId, ShardKind};
 
 use super::{Plan, ServerIndex, ShardLoads};
@@ -17,6 +18,7 @@ impl Plan<'_> {
     /// Gives the servers equal shares of the leaders of each kind, as far as the members allow. The
     /// control shard has no preferred leader, because each change of its leader restarts every lease.
     pub(super) fn balance_leaders(&mut self, loads: &ShardLoads) {
+        self.reserve_control_members();
         for kind in [ShardKind::Chunk, ShardKind::Checkpoint] {
             let led_shards = self.assign_missing_leaders(kind);
             self.balance_counts(led_shards);
@@ -26,6 +28,15 @@ impl Plan<'_> {
             ShardLoads::Idle => self.balance_counts(tuple_shards),
             ShardLoads::Unknown => {}
             ShardLoads::Measured(rates) => self.balance_loads(&tuple_shards, rates),
+        }
+    }
+
+    fn reserve_control_members(&mut self) {
+        let server_count = self.servers.iter().filter(|server| !server.view.is_leaving).count();
+        let control = self.shards.iter().filter(|shard| shard.id == ShardId::CONTROL);
+        for &member in control.flat_map(|shard| &shard.members) {
+            self.servers[member].is_reserved_for_control =
+                server_count >= MIN_LARGE_SERVER_COUNT as usize;
         }
     }
 

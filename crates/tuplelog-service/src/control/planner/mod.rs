@@ -91,13 +91,14 @@ pub(super) fn plan_placements<'a>(
     view_shard: impl Fn(ShardId) -> ShardView<'a>,
 ) -> Outcome {
     let mut plan = Plan::new(config, cluster, servers, view_shard);
-    if cluster.placements().len() == 1 {
-        if !plan.create_shards(cluster) {
-            return Outcome::default();
-        }
-        plan.balance_leaders(loads);
+    let is_new = cluster.placements().len() == 1;
+    if is_new && !plan.create_shards(cluster) {
+        return Outcome::default();
     }
     plan.repair_shards();
+    if is_new {
+        plan.balance_leaders(loads);
+    }
     if cluster.is_initialized() {
         // Balance is not worth a move while the set of servers is in doubt or a repair is under way.
         let is_stable = plan.is_stable();
@@ -165,6 +166,8 @@ struct Plan<'a> {
 struct ServerPlan<'a> {
     view: &'a ServerView,
     rack_index: usize,
+    /// Whether it leads no data shard, because it has a replica of the control shard of a large cluster.
+    is_reserved_for_control: bool,
     /// The number of members on the server, indexed by `ShardKind`.
     replica_counts: [usize; ShardKind::ALL.len()],
     /// The number of those that are being copied to it.
@@ -223,7 +226,7 @@ impl ServerPlan<'_> {
     }
 
     fn can_lead(&self) -> bool {
-        self.view.health == Health::Up && !self.view.is_evicted
+        self.view.health == Health::Up && !self.view.is_evicted && !self.is_reserved_for_control
     }
 }
 
@@ -257,6 +260,7 @@ impl<'a> Plan<'a> {
         let mut rack_indexes = BTreeMap::new();
         let servers = views.iter().enumerate().map(|(index, view)| ServerPlan {
             view,
+            is_reserved_for_control: false,
             rack_index: *rack_indexes.entry(&view.descriptor.rack).or_insert(index),
             replica_counts: Default::default(),
             joining_count: 0,

@@ -197,7 +197,7 @@ impl Model {
 
 #[test]
 fn new_cluster_is_exactly_balanced_and_needs_no_move() {
-    for (server_count, rack_count) in [(3, 1), (3, 3), (6, 3), (12, 4), (20, 20), (200, 20)] {
+    for (server_count, rack_count) in [(3, 1), (3, 3), (6, 3), (12, 4), (20, 20), (28, 7)] {
         let model =
             Model::with_settings((0..server_count).map(|server| server % rack_count), |settings| {
                 settings
@@ -336,6 +336,56 @@ fn added_servers_get_their_share_of_replicas_and_leaders() {
     model.run_until_stable();
     assert_eq!(model.count_replicas(ShardKind::Tuple), [6; 6]);
     assert_eq!(model.count_leaders(ShardKind::Tuple), [2; 6]);
+}
+
+#[test]
+fn default_cluster_that_grows_from_5_to_15_servers_gives_each_a_third_of_the_load() {
+    for rack_count in [3, 5, 15] {
+        let mut model =
+            Model::with_settings((0..5).map(|server| server % rack_count), |settings| {
+                settings.size_for_growth(ClusterSettings::get_default_max_server_count(5))
+            });
+        let count_loads = |model: &Model| {
+            [ShardKind::Tuple, ShardKind::Chunk, ShardKind::Checkpoint].map(|kind| {
+                [model.count_replicas(kind), model.count_leaders(kind)]
+                    .map(|counts| counts.into_iter().max().unwrap())
+            })
+        };
+        model.run_until_stable();
+        let initial_loads = count_loads(&model);
+        (5..15).for_each(|server| model.add_server(server % rack_count));
+        model.run_until_stable();
+        for (initial, grown) in
+            initial_loads.iter().flatten().zip(count_loads(&model).iter().flatten())
+        {
+            assert!(3 * grown <= *initial, "{initial_loads:?} became {:?}", count_loads(&model));
+        }
+    }
+}
+
+#[test]
+fn control_member_of_a_large_cluster_leads_only_a_shard_that_no_other_server_has() {
+    for server_count in [40, 200] {
+        let mut model =
+            Model::with_settings((0..server_count).map(|server| server % 20), |settings| settings);
+        model.run_until_stable();
+        let control_counts = model.count_replicas(ShardKind::Control);
+        for kind in [ShardKind::Tuple, ShardKind::Chunk, ShardKind::Checkpoint] {
+            let shard_count = model.list_records(kind).count();
+            let share = shard_count / (server_count - 5);
+            // Only the members of a shard can lead it, which may keep the counts from being equal.
+            let excess: usize =
+                model.count_leaders(kind).iter().map(|count| count.saturating_sub(share)).sum();
+            assert!(excess <= shard_count / 20, "{excess} of {shard_count} leaders are uneven");
+            let is_control = |store: StoreId| control_counts[store.0 as usize] > 0;
+            for record in model.list_records(kind) {
+                let leader = record.placement.preferred_leader.unwrap();
+                assert!(!is_control(leader) || record.stores().all(is_control), "{record:?}");
+            }
+            let max_count = (3 * shard_count).div_ceil(server_count);
+            assert!(model.count_replicas(kind).iter().all(|count| *count <= max_count));
+        }
+    }
 }
 
 proptest! {
