@@ -37,7 +37,14 @@ impl EventLoop {
         loop {
             // A pass bounds its own work. Tokio would refuse I/O after 128 operations in one poll.
             let duration = unconstrained(poll_fn(|context| self.poll_pass(context))).await?;
-            sleep_and_poll_sockets(duration).await;
+            // This blocks the reactor on purpose: while a thread waits in it, every packet wakes the thread.
+            if !duration.is_zero() {
+                let wakeup_at = Instant::now() + duration;
+                std::thread::sleep(duration);
+                self.pacer.record_wakeup(wakeup_at.elapsed());
+            }
+            // The reactor polls the sockets.
+            tokio::task::yield_now().await;
         }
     }
 
@@ -87,10 +94,4 @@ impl EventLoop {
         }
         Ok(progress)
     }
-}
-
-/// Blocks the reactor on purpose: while a thread waits in it, every packet wakes the thread.
-async fn sleep_and_poll_sockets(duration: Duration) {
-    std::thread::sleep(duration);
-    tokio::task::yield_now().await;
 }

@@ -87,8 +87,9 @@ pub struct ServerOptions {
     /// [default: all]
     #[arg(long = "threads", value_name = "COUNT")]
     pub thread_count: Option<NonZeroU32>,
-    /// The longest time for which a busy server collects calls into one commit; 0s commits each
-    /// call at once, which costs more packets, syncs and processor time
+    /// The longest time for which a busy server collects calls into one commit; one that lacks
+    /// cores takes up to four times as long. 0s commits each call at once, which costs more packets,
+    /// syncs and processor time
     #[arg(long = "max-round", value_name = "DURATION", default_value = "2ms", value_parser = tuplelog_transport::config_value::parse_duration)]
     pub max_round_duration: Duration,
     /// How long a thread polls for its next input before it blocks, while a server with at least 4

@@ -3,6 +3,9 @@
 //! A round delays a call by half its duration on average. A process makes one call at a time, so a
 //! round that is a fixed fraction of the time between two of its calls slows it by a bounded share,
 //! whether that time is computation, network delay or queueing (journal/rounds.md).
+//!
+//! Long rounds trade the time of every caller for that of the server, so they are used only while the
+//! thread has to wait for a core (journal/cold-calls.md).
 
 use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
@@ -34,6 +37,10 @@ pub(super) enum Wait {
 pub(super) struct PacingConfig {
     /// Zero disables rounds.
     max_round_duration: Duration,
+    /// A thread that waits for its core may exceed that by up to this factor.
+    max_starved_factor: u32,
+    /// Such a round lasts the mean delay of a wakeup times this, and takes half the usual share of the period.
+    round_per_wakeup_delay: u32,
     /// Processes that would need a shorter round are limited by latency, and get none.
     min_round_duration: Duration,
     /// A round lasts the call period of the faster processes, divided by this.
@@ -55,6 +62,8 @@ impl PacingConfig {
     pub fn new(max_round_duration: Duration) -> Self {
         Self {
             max_round_duration,
+            max_starved_factor: 4,
+            round_per_wakeup_delay: 16,
             min_round_duration: Duration::from_millis(2).min(max_round_duration),
             period_divisor: 4,
             min_call_rate: 2000.0,
@@ -79,6 +88,8 @@ pub(super) struct RoundPacer {
     probes: FxHashMap<ProcessId, (Instant, Sequence)>,
     /// The mean time per call of each process whose probe has ended in this window.
     call_periods: Vec<Duration>,
+    /// The moving average of the time by which a sleep exceeds its duration.
+    wakeup_delay: Duration,
 }
 
 impl RoundPacer {
@@ -92,6 +103,7 @@ impl RoundPacer {
             window_call_count: 0,
             probes: FxHashMap::default(),
             call_periods: Vec::new(),
+            wakeup_delay: Duration::ZERO,
         }
     }
 
@@ -117,6 +129,13 @@ impl RoundPacer {
             }
             _ => {}
         }
+    }
+
+    /// Records that a sleep has ended `delay` late.
+    pub fn record_wakeup(&mut self, delay: Duration) {
+        // One pause of the process must not lengthen the rounds for long.
+        let delay = delay.min(self.config.max_round_duration);
+        self.wakeup_delay = (63 * self.wakeup_delay + delay) / 64;
     }
 
     /// Returns whether the engine takes requests in this pass.
@@ -154,7 +173,13 @@ impl RoundPacer {
         let config = &self.config;
         self.call_periods.sort_unstable();
         let lower_quartile = *self.call_periods.get(self.call_periods.len() / 4)?;
-        let duration = (lower_quartile / config.period_divisor).min(config.max_round_duration);
+        let max_duration = (self.wakeup_delay * config.round_per_wakeup_delay)
+            .min(lower_quartile / (2 * config.period_divisor))
+            .clamp(
+                config.max_round_duration,
+                config.max_round_duration * config.max_starved_factor,
+            );
+        let duration = (lower_quartile / config.period_divisor).min(max_duration);
         let is_filled =
             f64::from(self.window_call_count) / elapsed.as_secs_f64() >= config.min_call_rate;
         (is_filled && duration >= config.min_round_duration).then_some(duration)
@@ -213,6 +238,19 @@ mod tests {
         for max_duration in [Duration::ZERO, Duration::from_millis(1), MAX_ROUND_DURATION] {
             let load = Load { process_count: 6400, period_ms: 20, stride: 20 };
             assert_eq!(measure_round_duration(max_duration, load), max_duration);
+        }
+    }
+
+    #[test]
+    fn round_is_long_only_while_wakeups_are_late() {
+        let mut pacer = RoundPacer::new(Instant::now(), PacingConfig::new(MAX_ROUND_DURATION));
+        for (delay_us, period_ms, expected_ms) in
+            [(60, 160, 4), (2000, 160, 16), (2000, 40, 5), (2000, 20, 4), (60, 160, 4)]
+        {
+            (0..1000).for_each(|_| pacer.record_wakeup(Duration::from_micros(delay_us)));
+            pacer.probes.clear();
+            apply_load(&mut pacer, Load { process_count: 500, period_ms, stride: 1 });
+            assert_eq!(pacer.round_duration, Duration::from_millis(expected_ms), "{delay_us}");
         }
     }
 
