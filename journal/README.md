@@ -118,6 +118,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Forwarding calls for the hottest server](forwarding.md)
 - [A per-machine relay: built, measured and removed](relay.md)
 - [Batched system calls, deleted mechanisms, and the number of relays](call-path.md)
+- [The processor time of a call in a cold process](cold-calls.md)
 - [Cold state, cores and the pipeline on one machine](cold-state.md)
 - [Bag, hot key, lock and ocean](access-patterns.md)
 
@@ -165,6 +166,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Baseline](baseline.md)
 - [Recovery at the target size, on one machine](recovery-at-scale.md)
 - [The rack failure on one machine: where the time went](rack-recovery.md)
+- [Priority for recoveries, and the start of a replacement](recovery-priority.md)
 - [Recovery on one machine, with peer checkpoints and standbys](recovery-measurements.md)
 - [Runs on separate machines](separate-machines.md)
 - [The ensemble benchmark on separate machines](ensemble.md)
