@@ -14,7 +14,7 @@ had 3 replicas where it had had 8. The chunk and checkpoint shards were fewer st
 | *Chosen:* three times for up to 8 servers, twice for up to 12, and `--max-servers` for the rest | Growth alone adds no tuple shard beyond 48. A large cluster can still double before a server leads none. |
 
 Five servers now get 30 tuple, 30 chunk and 15 checkpoint shards. In the planner's model, with 3, 5 or 15 racks, the busiest of 15 servers then has at most a third of the replicas and
-leaders of each kind that the busiest of 5 had. **The threefold rate was not measured**: one machine has the same cores for 5 servers as for 15. `--memory-limit` is divided among the tuple logs, so
+leaders of each kind that the busiest of 5 had. One run of empty real servers reached exactly that in 16 s. **The threefold rate was not measured**: one machine has the same cores for 5 servers as for 15. `--memory-limit` is divided among the tuple logs, so
 memory grows less than disk if a server has about as many of those as tuple replicas.
 
 What 30 shards cost on 5 servers, in thousands of operations per second. These are alternating runs of `bench WORKLOAD --servers 5 --processes 256 --shards COUNT --seconds 2`, on 16 cores, with a release build
