@@ -155,6 +155,18 @@ pub(crate) fn write_file(
     Ok((writer.written_length, writer.digest.finalize() as u32))
 }
 
+/// Creates `file` durably with `length` bytes that read as zeros, without writing them.
+pub(crate) fn allocate_file(
+    file_system: &dyn FileSystem,
+    file: FileId,
+    length: u64,
+) -> Result<(), IoError> {
+    let handle = file_system.create_file(&file.to_string()).map_err(Operation::Write.on(file))?;
+    handle.allocate(length).map_err(Operation::Write.on(file))?;
+    handle.sync().map_err(Operation::Sync.on(file))?;
+    sync_directory(file_system)
+}
+
 /// Removes `files` durably. A file that does not exist is not an error.
 pub(crate) fn remove_files(file_system: &dyn FileSystem, files: &[FileId]) -> Result<(), IoError> {
     for file in files {

@@ -66,11 +66,14 @@ impl FrameQueue {
         self.position.file
     }
 
-    /// Returns whether the head segment is half full of frames so small that the latency of
-    /// a sync matters more than bandwidth.
-    pub(crate) fn is_filling_with_small_frames(&self) -> bool {
-        let used_bytes = u64::from(self.position.offset);
-        used_bytes > self.head_length / 2 && used_bytes < self.head_frame_count * (128 << 10)
+    pub(crate) fn is_head_half_full(&self) -> bool {
+        u64::from(self.position.offset) > self.head_length / 2
+    }
+
+    /// Returns whether the frames of the head segment are so small that the latency of a sync matters
+    /// more than bandwidth.
+    pub(crate) fn has_small_frames(&self) -> bool {
+        u64::from(self.position.offset) < self.head_frame_count * (128 << 10)
     }
 
     /// Returns whether the next frame to write still accepts records.

@@ -10,7 +10,7 @@ use tuplelog_protocol::cluster::{DiskRoom, Pressure};
 
 use super::LogStore;
 use super::cleaner::FULL_LIVE_PER_GARBAGE;
-use crate::disk::{measure_free_bytes, write_file};
+use crate::disk::{allocate_file, measure_free_bytes, write_file};
 use crate::error::IoError;
 use crate::files::FileState;
 use crate::format::{FileId, FileKind};
@@ -282,13 +282,12 @@ impl LogStore {
             && self.get_pressure() < Pressure::Exhausted
     }
 
-    /// Fills the next segment with zeros if none is free. A sync of blocks that were written before
-    /// needs no journal commit, which halves its latency; for large frames or a busy log that is not
-    /// worth writing everything twice.
+    /// Allocates the next segment if none is free, so that no commit waits for that. A log with few and
+    /// small frames also fills it with zeros: a sync of blocks that were written before needs no journal
+    /// commit, which halves its latency. For other logs that is not worth writing everything twice.
     pub(super) fn prepare_spare_if_needed(&mut self) {
         let is_needed = self.space.recyclable_bytes == 0
-            && self.reclaim.recent_written_bytes < MAX_ZERO_FILL_RECENT_BYTES
-            && self.commit.frames.is_filling_with_small_frames()
+            && self.commit.frames.is_head_half_full()
             && self.get_pressure() == Pressure::Normal;
         if !is_needed || self.space.is_preparing_spare || self.reclaim.is_paused {
             return;
@@ -296,15 +295,19 @@ impl LogStore {
         self.space.is_preparing_spare = true;
         let length = self.get_next_segment_bytes();
         let file = self.files.allocate_id(FileKind::Spare, length);
-        let work = move |file_system: &dyn FileSystem| {
-            write_file(file_system, file, |output| {
+        let needs_zeros = self.commit.frames.has_small_frames()
+            && self.reclaim.recent_written_bytes < MAX_ZERO_FILL_RECENT_BYTES;
+        let work = move |file_system: &dyn FileSystem| match needs_zeros {
+            true => write_file(file_system, file, |output| {
                 io::copy(&mut io::repeat(0).take(length), output).map(drop)
             })
+            .map(drop),
+            false => allocate_file(file_system, file, length),
         };
         self.submit_job(JobQueue::Background, vec![file], work, move |store, result| {
             store.space.is_preparing_spare = false;
             match store.check_job_result(result) {
-                Some(_) => store.files.set_state(file, FileState::Recyclable),
+                Some(()) => store.files.set_state(file, FileState::Recyclable),
                 // The file may not exist; at this length it is removed and not recycled.
                 None => store.files.set_length(file, 0),
             }
