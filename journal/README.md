@@ -95,6 +95,9 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Smaller indexes, and a faster first use](index-size.md)
 - [Indexes by tag, and builds that do not grow](indexes-by-tag.md)
 - [Limits and disks on real clusters](limits-and-disks.md)
+- [Slow disks](slow-disks.md)
+- [Several drives in one server](several-drives.md)
+- [Checkpoint shards, and the path of a chunk](checkpoint-shards.md)
 
 ## Flow control
 

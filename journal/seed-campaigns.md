@@ -172,7 +172,7 @@ about 3,800 results for each release was lost or doubled.
 
 ## Still open
 
-- 2500001206: beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,
+- 2500001206 is [fixed since](slow-disks.md). Beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,
   but frees files more slowly than it writes them. In one trace its chunk log grew from 4.4 to 6.2 MB with 3.1 MB live, and 1.5 MB only waited for their removal. The job
   then stands still for 3 to 7 s, until the server is bypassed. Just before d9d29ff, two of four variations had 68 and 82%; those were not traced. No run lost data or restarted
   a worker without a cause. An earlier bypass would be speed work, and was not tried. The healthy server that this seed also bypassed had the growing tuple log of 2000000029, and is no longer bypassed.

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import random
 import shutil
+import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -55,6 +56,12 @@ def test_corrupt_logs(space: Space) -> None:
         verify_blocks(space, blocks)
         cluster.wait_until_healthy()
         assert cluster.get_store_ids() == store_ids, f"round {offset} replaced a store"
+
+
+def test_simulated_job_keeps_its_rate_beside_a_slow_disk() -> None:
+    """Each disk job of one server takes 1.1 s. A variation takes minutes, which is too long for CI."""
+    command = ["tuplelog-simulator", "--seed=2500001206", "--variation=0", "--count=4"]
+    assert subprocess.run(command).returncode == 0
 
 
 def test_old_copy(space: Space) -> None:
