@@ -59,7 +59,7 @@ def test_corrupt_logs(space: Space) -> None:
 
 
 def test_simulated_job_keeps_its_rate_beside_a_slow_disk() -> None:
-    """Each disk job of one server takes 1.1 s. A variation takes minutes, which is too long for CI."""
+    """Each disk job of one server takes 1.1 s. A variation takes too long for CI."""
     command = ["tuplelog-simulator", "--seed=2500001206", "--variation=0", "--count=4"]
     assert subprocess.run(command).returncode == 0
 
