@@ -7,8 +7,10 @@ use tuplelog_datagram::{
     ClientOutput, ClientPath, MAX_DATAGRAM_BYTES, PathConfig, ServerInput, ServerPath,
 };
 use tuplelog_protocol::call::{Call, CallHeader, Operation};
+use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathRequest};
+use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::message::{
     ClientMessage, ClientMessageBody, Request, RequestId, Response, ServerMessage, ServerRequest,
@@ -280,4 +282,26 @@ fn keys_are_replaced_at_their_packet_limit() {
         path.complete_call(2, Duration::ZERO);
         path.expect_key_exchange(create_offer(key_byte, 1400));
     }
+}
+
+#[test]
+fn unanswered_heartbeats_are_not_repeated_and_move_to_the_connection() {
+    let mut path = TestPath::open();
+    let sender = LeaseHolder::Agent(1.into());
+    let heartbeat = Heartbeat { sender, report: None, needs_reply: true, list_digest: 0 };
+    let body = ClientMessageBody::Server(ServerRequest::Heartbeat(heartbeat));
+    let message = Arc::new(ClientMessage { id: RequestId(1), body });
+    for _ in 0..3 {
+        path.client.send_message(path.now, message.clone());
+        path.expect_datagram();
+        assert_eq!(path.client.poll_timeout(), None);
+        path.now += HEARTBEAT_INTERVAL;
+    }
+
+    path.client.send_message(path.now, message.clone());
+
+    path.echo_probe();
+    assert_eq!(path.expect_message(), message);
+    path.client.send_message(path.now, message);
+    path.expect_datagram();
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tuplelog_local::{LocalOptions, Signal};
 use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_protocol::heartbeat::HEARTBEAT_TIMEOUT;
 
 use crate::support::{Background, EXECUTABLE, TestCluster, get_worker_arguments, wait_until};
 
@@ -137,6 +138,34 @@ fn worker_whose_agent_has_died_gets_a_standby_only_when_it_dies_too() {
     assert_eq!(cluster.add_term(0, 1), 2);
     cluster.finish_workers(1);
     job.expect_exit(0);
+}
+
+/// Each pair of servers is paused once, so both homes of the machine are, and so is each control leader.
+#[test]
+fn failures_of_servers_start_no_standby_and_hide_no_silent_machine() {
+    let settings = ClusterSettings { lease: Duration::from_hours(1), ..ClusterSettings::new(5) };
+    let (server_count, agent_count, settings) = (5, 3, Some(settings));
+    let cluster = TestCluster::start_with(LocalOptions {
+        server_count,
+        agent_count,
+        settings,
+        ..LocalOptions::default()
+    });
+    let (_job, started_path) = spawn_blocking_job(&cluster);
+    assert_eq!(cluster.add_term(0, 1), 1);
+    for (first, second) in (0..5).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let names = [first, second].map(|index| format!("server-{index}"));
+        names.iter().for_each(|name| cluster.0.pause_node(name).unwrap());
+        std::thread::sleep(2 * HEARTBEAT_TIMEOUT);
+        names.iter().for_each(|name| cluster.0.resume_node(name).unwrap());
+        assert!(!started_path.exists(), "the pause of {names:?} has started a standby");
+    }
+
+    let status = cluster.0.get_status(Duration::from_mins(1)).unwrap();
+    cluster.0.kill_node(status.shards[0].leader.as_ref().unwrap()).unwrap();
+    cluster.0.kill_machine(&find_agent(&cluster)).unwrap();
+
+    wait_until("a standby runs", || started_path.exists().then_some(()));
 }
 
 /// Starts a job whose worker applies the command `mount` to the directory of its agent.
