@@ -85,6 +85,14 @@ struct Link {
     stuck_until: Option<Instant>,
 }
 
+/// It is never repeated, and its failure is not reported: most such servers are down.
+#[derive(Debug)]
+struct SilentProbe {
+    store: StoreId,
+    sent_at: Instant,
+    has_prompt_echo: bool,
+}
+
 #[derive(Debug)]
 struct Rotation {
     stores: VecDeque<StoreId>,
@@ -103,6 +111,8 @@ pub(crate) struct LinkMonitor {
     echo_at: Option<Instant>,
     /// When a heartbeat last had no reply.
     loss_at: Option<Instant>,
+    /// The last probe of a server that the control leader does not hear.
+    silent_probe: Option<SilentProbe>,
 }
 
 impl LinkMonitor {
@@ -114,6 +124,7 @@ impl LinkMonitor {
             saturation: None,
             echo_at: None,
             loss_at: None,
+            silent_probe: None,
         }
     }
 
@@ -174,6 +185,9 @@ impl LinkMonitor {
         allows_retry: bool,
     ) {
         self.echo_at = Some(now);
+        if let Some(probe) = self.silent_probe.as_mut().filter(|probe| probe.store == store) {
+            probe.has_prompt_echo |= now - probe.sent_at < MIN_SLOW_DELAY;
+        }
         let Some(link) = self.links.get_mut(&store) else { return };
         let Some(probe) = link.probe.take_if(|probe| probe.is_repeated || !is_repetition) else {
             return;
@@ -282,6 +296,23 @@ impl LinkMonitor {
     /// Returns the probe for the tick of an agent that was due at `due_at`.
     pub fn take_tick_probe(&mut self, now: Instant, due_at: Instant) -> Option<Probe> {
         self.take_turn(now, due_at, PROBE_TICK_COUNT)
+    }
+
+    /// Returns an empty probe of one of `silent_stores`, once in each window.
+    pub fn take_silent_probe(
+        &mut self,
+        now: Instant,
+        silent_stores: &[StoreId],
+        random: &mut fastrand::Rng,
+    ) -> Option<Probe> {
+        self.silent_probe.take_if(|probe| now - probe.sent_at >= self.config.window);
+        let store = *random.choice(silent_stores).filter(|_| self.silent_probe.is_none())?;
+        self.silent_probe = Some(SilentProbe { store, sent_at: now, has_prompt_echo: false });
+        Some(Probe { store, payload_bytes: 0, is_repetition: true })
+    }
+
+    pub fn get_reached_silent_store(&self) -> Option<StoreId> {
+        self.silent_probe.as_ref().filter(|probe| probe.has_prompt_echo).map(|probe| probe.store)
     }
 
     /// Every other turn may repeat a slow probe. Once in `period` turns, the next server gets a full-size one.

@@ -87,6 +87,7 @@ impl Fixture {
             }),
             list: Some(ServerList {
                 digest: 1,
+                silent_stores: Vec::new(),
                 servers: (0..self.server_count).map(list_server).collect(),
             }),
         }

@@ -142,6 +142,7 @@ impl Fixture {
                         |&store| ListedServer { store, rack_index: 0, has_control_replica: false };
                     let list = ServerList {
                         digest: 1,
+                        silent_stores: Vec::new(),
                         servers: self.running_stores.iter().map(list_server).collect(),
                     };
                     Response::HomeStatus(

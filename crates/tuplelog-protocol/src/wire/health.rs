@@ -35,6 +35,8 @@ pub struct LinkReport {
     /// The sending worker, or the isolated workers of the sending agent, each with the time for which
     /// its current call has had no answer from a shard.
     pub stalled_workers: Vec<(AssignmentId, Duration)>,
+    /// A server that the control leader does not hear, and that has just answered the sending agent promptly.
+    pub reached_silent_store: Option<StoreId>,
     /// Whether its machine is so busy that messages may wait in its own queues.
     pub is_saturated: bool,
 }

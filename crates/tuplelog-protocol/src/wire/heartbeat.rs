@@ -41,13 +41,15 @@ pub struct HomeStatus {
     pub list: Option<ServerList>,
 }
 
-/// The servers with replicas that the control leader hears.
+/// The servers with replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerList {
-    /// Identifies `servers`.
+    /// Identifies the other fields.
     pub digest: u64,
-    /// The servers.
+    /// Those that the control leader hears.
     pub servers: Vec<ListedServer>,
+    /// The others. They may only be cut off from it.
+    pub silent_stores: Vec<StoreId>,
 }
 
 /// What the choice of a home depends on.

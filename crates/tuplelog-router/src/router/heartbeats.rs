@@ -38,7 +38,9 @@ impl Router {
         }
         requests.into_iter().for_each(|(store, id, request)| self.send_with_id(store, id, request));
         let probe = self.links.take_tick_probe(now, started_at);
-        probe.into_iter().for_each(|probe| self.send_probe(probe));
+        let silent_probe =
+            self.links.take_silent_probe(now, &self.homes.list.silent_stores, &mut self.random);
+        probe.into_iter().chain(silent_probe).for_each(|probe| self.send_probe(probe));
         !self.homes.is_empty()
     }
 

@@ -82,7 +82,8 @@ impl Router {
     /// Returns the state of the links that were probed recently.
     pub fn build_link_report(&self, now: Instant) -> LinkReport {
         let (links, is_saturated) = (self.links.list_links(now), self.links.is_saturated());
-        LinkReport { links, is_saturated, ..LinkReport::default() }
+        let reached_silent_store = self.links.get_reached_silent_store();
+        LinkReport { links, reached_silent_store, is_saturated, ..LinkReport::default() }
     }
 
     /// Returns whether the recent probes have reached no server.
@@ -132,6 +133,14 @@ impl Router {
         }
         if self.links.has_rotation() {
             return self.probe_servers(now, stores);
+        }
+        // The others may only be cut off from the control leader, and the cause of the stall.
+        if self
+            .failure_reports
+            .as_ref()
+            .is_some_and(|reports| reports.get_call_stall(now) >= MIN_REPORTED_STALL)
+        {
+            return;
         }
         let links = self.links.list_links(now).into_iter();
         for (store, _) in links.filter(|(store, _)| !stores.contains(store)) {

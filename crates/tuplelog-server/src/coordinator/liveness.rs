@@ -113,17 +113,21 @@ impl LivenessReporter {
 /// Lists `stores`, which have replicas in `map`.
 pub(super) fn build_server_list(
     map: &ClusterMap,
-    stores: impl Iterator<Item = StoreId>,
+    stores: &BTreeSet<StoreId>,
+    silent_stores: &[StoreId],
 ) -> ServerList {
+    let (silent_stores, stores): (Vec<_>, Vec<_>) =
+        stores.iter().copied().partition(|store| silent_stores.contains(store));
     let racks = Vec::from_iter(BTreeSet::from_iter(map.racks.values()));
     let control = map.placements.iter().find(|placement| placement.shard == ShardId::CONTROL);
     let members = control.map_or(&[][..], |placement| &placement.members);
-    let servers = Vec::from_iter(stores.map(|store| ListedServer {
+    let servers = Vec::from_iter(stores.into_iter().map(|store| ListedServer {
         store,
         rack_index: racks.partition_point(|rack| Some(*rack) < map.racks.get(&store)) as u32,
         has_control_replica: members.iter().any(|member| member.store == store),
     }));
-    ServerList { digest: BuildHasherDefault::<DefaultHasher>::new().hash_one(&servers), servers }
+    let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one((&servers, &silent_stores));
+    ServerList { digest, servers, silent_stores }
 }
 
 #[cfg(test)]

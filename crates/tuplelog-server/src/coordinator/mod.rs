@@ -468,9 +468,7 @@ impl Coordinator {
         self.process_count = reply.process_count;
         self.cluster_reservation = (reply.reservation, reply.eviction == Some(EvictionCause::Full));
         self.handover_steps = reply.handover_steps;
-        let stores =
-            self.stores.iter().copied().filter(|store| !reply.silent_stores.contains(store));
-        self.server_list = build_server_list(&self.map, stores);
+        self.server_list = build_server_list(&self.map, &self.stores, &reply.silent_stores);
         self.directory.replace_remote_routes(now, reply.routes, reply.silent_stores);
     }
 

@@ -54,6 +54,10 @@ pub(in crate::control) struct Evidence {
     pub(super) last_server_arrival: Uptime,
     /// The last census at which most servers, and most of one tuple shard, were silent.
     relay_outage_at: Uptime,
+    /// The last of those at which the agents did not reach those servers either.
+    pub(super) server_outage_at: Uptime,
+    /// The silent servers that answer an agent, each with the last report of that.
+    pub(super) partitioned_servers: BTreeMap<StoreId, Uptime>,
     pub(super) server_reports: BTreeMap<StoreId, ServerReport>,
     /// When a server last reported that it refuses connections, which can isolate a worker anywhere.
     pub(super) refused_at: Option<Uptime>,
@@ -105,6 +109,8 @@ impl Evidence {
         for (reporter, report) in &report.forwarded_reports {
             if let Reporter::Agent(agent) = *reporter {
                 self.agents.record_message(agent, Duration::ZERO, now);
+                self.partitioned_servers
+                    .extend(report.reached_silent_store.map(|store| (store, now)));
                 if report.is_saturated {
                     self.busy_machines.insert(Machine::Agent(agent), now);
                 }
@@ -220,13 +226,21 @@ impl Evidence {
         );
         let is_silent =
             |store: &StoreId| !self.servers.is_heard_within(*store, config.confirmation_time, now);
-        if self.servers.has_mass_silence(now)
-            && state.cluster().placements().values().any(|record| {
-                record.placement.shard.kind == ShardKind::Tuple
-                    && 2 * record.stores().filter(is_silent).count() > record.stores().count()
-            })
-        {
+        self.partitioned_servers.retain(|store, time| is_silent(store) && now - *time < 2 * lease);
+        let has_outage = |is_down: &dyn Fn(&StoreId) -> bool| {
+            self.servers.has_mass_silence(now)
+                && state.cluster().placements().values().any(|record| {
+                    record.placement.shard.kind == ShardKind::Tuple
+                        && 2 * record.stores().filter(is_down).count() > record.stores().count()
+                })
+        };
+        if has_outage(&is_silent) {
             self.relay_outage_at = now;
+            if has_outage(&|store| {
+                is_silent(store) && !self.partitioned_servers.contains_key(store)
+            }) {
+                self.server_outage_at = now;
+            }
         }
         let agents = state.agents().iter().filter(|(_, agent)| !agent.is_lost).map(|(id, _)| *id);
         // The loss of one rack explains a silence, however many agents it has.

@@ -39,6 +39,10 @@ pub(super) fn find_bad_links(
             quality < LinkQuality::Overdue
                 || now >= evidence.server_reports[&store].distrusted_until
         }
+        // The leader can evict no such server, so only a worker machine is blamed for this link.
+        false if matches!(source, Machine::Agent(_)) => {
+            quality == LinkQuality::Unreachable && evidence.partitioned_servers.contains_key(&store)
+        }
         // A server that is silent only toward the leader is running too.
         false => {
             source == Machine::Server(leader_store)

@@ -37,7 +37,7 @@ impl HealthTable {
         let Some((lease, leader_store)) = get_lease(state).zip(self.leader_store) else {
             return Vec::new();
         };
-        if self.evidence.measure_relay_uptime(now) < lease / 2 {
+        if now - self.evidence.server_outage_at < lease / 2 {
             return Vec::new();
         }
         let agents = self.iter_blamed_agents().filter(|(agent, _)| self.is_agent_cut_off(*agent));
@@ -48,6 +48,7 @@ impl HealthTable {
             let silence_limit = stall_limit + lease / 4;
             // The confirmation of the blame took the other half of the lease.
             let is_unsupervised = now - blamed_at >= lease / 2
+                && self.evidence.measure_relay_uptime(now) >= lease / 2
                 && !self.can_reach_server(Machine::Agent(agent), leader_store);
             let is_stalled = move |&process: &ProcessId| {
                 let epoch = state.get_process(process).expect("an assigned process exists").epoch();

@@ -453,6 +453,24 @@ fn weakest_server_of_a_saturated_cluster_is_not_evicted() {
 }
 
 #[test]
+fn stalled_worker_leaves_for_silent_servers_only_if_another_machine_reaches_them() {
+    for is_reached in [false, true] {
+        let mut harness = Harness::start_with_network(7, 3, 2);
+        harness.live_servers.retain(|store, _| store.0 < 3);
+        harness.break_links(0, 3..7);
+        harness.stall_workers(0, 60);
+        let build_report = |store| {
+            let report =
+                LinkReport { reached_silent_store: Some(StoreId(store)), ..LinkReport::default() };
+            (Reporter::Agent(AgentId(1)), report)
+        };
+        harness.network.client_reports.extend((3..7).filter(|_| is_reached).map(build_report));
+        harness.run_for_seconds(25.0);
+        assert_eq!(harness.list_moved_processes().len(), usize::from(is_reached));
+    }
+}
+
+#[test]
 fn idle_machine_is_not_blamed_for_a_link_that_an_evicted_server_explains() {
     // Agents 0 and 20 share a rack, and so are one witness. Only the first has a worker.
     let mut harness = Harness::start_with_network(5, 21, 1);
