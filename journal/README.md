@@ -63,6 +63,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Starting, finding and stopping workers](supervision.md)
 - [A shim for each worker, and an agent without I/O](worker-shim.md)
 - [Leases and failure counting](leases.md)
+- [One tick for each machine, and two home servers](home-servers.md)
 - [Placement that learns, and hung workers](learning-placement.md)
 - [Health measured end to end](health.md)
 - [Blame: one table, one decision, one penalty](blame.md)

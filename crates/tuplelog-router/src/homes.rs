@@ -45,12 +45,22 @@ pub(crate) struct Homes {
     /// The last reply of a former home, which was then only late.
     late_reply_at: Option<Instant>,
     tick_count: u32,
+    /// Its value at the last reply of any server.
+    reply_tick_count: u32,
 }
 
 impl Homes {
     pub fn new(seed: u64) -> Self {
         let (homes, list, failed_at) = Default::default();
-        Self { seed, homes, list, failed_at, late_reply_at: None, tick_count: 0 }
+        Self {
+            seed,
+            homes,
+            list,
+            failed_at,
+            late_reply_at: None,
+            tick_count: 0,
+            reply_tick_count: 0,
+        }
     }
 
     /// Returns the homes that have not answered the heartbeat of the last tick.
@@ -109,6 +119,7 @@ impl Homes {
         id: RequestId,
         is_forwarding: bool,
     ) -> Option<Instant> {
+        self.reply_tick_count = self.tick_count;
         let Some(home) = self.homes.iter_mut().find(|home| home.store == store) else {
             self.late_reply_at = Some(now);
             return None;
@@ -122,9 +133,9 @@ impl Homes {
         self.failed_at.extend(failed.map(|home| (home.store, now)));
     }
 
-    /// Returns whether a home answers.
+    /// Returns `false` if no server has answered the heartbeats of [`MAX_MISS_COUNT`] past ticks.
     pub fn has_contact(&self) -> bool {
-        self.homes.iter().any(|home| home.miss_count == 0 && home.is_forwarding.is_some())
+        self.tick_count.wrapping_sub(self.reply_tick_count) <= MAX_MISS_COUNT
     }
 
     pub fn is_empty(&self) -> bool {

@@ -38,8 +38,8 @@ pub(crate) enum Node {
     /// One execution of a stream. Each has its own index, and so its own pauses and links.
     Worker(usize),
     Agent(usize),
-    /// The shims of a machine.
-    Shim(usize),
+    /// The shim of the worker with this id on a machine, or with `None` the watchdog of that machine.
+    Shim(usize, Option<usize>),
     Operator,
     Submitter,
     Replayer,
@@ -51,9 +51,11 @@ impl Node {
         match self {
             Self::Server(_) => Role::Server,
             Self::Agent(_) => Role::Agent,
-            Self::Worker(_) | Self::Shim(_) | Self::Operator | Self::Submitter | Self::Replayer => {
-                Role::Client
-            }
+            Self::Worker(_)
+            | Self::Shim(..)
+            | Self::Operator
+            | Self::Submitter
+            | Self::Replayer => Role::Client,
         }
     }
 }
@@ -269,7 +271,7 @@ impl Environment {
     fn find_hosts(&self, from: Node, to: Node) -> Option<(Host, Host)> {
         let find_host = |node| match node {
             Node::Server(index) => Some(Host::Server(index)),
-            Node::Agent(index) | Node::Shim(index) => Some(Host::Machine(index)),
+            Node::Agent(index) | Node::Shim(index, _) => Some(Host::Machine(index)),
             Node::Worker(index) => self.worker_machines.get(&index).copied().map(Host::Machine),
             Node::Operator | Node::Submitter | Node::Replayer => None,
         };
@@ -304,7 +306,7 @@ impl Environment {
 
     pub fn is_link_cut(&self, from: Node, to: Node) -> bool {
         let [from, to] = [from, to].map(|node| match node {
-            Node::Shim(index) => Node::Agent(index),
+            Node::Shim(_, Some(worker_id)) => Node::Worker(worker_id),
             node => node,
         });
         self.cut_links.contains(&(from, to))

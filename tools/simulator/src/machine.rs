@@ -188,8 +188,8 @@ impl Machine {
         if let Some(agent) = &mut self.agent {
             environment.discover_stores(agent, &mut self.known_store_count);
             environment.advance_endpoint(agent);
-            if agent.poll_tick().is_some() {
-                self.shims.restart_watchdog(environment);
+            if let Some(tick) = agent.poll_tick() {
+                self.shims.handle_tick(environment, tick);
             }
         }
         while let Some(action) = self.poll_action(environment) {
@@ -215,7 +215,8 @@ impl Machine {
                 && record.executions.clone().any(|index| !is_paused(Node::Worker(index)))
         };
         let records = self.records.values().filter(is_running);
-        let workers = Vec::from_iter(records.map(|record| record.worker));
+        let workers =
+            Vec::from_iter(records.map(|record| (record.executions.start, record.worker)));
         self.shims.handle_event(environment, event, &workers);
     }
 

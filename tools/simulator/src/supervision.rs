@@ -283,13 +283,8 @@ impl SupervisionHistory {
             let link_fault = environment.get_link_fault(index);
             let is_silenced = link_fault == Some(LinkFault::Silencing);
             machine.agent_silence.add_sample(is_agent_silent || is_silenced, elapsed, lease);
-            // Only shims replace the heartbeats of the agent, and they have its links.
-            let is_machine_silent = is_silent(Node::Shim(index), index)
-                || is_agent_silent
-                    && !self
-                        .workers
-                        .values()
-                        .any(|own| own.machine_index == index && is_heard(own));
+            let is_machine_silent = is_agent_silent
+                && !self.workers.values().any(|own| own.machine_index == index && is_heard(own));
             let is_suspected =
                 machine.total_silence.add_sample(is_machine_silent, elapsed, SUSPICION_TIMEOUT);
             for worker in self.workers.values_mut().filter(|own| own.machine_index == index) {

@@ -22,7 +22,8 @@ impl Environment {
             )
         ) && self.get_muted_machine().is_some_and(|muted| match from {
             Node::Worker(execution) => self.worker_machines.get(&execution) == Some(&muted),
-            _ => from == Node::Agent(muted) || from == Node::Shim(muted),
+            Node::Shim(index, _) => index == muted,
+            _ => from == Node::Agent(muted),
         })
     }
 }

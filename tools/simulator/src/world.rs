@@ -187,7 +187,7 @@ impl World {
                     &mut self.job,
                     event,
                 )?,
-                (None, Node::Shim(index), event) => {
+                (None, Node::Shim(index, _), event) => {
                     let (pauses, now) = (&self.faults.paused_until, self.environment.now);
                     let is_paused = |node| pauses.get(&node).is_some_and(|time| *time > now);
                     self.machines[index].handle_shim_event(&mut self.environment, event, is_paused)

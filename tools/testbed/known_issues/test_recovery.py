@@ -5,7 +5,7 @@ import os
 import time
 
 from testbed.cluster import Cluster, Node
-from testbed.network import drop_packets, limit_rate, select_link
+from testbed.network import limit_rate
 from testbed.space import Space, create_command
 from testbed.waiting import poll_until, wait_until
 
@@ -103,39 +103,6 @@ def test_throttled_worker_completes_its_call_in_time(cluster: Cluster, is_contro
     with limit_rate("dst", [] if is_control else [agent.ip], "1mbit", "bfifo limit 32kb"):
         cluster.directory.with_name("throttled").touch()
         assert poll_until(lambda: space.read_lines("read"), 60)
-
-
-def test_stalled_worker_moves_during_a_partition_of_servers(
-    cluster: Cluster, is_control: bool
-) -> None:
-    """Four of seven servers are cut off from the other three, and from one worker machine."""
-    program = """
-    for step in range(int(process.restored_checkpoint or 0), 10_000):
-        # These keys cover every tuple shard.
-        for key in range(60):
-            process.put((f"{process.name}-{key}", key, step))
-            process.take((f"{process.name}-{key}", key, int))
-        if not process.is_replaying:
-            write_event("step")
-        time.sleep(1)
-        if process.is_checkpoint_due():
-            process.checkpoint(str(step + 1).encode())
-    """
-    space = start_cluster(cluster, 7, 2)
-    space.submit_job("-n", "2", *create_command(PROLOGUE + program))
-    wait_until(lambda: len(set(space.read_lines("step"))) == 2)
-    stalled, survivor, free = start_cluster(cluster, 7, 3).cluster.get_nodes("agent")
-    time.sleep(5)
-    shard = cluster.get_status()["shards"][0]
-    names = sorted(shard["servers"], key=lambda name: name != shard["leader"])[:3]
-    near_ips = [node.ip for node in cluster.get_nodes("server") if node.name in names]
-    far_ips = [node.ip for node in cluster.get_nodes("server") if node.name not in names]
-    cut_ips = [stalled.ip, *([] if is_control else near_ips)]
-    with drop_packets(*(rule for a in cut_ips for b in far_ips for rule in select_link(a, b))):
-        step_count = space.read_lines("step").count(survivor.ip)
-        has_moved = poll_until(lambda: free.ip in space.read_lines("step"), 60)
-        wait_until(lambda: space.read_lines("step").count(survivor.ip) > step_count + 3, 30)
-        assert has_moved
 
 
 def test_replay_is_kept_when_a_launcher_hides_the_kill(cluster: Cluster, is_control: bool) -> None:

@@ -14,10 +14,11 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import tuplelog
+from testbed.cluster import Cluster
 from testbed.network import drop_packets, select_link
 from testbed.processes import kill_processes, pause_processes, send_signal, throttle_process
-from testbed.space import MIB, Space, create_block, expect_error, fork_client
-from testbed.waiting import poll_until
+from testbed.space import MIB, Space, create_block, create_command, expect_error, fork_client
+from testbed.waiting import poll_until, wait_until
 
 #: The source address of a client without `TUPLELOG_SOURCE_IP`.
 CLIENT_IP = "127.0.0.1"
@@ -311,3 +312,40 @@ def test_worker_of_deleted_job(space: Space) -> None:
         arguments = ["process", "list", "--space", space.name, "--json"]
         [worker] = [e for e in json.loads(space.cluster.run_checked(*arguments)) if e["job"]]
         assert not worker["incarnation"], worker
+
+
+def test_stalled_worker_moves_during_a_partition_of_servers(cluster: Cluster) -> None:
+    """Four of seven servers are cut off from the other three, and from one worker machine."""
+    program = """
+    import os, time, tuplelog
+    process = tuplelog.open()
+    for step in range(int(process.restored_checkpoint or 0), 10_000):
+        # These keys cover every tuple shard.
+        for key in range(60):
+            process.put((f"{process.name}-{key}", key, step))
+            process.take((f"{process.name}-{key}", key, int))
+        if not process.is_replaying:
+            with open("step", "a") as file:
+                print(os.environ["TUPLELOG_SOURCE_IP"], file=file)
+        time.sleep(1)
+        if process.is_checkpoint_due():
+            process.checkpoint(str(step + 1).encode())
+    """
+    options = ["--servers", "7", "--slots", "1", "--spare-slots", "0", "--", "--threads", "2"]
+    cluster.start("--agents", "2", *options)
+    space = Space(cluster, "job")
+    space.submit_job("-n", "2", *create_command(program))
+    wait_until(lambda: len(set(space.read_lines("step"))) == 2)
+    cluster.start("--agents", "3", *options)
+    stalled, survivor, free = cluster.get_nodes("agent")
+    time.sleep(5)
+    shard = cluster.get_status()["shards"][0]
+    names = sorted(shard["servers"], key=lambda name: name != shard["leader"])[:3]
+    near_ips = [node.ip for node in cluster.get_nodes("server") if node.name in names]
+    far_ips = [node.ip for node in cluster.get_nodes("server") if node.name not in names]
+    cut_ips = [stalled.ip, *near_ips]
+    with drop_packets(*(rule for a in cut_ips for b in far_ips for rule in select_link(a, b))):
+        step_count = space.read_lines("step").count(survivor.ip)
+        has_moved = poll_until(lambda: free.ip in space.read_lines("step"), 60)
+        wait_until(lambda: space.read_lines("step").count(survivor.ip) > step_count + 3, 30)
+        assert has_moved

@@ -29,6 +29,7 @@ pub use self::context::ControlResult;
 use self::context::{Context, Purpose};
 use self::registration::{ListUpdate, Registration};
 use self::supervisor::{Supervisor, Target};
+pub use self::tick::Tick;
 use self::tick::Ticker;
 use crate::checkpoint_store::StorePurpose;
 
@@ -155,9 +156,16 @@ impl Agent {
         self.advance_state(now);
     }
 
-    /// Returns the time of the last tick, once. The runtime does its own periodic work then.
-    pub fn poll_tick(&mut self) -> Option<Instant> {
-        self.ticker.unpolled_tick.take()
+    /// Returns the last tick, once. The runtime does its own periodic work then.
+    pub fn poll_tick(&mut self) -> Option<Tick> {
+        let time = self.ticker.unpolled_tick.take()?;
+        let may_use_hot_standbys = |own: &Supervisor| match &own.target {
+            Target::Assigned(assignment) => assignment.uses_hot_standbys,
+            target => matches!(target, Target::Unknown),
+        };
+        let needs_shim_heartbeats = !self.context.router.has_home_contact()
+            && self.supervisors.values().any(may_use_hot_standbys);
+        Some(Tick { time, needs_shim_heartbeats })
     }
 
     /// Returns `true` once for each new control leader or list. Call

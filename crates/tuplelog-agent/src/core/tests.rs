@@ -24,6 +24,7 @@ fn build_assignment(epoch: u64) -> Assignment {
         is_opened: false,
         is_spawned: false,
         standby_mode: None,
+        uses_hot_standbys: false,
         has_spares: false,
         prefetch_queries: Vec::new(),
         program_files: Vec::new(),
@@ -223,6 +224,22 @@ fn adopted_worker_is_kept_only_if_a_list_has_its_placement_token() {
         [Action::Activate(worker)]
     );
     assert_eq!(apply_list(&mut create_agent([(worker, 7)]), list), [kill]);
+}
+
+#[test]
+fn agent_without_an_answer_leaves_the_heartbeats_to_its_shims_only_for_hot_standbys() {
+    for uses_hot_standbys in [false, true] {
+        let mut agent = create_agent([]);
+        let assignments = vec![Assignment { uses_hot_standbys, ..build_assignment(1) }];
+        let (spare_groups, contexts) = Default::default();
+        apply_list(&mut agent, AssignmentList { version: 1, assignments, spare_groups, contexts });
+        let is_cut_off = [(); 3].map(|()| {
+            let tick = agent.poll_tick().unwrap();
+            agent.handle_timeout(agent.ticker.poll_timeout());
+            tick.needs_shim_heartbeats
+        });
+        assert_eq!(is_cut_off, [false, false, uses_hot_standbys]);
+    }
 }
 
 #[test]

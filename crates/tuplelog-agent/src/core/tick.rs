@@ -15,6 +15,16 @@ const REPORT_TICK_COUNT: u32 = 5;
 /// A report lists only the worst links, so that it fits a datagram.
 const MAX_LINK_COUNT: usize = 48;
 
+/// What the runtime learns of a tick.
+#[derive(Clone, Copy, Debug)]
+pub struct Tick {
+    /// When it ran.
+    pub time: Instant,
+    /// Whether to make the watchdog expire instead of restarting it. The agent reaches no server, which may be a
+    /// fault of its own, and a hot standby would soon replace a worker. Other workers have the whole lease to renew it.
+    pub needs_shim_heartbeats: bool,
+}
+
 pub(super) struct Ticker {
     agent: AgentId,
     tick_at: Instant,

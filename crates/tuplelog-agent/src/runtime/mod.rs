@@ -296,10 +296,13 @@ fn poll_action(
         warn!(%error, "a server refused the connection");
     }
     let agent = driver.endpoint_mut();
-    if let Some(tick_time) = agent.poll_tick() {
-        watchdog.restart();
-        if let Some(is_saturated) = meter.take_due_sample(tick_time) {
-            agent.set_saturation(tick_time, is_saturated);
+    if let Some(tick) = agent.poll_tick() {
+        match tick.needs_shim_heartbeats {
+            true => watchdog.expire(),
+            false => watchdog.restart(),
+        }
+        if let Some(is_saturated) = meter.take_due_sample(tick.time) {
+            agent.set_saturation(tick.time, is_saturated);
         }
     }
     if agent.poll_report_request() {

@@ -168,6 +168,8 @@ pub struct Assignment {
     /// Present while another assignment still has the process. An activation or a promotion clears this, and
     /// keeps `epoch`.
     pub standby_mode: Option<StandbyMode>,
+    /// Whether a brief silence of its machine can replace the worker.
+    pub uses_hot_standbys: bool,
     /// Whether the group of the process has spares, so that its identity comes only from `open`.
     pub has_spares: bool,
     /// For a standby, the peer checkpoint of each stream that its agent downloads in advance.

@@ -44,6 +44,11 @@ impl Router {
         !self.homes.is_empty()
     }
 
+    /// Returns whether any server has answered the last few heartbeats, however late.
+    pub fn has_home_contact(&self) -> bool {
+        self.homes.has_contact()
+    }
+
     pub(super) fn handle_home_status(
         &mut self,
         now: Instant,

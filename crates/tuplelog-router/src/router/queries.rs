@@ -138,7 +138,9 @@ impl Router {
         let is_trusted = |target: &Option<StoreId>| {
             target.is_some_and(|id| !self.detector.is_suspected(now, id))
         };
-        if self.homes.has_contact() && self.routes.get(ShardId::CONTROL).is_some()
+        if !self.homes.is_empty()
+            && self.homes.has_contact()
+            && self.routes.get(ShardId::CONTROL).is_some()
             || self.queries.query_pause_end.is_some_and(|end| now < end)
                 && targets.iter().chain(&fetch_targets).all(is_trusted)
         {

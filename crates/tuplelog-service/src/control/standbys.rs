@@ -222,7 +222,8 @@ impl ControlService {
         };
         is_silent
             && !evidence.agents.is_heard_within(agent, timeout, now)
-            && !evidence.is_worker_heard(&self.health.config, standby.process, now)
+            && !(state.agents()[&agent].processes())
+                .any(|id| evidence.is_worker_heard(&self.health.config, id, now))
     }
 
     pub(super) fn check_standbys(&mut self, leader: &mut impl Leader<Self>) {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
-use tuplelog_protocol::job::{Assignment, AssignmentId};
+use tuplelog_protocol::job::{Assignment, AssignmentId, StandbyMode};
 
 use super::agents::SlotKind;
 use super::barrier::ReplayBarrier;
@@ -242,6 +242,7 @@ impl ControlState {
             program_files: group.map(|group| group.program_files.clone()).unwrap_or_default(),
             output_directory: job.output_directory.clone(),
             standby_mode: None,
+            uses_hot_standbys: self.get_declared_standby_mode(worker) == StandbyMode::Hot,
             has_spares: self.has_spares(worker),
             prefetch_queries: Vec::new(),
         })

@@ -282,6 +282,19 @@ fn standby_is_promoted_only_while_the_leader_knows_its_original_to_be_silent() {
 }
 
 #[test]
+fn standby_is_not_promoted_while_another_worker_of_the_machine_renews() {
+    let mut harness = start_job(3, 2);
+    let senders = harness.list_senders(0);
+    harness.disconnect_machine(0);
+    harness.run_with_reports(1.5);
+    for (_, standby) in harness.list_standbys() {
+        harness.send_heartbeats(vec![senders[0]]);
+        let result = harness.call(build_promotion(standby.get_id()));
+        assert_eq!(result, Err(Refusal::Busy(BusyCause::OriginalAlive)));
+    }
+}
+
+#[test]
 fn standby_is_not_promoted_while_a_deposed_leader_may_receive_the_heartbeats() {
     for has_returned in [false, true] {
         let mut harness = start_job(3, 1);
