@@ -111,7 +111,7 @@ impl PendingRequest {
     }
 
     /// Returns how long after `now` to ask who leads. The control leader holds thousands of
-    /// requests of flushes and polls of agents at a time, and neither delays a call.
+    /// requests at a time that delay no call. When all workers finish at once, faster queries keep it late.
     pub fn get_query_interval(&self, config: &RouterConfig, now: Instant) -> Duration {
         match &self.message.body {
             ClientMessageBody::Shard(_, Request::Control(request))
@@ -120,11 +120,15 @@ impl PendingRequest {
                         **request,
                         ControlRequest::AdmitFlush(_)
                             | ControlRequest::AwaitReplayBarrier(..)
+                            | ControlRequest::CommitCheckpoint { .. }
+                            | ControlRequest::Finish { .. }
                             | ControlRequest::JoinGroup(_)
                             | ControlRequest::OfferHandover(_)
                             | ControlRequest::PollAssignments { .. }
                             | ControlRequest::PollDirective(_)
                             | ControlRequest::PollReports(_)
+                            | ControlRequest::ReportProgress(_)
+                            | ControlRequest::ReportStall(_)
                     ) =>
             {
                 config.max_query_interval
