@@ -10,7 +10,7 @@ use tuplelog_protocol::call::{Call, CallHeader, Operation};
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathRequest};
-use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
+use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, HeartbeatKind};
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::message::{
     ClientMessage, ClientMessageBody, Request, RequestId, Response, ServerMessage, ServerRequest,
@@ -288,7 +288,7 @@ fn keys_are_replaced_at_their_packet_limit() {
 fn unanswered_heartbeats_are_not_repeated_and_move_to_the_connection() {
     let mut path = TestPath::open();
     let sender = LeaseHolder::Agent(1.into());
-    let heartbeat = Heartbeat { sender, report: None, needs_reply: true, list_digest: 0 };
+    let heartbeat = Heartbeat { sender, report: None, kind: HeartbeatKind::Query, list_digest: 0 };
     let body = ClientMessageBody::Server(ServerRequest::Heartbeat(heartbeat));
     let message = Arc::new(ClientMessage { id: RequestId(1), body });
     for _ in 0..3 {

@@ -7,7 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, ServerList};
+use tuplelog_protocol::heartbeat::{
+    HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, HeartbeatKind, ServerList,
+};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::RequestId;
 
@@ -15,7 +17,7 @@ const HOME_COUNT: usize = 2;
 /// A home is replaced after this many consecutive requests without a reply, or after one if no other answers.
 const MAX_MISS_COUNT: u32 = 2;
 /// The ticks in a heartbeat timeout. A sender leaves at most one home in that time that does not forward,
-/// because none does during an outage of the control shard.
+/// because none does during an outage of the control shard. It hurries only just after it has lost a home.
 const REVIEW_TICK_COUNT: u32 =
     (HEARTBEAT_TIMEOUT.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u32;
 
@@ -27,6 +29,8 @@ pub(crate) struct Home {
     miss_count: u32,
     /// From its last reply.
     is_forwarding: Option<bool>,
+    /// Whether the heartbeat of this tick is its last.
+    is_leaving: bool,
 }
 
 impl Home {
@@ -44,6 +48,8 @@ pub(crate) struct Homes {
     failed_at: BTreeMap<StoreId, Instant>,
     /// The last reply of a former home, which was then only late.
     late_reply_at: Option<Instant>,
+    /// When a home was last lost without its last heartbeat, and so began to report a silence.
+    lost_at: Option<Instant>,
     tick_count: u32,
     /// Its value at the last reply of any server.
     reply_tick_count: u32,
@@ -58,6 +64,7 @@ impl Homes {
             list,
             failed_at,
             late_reply_at: None,
+            lost_at: None,
             tick_count: 0,
             reply_tick_count: 0,
         }
@@ -83,32 +90,57 @@ impl Homes {
             None if self.homes.iter().all(|home| home.miss_count > 0) => 1,
             None => MAX_MISS_COUNT,
         };
-        let failed = self.homes.extract_if(.., |home| home.miss_count >= max_miss_count);
-        self.failed_at.extend(failed.map(|home| (home.store, now)));
-        if self.tick_count.is_multiple_of(REVIEW_TICK_COUNT) {
+        self.homes.retain(|home| !home.is_leaving);
+        while let Some(home) = self.homes.iter().find(|home| home.miss_count >= max_miss_count) {
+            self.record_failure(now, home.store);
+        }
+        let is_review_due = self.tick_count.is_multiple_of(REVIEW_TICK_COUNT);
+        let is_urgent = self.has_recent_loss(now);
+        if let Some(home) = self.homes.iter_mut().find(|home| home.is_forwarding == Some(false))
+            && (is_review_due || is_urgent)
+        {
+            home.is_leaving = true;
+            self.failed_at.insert(home.store, now);
+        }
+        if is_review_due {
             self.failed_at.retain(|_, time| now - *time < failure_duration);
             self.late_reply_at.take_if(|time| now - *time >= failure_duration);
-            match self.homes.iter().find(|home| home.is_forwarding == Some(false)) {
-                Some(home) => self.record_failure(now, home.store),
-                None => self.remove_inferior_home(),
-            }
+            self.leave_inferior_home();
         }
         while self.homes.len() < HOME_COUNT
             && let Some(store) =
                 self.choose_server(self.homes.first().map(|home| home.store), discovered)
         {
-            self.homes.push(Home { store, request: None, miss_count: 0, is_forwarding: None });
+            self.homes.push(Home {
+                store,
+                request: None,
+                miss_count: 0,
+                is_forwarding: None,
+                is_leaving: false,
+            });
         }
     }
 
-    /// Iterates over the homes, each with whether it must answer in this tick. Each reply wakes the
+    /// Iterates over the homes, each with the kind of its heartbeat in this tick. Each reply wakes the
     /// sender, so they take turns unless `is_in_doubt` or one of them is.
-    pub fn iter_receivers(&mut self, is_in_doubt: bool) -> impl Iterator<Item = (&mut Home, bool)> {
+    pub fn iter_receivers(
+        &mut self,
+        is_in_doubt: bool,
+    ) -> impl Iterator<Item = (&mut Home, HeartbeatKind)> {
         let is_in_doubt = is_in_doubt
-            || self.homes.iter().any(|home| home.miss_count > 0 || home.is_forwarding.is_none());
+            || self
+                .homes
+                .iter()
+                .any(|home| home.miss_count > 0 || home.is_forwarding.is_none() || home.is_leaving);
         let turn_index = (self.tick_count as usize).checked_rem(self.homes.len());
         let homes = self.homes.iter_mut().enumerate();
-        homes.map(move |(index, home)| (home, is_in_doubt || turn_index == Some(index)))
+        homes.map(move |(index, home)| {
+            match (home.is_leaving, is_in_doubt || turn_index == Some(index)) {
+                (true, _) => (home, HeartbeatKind::Last),
+                (false, true) => (home, HeartbeatKind::Query),
+                (false, false) => (home, HeartbeatKind::Plain),
+            }
+        })
     }
 
     /// Returns when the heartbeat `id` was due, if it is that of the last tick.
@@ -129,8 +161,10 @@ impl Homes {
     }
 
     pub fn record_failure(&mut self, now: Instant, store: StoreId) {
-        let failed = self.homes.extract_if(.., |home| home.store == store);
-        self.failed_at.extend(failed.map(|home| (home.store, now)));
+        if self.homes.extract_if(.., |home| home.store == store).count() > 0 {
+            self.failed_at.insert(store, now);
+            self.lost_at = Some(now);
+        }
     }
 
     /// Returns `false` if no server has answered the heartbeats of [`MAX_MISS_COUNT`] past ticks.
@@ -138,12 +172,23 @@ impl Homes {
         self.tick_count.wrapping_sub(self.reply_tick_count) <= MAX_MISS_COUNT
     }
 
+    /// Returns whether a lost home may report a silence that no other one contradicts.
+    pub fn may_be_suspected(&self, now: Instant) -> bool {
+        !self.has_contact()
+            || self.has_recent_loss(now)
+                && self.homes.iter().all(|home| home.is_forwarding != Some(true))
+    }
+
+    fn has_recent_loss(&self, now: Instant) -> bool {
+        self.lost_at.is_some_and(|time| now - time < 3 * HEARTBEAT_TIMEOUT)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.homes.is_empty()
     }
 
     /// Moves toward the best two servers, one at a time and only while the other home works.
-    fn remove_inferior_home(&mut self) {
+    fn leave_inferior_home(&mut self) {
         let first = self.choose_server(None, &[]);
         let best = [first, self.choose_server(first, &[])];
         if best.iter().all(|store| store.is_some_and(|store| !self.failed_at.contains_key(&store)))
@@ -152,7 +197,7 @@ impl Homes {
             && let Some(index) =
                 self.homes.iter().position(|home| !best.contains(&Some(home.store)))
         {
-            self.homes.remove(index);
+            self.homes[index].is_leaving = true;
         }
     }
 

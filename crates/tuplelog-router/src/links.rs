@@ -39,6 +39,13 @@ impl Default for ProbeConfig {
 
 /// The number of windows for which a stuck request counts against its link.
 const STUCK_WINDOW_COUNT: u32 = 8;
+/// After this many separate losses of heartbeats, each soon after the last, a machine is lossy.
+const MIN_LOSS_COUNT: u32 = 3;
+/// That ends after this many windows without a loss.
+const LOSS_GAP_WINDOW_COUNT: u32 = 3;
+/// A lossy machine reports this many windows. One has too few samples to show a loss of 10%, and with more for
+/// all machines, one short outage would be blamed.
+const LOSSY_WINDOW_COUNT: u32 = 8;
 /// The samples of a link that is probed in every other turn of a window.
 const FULL_SAMPLE_COUNT: usize = 5;
 /// An agent sends a full-size probe once in this many ticks.
@@ -66,7 +73,6 @@ pub(crate) struct Probe {
 #[derive(Debug)]
 struct Sample {
     echo_at: Instant,
-    expires_at: Instant,
     delay: Duration,
     /// It may have measured the queues of this machine. It is then not reported, and only steers the probes.
     is_saturated: bool,
@@ -76,7 +82,7 @@ struct Sample {
 
 #[derive(Debug, Default)]
 struct Link {
-    /// The echoes in the window, oldest first.
+    /// The recent echoes, oldest first.
     samples: VecDeque<Sample>,
     probe: Option<PendingProbe>,
     /// Until then the server is known to be down or to refuse connections.
@@ -109,8 +115,8 @@ pub(crate) struct LinkMonitor {
     /// Whether the machine was saturated between the last two calls of `set_saturation`, and the last call.
     saturation: Option<(bool, Instant)>,
     echo_at: Option<Instant>,
-    /// When a heartbeat last had no reply.
-    loss_at: Option<Instant>,
+    /// When a heartbeat last had no reply, and the separate losses that led up to it.
+    losses: Option<(Instant, u32)>,
     /// The last probe of a server that the control leader does not hear.
     silent_probe: Option<SilentProbe>,
 }
@@ -123,7 +129,7 @@ impl LinkMonitor {
             rotation: None,
             saturation: None,
             echo_at: None,
-            loss_at: None,
+            losses: None,
             silent_probe: None,
         }
     }
@@ -204,27 +210,23 @@ impl LinkMonitor {
         self.add_sample(store, self.create_sample(now, delay));
     }
 
-    /// Records a heartbeat without a reply. One window has too few samples to show a loss of 10%, so a loss
-    /// that follows another counts for two. Those of one outage are consecutive, and do not.
+    /// Records a heartbeat without a reply. Those of one outage are consecutive, and count as one loss.
     pub fn record_heartbeat_loss(&mut self, now: Instant, store: StoreId) {
-        let ProbeConfig { interval, window, .. } = self.config;
-        let mut sample = self.create_sample(now, interval);
-        if (self.loss_at.replace(now))
-            .is_some_and(|time| (2 * interval..2 * window).contains(&(now - time)))
-        {
-            sample.expires_at += window;
-        }
-        self.add_sample(store, sample);
+        let interval = self.config.interval;
+        let count = match self.losses.filter(|_| self.has_recent_loss(now)) {
+            Some((time, count)) => count.saturating_add((now - time >= 2 * interval).into()),
+            None => 1,
+        };
+        self.losses = Some((now, count));
+        self.add_sample(store, self.create_sample(now, interval));
     }
 
-    /// Returns whether a further loss would count for two windows.
     pub fn has_recent_loss(&self, now: Instant) -> bool {
-        self.loss_at.is_some_and(|time| now - time < 2 * self.config.window)
+        self.losses.is_some_and(|(time, _)| now - time < LOSS_GAP_WINDOW_COUNT * self.config.window)
     }
 
     fn create_sample(&self, now: Instant, delay: Duration) -> Sample {
-        let (expires_at, is_saturated) = (now + self.config.window, self.is_saturated());
-        Sample { echo_at: now, expires_at, delay, is_saturated, allows_retry: false }
+        Sample { echo_at: now, delay, is_saturated: self.is_saturated(), allows_retry: false }
     }
 
     fn add_sample(&mut self, store: StoreId, sample: Sample) {
@@ -276,7 +278,11 @@ impl LinkMonitor {
         let ProbeConfig { payload_bytes, interval, window } = self.config;
         let mut probes = Vec::new();
         for (&store, link) in &mut self.links {
-            link.samples.retain(|sample| now < sample.expires_at);
+            while link
+                .samples
+                .pop_front_if(|row| now - row.echo_at >= LOSSY_WINDOW_COUNT * window)
+                .is_some()
+            {}
             if let Some(probe) = link.probe.as_mut().filter(|probe| probe.repeat_at <= now) {
                 (probe.repeat_at, probe.is_repeated, probe.is_paused) = (now + window, true, false);
                 probes.push(Probe { store, payload_bytes, is_repetition: true });
@@ -339,8 +345,11 @@ impl LinkMonitor {
     fn find_slow_link(&self, now: Instant) -> Option<StoreId> {
         let slow_links = self.links.iter().filter_map(|(&store, link)| {
             let &Sample { echo_at, delay, allows_retry, .. } = link.samples.back()?;
-            (allows_retry && delay >= MIN_SLOW_DELAY && link.is_idle(now))
-                .then_some((echo_at, store))
+            (allows_retry
+                && now - echo_at < self.config.window
+                && delay >= MIN_SLOW_DELAY
+                && link.is_idle(now))
+            .then_some((echo_at, store))
         });
         slow_links.min().map(|(_, store)| store)
     }
@@ -354,8 +363,11 @@ impl LinkMonitor {
     /// Returns the links that have an overdue probe or a recent sample.
     pub fn list_links(&self, now: Instant) -> Vec<(StoreId, LinkQuality)> {
         let ProbeConfig { interval, window, .. } = self.config;
+        let is_lossy = self.has_recent_loss(now)
+            && self.losses.is_some_and(|(_, count)| count >= MIN_LOSS_COUNT);
+        let max_age = if is_lossy { LOSSY_WINDOW_COUNT * window } else { window };
         let common_median = find_lower_median(
-            self.links.values().filter_map(|link| link.iter_delays().next_back()),
+            self.links.values().filter_map(|link| link.iter_delays(now, max_age).next()),
         );
         let assess_link = |link: &Link| {
             if let Some(probe) = link.probe.as_ref().filter(|row| now - row.started_at >= window) {
@@ -375,13 +387,15 @@ impl LinkMonitor {
             let repeat_delay = |delay: Duration| {
                 repeat_n(delay, 1 + delay.div_duration_f64(2 * interval) as usize)
             };
-            let mut delays = Vec::from_iter(link.iter_delays().flat_map(repeat_delay));
+            let mut delays = Vec::from_iter(link.iter_delays(now, max_age).flat_map(repeat_delay));
             delays.resize(delays.len().max(FULL_SAMPLE_COUNT), common_median);
             let count_samples = |min_delay| {
-                link.iter_delays().filter(|delay| *delay >= min_delay).take(u8::MAX.into()).count()
-                    as u8
+                link.iter_delays(now, max_age)
+                    .filter(|delay| *delay >= min_delay)
+                    .take(u8::MAX.into())
+                    .count() as u8
             };
-            link.iter_delays().next().map(|_| LinkQuality::Delay {
+            link.iter_delays(now, max_age).next().map(|_| LinkQuality::Delay {
                 median: find_lower_median(delays.into_iter()).min(interval),
                 sample_count: count_samples(Duration::ZERO),
                 stall_count: count_samples(interval / 2),
@@ -414,7 +428,10 @@ impl Link {
         self.stuck_until.is_some_and(|end| now < end)
     }
 
-    fn iter_delays(&self) -> impl DoubleEndedIterator<Item = Duration> {
-        self.samples.iter().filter(|sample| !sample.is_saturated).map(|sample| sample.delay)
+    /// Iterates over the reported samples, newest first.
+    fn iter_delays(&self, now: Instant, max_age: Duration) -> impl Iterator<Item = Duration> {
+        let recent =
+            self.samples.iter().rev().take_while(move |sample| now - sample.echo_at < max_age);
+        recent.filter(|sample| !sample.is_saturated).map(|sample| sample.delay)
     }
 }

@@ -5,7 +5,9 @@ use std::time::Instant;
 
 use tuplelog_protocol::cluster::{LeaseHolder, ShardRoute};
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, HomeStatus, ListedServer, ServerList};
+use tuplelog_protocol::heartbeat::{
+    HEARTBEAT_INTERVAL, HeartbeatKind, HomeStatus, ListedServer, ServerList,
+};
 use tuplelog_protocol::ids::{AgentId, ShardId, StoreId, Term};
 use tuplelog_protocol::message::{ClientMessageBody, Response, ServerMessage, ServerRequest};
 use tuplelog_router::{Endpoint, Router};
@@ -25,6 +27,8 @@ struct Fixture {
     server_count: u64,
     faults: BTreeMap<u64, Fault>,
     replies: Vec<(Instant, StoreId, ServerMessage)>,
+    /// The servers that would report the sender.
+    listing_servers: BTreeSet<u64>,
     /// The messages that were no heartbeats.
     other_message_count: usize,
 }
@@ -34,9 +38,16 @@ impl Fixture {
     fn start(seed: u64, server_count: u64) -> Self {
         let (now, mut router) = (Instant::now(), Router::new(seed));
         router.handle_servers(now, vec![StoreId(0)]);
-        let (faults, replies) = Default::default();
-        let mut fixture =
-            Self { now, router, server_count, faults, replies, other_message_count: 0 };
+        let (faults, replies, listing_servers) = Default::default();
+        let mut fixture = Self {
+            now,
+            router,
+            server_count,
+            faults,
+            replies,
+            listing_servers,
+            other_message_count: 0,
+        };
         (0..15).for_each(|_| drop(fixture.run_tick()));
         fixture
     }
@@ -56,7 +67,11 @@ impl Fixture {
             };
             receivers.push(transmit.store.0);
             let fault = self.faults.get(&transmit.store.0).copied();
-            if heartbeat.needs_reply && fault != Some(Fault::Silent) {
+            match heartbeat.kind {
+                HeartbeatKind::Last => self.listing_servers.remove(&transmit.store.0),
+                _ => self.listing_servers.insert(transmit.store.0),
+            };
+            if heartbeat.kind == HeartbeatKind::Query && fault != Some(Fault::Silent) {
                 let status = self.build_status(fault != Some(Fault::NotForwarding));
                 let (id, result) = (transmit.message.id, Ok(Response::HomeStatus(status.into())));
                 let delay = HEARTBEAT_INTERVAL * if fault == Some(Fault::Late) { 3 } else { 0 };
@@ -150,12 +165,14 @@ fn sender_finds_the_only_reachable_one_of_five_servers_within_the_timeout() {
 }
 
 #[test]
-fn sender_leaves_homes_that_do_not_forward() {
+fn sender_leaves_homes_that_do_not_forward_and_tells_them() {
     for seed in 0..50 {
         let mut fixture = Fixture::start(seed, 20);
         let homes = fixture.run_tick();
         fixture.inject_fault(homes, Fault::NotForwarding);
-        assert!(fixture.count_consecutive_losses() <= 6, "seed {seed}");
+        assert!(fixture.count_consecutive_losses() <= 7, "seed {seed}");
+        let homes = BTreeSet::from_iter(fixture.run_tick());
+        assert!(fixture.listing_servers.is_subset(&homes), "a former home reports a silence");
     }
 }
 

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{LeaseHolder, ShardRoute};
 use tuplelog_protocol::health::{LinkQuality, LinkReport, MIN_SLOW_DELAY, Reporter};
-use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, HomeStatus, ListedServer, ServerList};
+use tuplelog_protocol::heartbeat::{
+    HEARTBEAT_INTERVAL, HeartbeatKind, HomeStatus, ListedServer, ServerList,
+};
 use tuplelog_protocol::ids::{AgentId, ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
     Channel, ClientMessageBody, Request, Response, ServerMessage, ServerRequest,
@@ -17,7 +19,7 @@ const STEP: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
     Delay(Duration),
-    /// On average. TCP repeats the message, and a heartbeat is lost.
+    /// TCP repeats the message, and a heartbeat is lost.
     LosesEveryTenthMessage,
     DropsLargeMessages,
     DropsBulkMessages,
@@ -35,7 +37,7 @@ struct Fixture {
     replies: Vec<(Instant, StoreId, ServerMessage)>,
     /// When the next heartbeat of an agent is due.
     tick_at: Option<Instant>,
-    random: fastrand::Rng,
+    transmit_count: usize,
     /// Counts only full-size probes.
     probe_count: usize,
     /// Counts no heartbeats.
@@ -58,7 +60,7 @@ impl Fixture {
             running_stores,
             replies,
             tick_at: None,
-            random: fastrand::Rng::with_seed(0),
+            transmit_count: 0,
             probe_count: 0,
             message_count: 0,
             reports,
@@ -112,13 +114,15 @@ impl Fixture {
                 _ => None,
             };
             self.message_count += usize::from(heartbeat.is_none());
+            self.transmit_count += 1;
             let delay = match self.faults.get(&store) {
                 Some(Fault::Delay(delay)) => *delay,
-                Some(Fault::LosesEveryTenthMessage) if self.random.u8(..10) == 0 => match heartbeat
-                {
-                    Some(_) => continue,
-                    None => 205 * STEP,
-                },
+                Some(Fault::LosesEveryTenthMessage) if self.transmit_count.is_multiple_of(10) => {
+                    match heartbeat {
+                        Some(_) => continue,
+                        None => 205 * STEP,
+                    }
+                }
                 Some(Fault::DropsLargeMessages) if is_probe => continue,
                 Some(Fault::DropsBulkMessages) if transmit.channel == Channel::Bulk => continue,
                 Some(Fault::FailsBulkMessages) if transmit.channel == Channel::Bulk => {
@@ -136,7 +140,7 @@ impl Fixture {
             }
             let (id, reservation) = (transmit.message.id, Default::default());
             let result = Ok(match heartbeat {
-                Some(heartbeat) if !heartbeat.needs_reply => continue,
+                Some(heartbeat) if heartbeat.kind != HeartbeatKind::Query => continue,
                 Some(_) => {
                     let list_server =
                         |&store| ListedServer { store, rack_index: 0, has_control_replica: false };
@@ -329,14 +333,13 @@ fn repeated_pauses_make_every_link_slow_and_one_long_pause_does_not() {
 fn loss_of_every_tenth_packet_shows_on_several_of_many_links() {
     let mut fixture = Fixture::start_agent(100);
     fixture.faults.extend((0..100).map(|store| (StoreId(store), Fault::LosesEveryTenthMessage)));
-    fixture.run_for(8_000);
-    let shows_loss = |_: &u32| {
+    fixture.run_for(4_000);
+    for index in 0..40 {
         fixture.run_for(500);
-        fixture.list_stalled_links().len() >= 2
-    };
-    // The suspicion of a machine rises if most decisions name it.
-    let report_count = (0..1000).filter(shows_loss).count();
-    assert!(report_count >= 600, "{report_count} reports");
+        // Checkpoints saturate the machine for half of the time.
+        fixture.router.set_saturation(fixture.now, index % 4 == 3);
+        assert!(fixture.list_stalled_links().len() >= 2, "report {index}");
+    }
 }
 
 #[test]

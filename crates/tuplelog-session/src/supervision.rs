@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::admission::PROGRESS_REPORT_INTERVAL;
 use tuplelog_protocol::cluster::{LeaseHolder, TimeUsage, WorkerActivity};
 use tuplelog_protocol::control::{ControlRequest, Opened};
+use tuplelog_protocol::heartbeat::HOT_RENEWAL_INTERVAL;
 use tuplelog_protocol::ids::JobId;
+use tuplelog_protocol::job::StandbyMode;
 use tuplelog_protocol::message::ServerRequest;
 
 use crate::context::{Context, Purpose};
@@ -42,10 +44,14 @@ impl Supervision {
         let job = opened.job;
         let is_supervised = job.is_some() || context.options.assignment.is_some();
         let may_renew = is_supervised && context.options.mode == OpenMode::Recover;
+        let max_interval = match opened.standby_mode {
+            StandbyMode::Hot => HOT_RENEWAL_INTERVAL,
+            StandbyMode::Cold | StandbyMode::Warm => MAX_RENEWAL_INTERVAL,
+        };
         let mut supervision = Self {
             job,
             renew_at: may_renew.then_some(context.now),
-            renewal_interval: MAX_RENEWAL_INTERVAL.min(opened.lease / MIN_RENEWALS_PER_LEASE),
+            renewal_interval: max_interval.min(opened.lease / MIN_RENEWALS_PER_LEASE),
             report_at: None,
             call_ended_at: None,
             call_started_at: None,

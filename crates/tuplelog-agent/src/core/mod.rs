@@ -163,7 +163,7 @@ impl Agent {
             Target::Assigned(assignment) => assignment.uses_hot_standbys,
             target => matches!(target, Target::Unknown),
         };
-        let needs_shim_heartbeats = !self.context.router.has_home_contact()
+        let needs_shim_heartbeats = self.context.router.may_be_suspected(time)
             && self.supervisors.values().any(may_use_hot_standbys);
         Some(Tick { time, needs_shim_heartbeats })
     }

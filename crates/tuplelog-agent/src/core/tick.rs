@@ -20,7 +20,7 @@ const MAX_LINK_COUNT: usize = 48;
 pub struct Tick {
     /// When it ran.
     pub time: Instant,
-    /// Whether to make the watchdog expire instead of restarting it. The agent reaches no server, which may be a
+    /// Whether to make the watchdog expire instead of restarting it. The agent has lost its homes, which may be a
     /// fault of its own, and a hot standby would soon replace a worker. Other workers have the whole lease to renew it.
     pub needs_shim_heartbeats: bool,
 }

@@ -17,6 +17,10 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// both homes in three intervals, and its next home reports it.
 pub const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
 
+/// The mean time between two renewals of a worker that has hot standbys. They show that it runs, even if it has
+/// another network than its agent and its shim.
+pub const HOT_RENEWAL_INTERVAL: Duration = HEARTBEAT_TIMEOUT;
+
 /// Shows that its sender runs, and renews its lease. It is never repeated, because the next follows soon.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -24,10 +28,21 @@ pub struct Heartbeat {
     pub sender: LeaseHolder,
     /// What an agent has measured, if that is due.
     pub report: Option<LinkReport>,
-    /// Whether the home answers with its [`HomeStatus`].
-    pub needs_reply: bool,
+    /// What the home does beside forwarding it.
+    pub kind: HeartbeatKind,
     /// The digest of the [`ServerList`] that the sender has.
     pub list_digest: u64,
+}
+
+/// What a [`Heartbeat`] asks of a home server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HeartbeatKind {
+    /// Nothing.
+    Plain,
+    /// To answer with its [`HomeStatus`].
+    Query,
+    /// To forget the sender, which moves to another home. Its silence here would make it suspected.
+    Last,
 }
 
 /// The answer of a home server.

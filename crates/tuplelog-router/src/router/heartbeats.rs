@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::health::LinkReport;
-use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, HomeStatus};
+use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, HeartbeatKind, HomeStatus};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{RequestId, ServerRequest};
 
@@ -29,11 +29,11 @@ impl Router {
         // A sample includes the pauses of this machine.
         let started_at = now - (now - due_at).min(HEARTBEAT_INTERVAL);
         let (list_digest, mut requests) = (self.homes.list.digest, Vec::new());
-        for (home, needs_reply) in self.homes.iter_receivers(self.links.has_recent_loss(now)) {
+        for (home, kind) in self.homes.iter_receivers(self.links.has_recent_loss(now)) {
             self.last_number += 1;
             let id = RequestId(self.last_number);
-            home.request = needs_reply.then_some((id, started_at));
-            let heartbeat = Heartbeat { sender, report: report.clone(), needs_reply, list_digest };
+            home.request = (kind == HeartbeatKind::Query).then_some((id, started_at));
+            let heartbeat = Heartbeat { sender, report: report.clone(), kind, list_digest };
             requests.push((home.store, id, ServerRequest::Heartbeat(heartbeat)));
         }
         requests.into_iter().for_each(|(store, id, request)| self.send_with_id(store, id, request));
@@ -44,9 +44,10 @@ impl Router {
         !self.homes.is_empty()
     }
 
-    /// Returns whether any server has answered the last few heartbeats, however late.
-    pub fn has_home_contact(&self) -> bool {
-        self.homes.has_contact()
+    /// Returns whether the heartbeats may not reach the control leader, while a former home does. Neither a late
+    /// leader nor late homes cause that.
+    pub fn may_be_suspected(&self, now: Instant) -> bool {
+        self.homes.may_be_suspected(now)
     }
 
     pub(super) fn handle_home_status(

@@ -65,6 +65,10 @@ impl LivenessReporter {
         }
     }
 
+    pub fn remove_sender(&mut self, sender: LeaseHolder) {
+        self.senders.remove(&sender);
+    }
+
     /// Returns whether `id` is the last report, which has then been answered.
     pub fn complete_report(&mut self, id: RequestId) -> bool {
         self.pending_report.take_if(|pending| *pending == id).is_some()

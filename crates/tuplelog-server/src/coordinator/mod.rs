@@ -23,7 +23,7 @@ use tuplelog_protocol::cluster::{
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::handover::HandoverSteps;
 use tuplelog_protocol::health::{EvictionCause, LinkReport, Reporter};
-use tuplelog_protocol::heartbeat::{Heartbeat, HomeStatus, ServerList};
+use tuplelog_protocol::heartbeat::{Heartbeat, HeartbeatKind, HomeStatus, ServerList};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::limits::MAX_NAME_BYTES;
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
@@ -262,13 +262,18 @@ impl Coordinator {
         now: Instant,
         heartbeat: Heartbeat,
     ) -> Option<HomeStatus> {
-        let Heartbeat { sender, report, needs_reply, list_digest } = heartbeat;
-        self.liveness.record_heartbeat(now, sender);
+        let Heartbeat { sender, report, kind, list_digest } = heartbeat;
+        match kind {
+            HeartbeatKind::Plain | HeartbeatKind::Query => {
+                self.liveness.record_heartbeat(now, sender)
+            }
+            HeartbeatKind::Last => self.liveness.remove_sender(sender),
+        }
         if let (LeaseHolder::Agent(agent), Some(report)) = (sender, report) {
             self.forward_link_report(Reporter::Agent(agent), report);
         }
         let (is_forwarding, list) = (self.is_forwarding(now), &self.server_list);
-        needs_reply.then(|| HomeStatus {
+        (kind == HeartbeatKind::Query).then(|| HomeStatus {
             is_forwarding,
             // See `GetRoutes`.
             control_route: self
@@ -604,7 +609,7 @@ mod tests {
         coordinator.handle_timeout(start);
         let holder = LeaseHolder::Agent(AgentId(1));
         let heartbeat =
-            Heartbeat { sender: holder, report: None, needs_reply: true, list_digest: 0 };
+            Heartbeat { sender: holder, report: None, kind: HeartbeatKind::Query, list_digest: 0 };
         for (delay_ms, expected) in [(0, true), (900, true), (1000, false)] {
             let now = start + Duration::from_millis(delay_ms);
             let status = coordinator.handle_machine_heartbeat(now, heartbeat.clone()).unwrap();

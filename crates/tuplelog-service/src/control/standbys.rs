@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::control::Promotion;
+use tuplelog_protocol::heartbeat::HOT_RENEWAL_INTERVAL;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport, StandbyMode};
 use tuplelog_protocol::message::{BusyCause, Refusal};
@@ -26,6 +27,11 @@ const BACKOFF: PenaltyConfig = PenaltyConfig {
 /// A deposed leader answers liveness reports for up to two election timeouts, and until then the servers
 /// in its partition confirm heartbeats. Their senders reach a new leader within this time of its election.
 const MIN_PROMOTION_UPTIME: Duration = Duration::from_millis(1500);
+
+/// The longest time between the arrivals of two renewals of a running worker: its interval with the jitter, the
+/// lateness of its timer, and the wait for the heartbeat of a server.
+const MAX_RENEWAL_GAP: Duration =
+    HOT_RENEWAL_INTERVAL.saturating_add(Duration::from_millis(125 + 200 + 500));
 
 /// An agent that has returned without a worker reports its exit within this time.
 const EXIT_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -222,8 +228,10 @@ impl ControlService {
         };
         is_silent
             && !evidence.agents.is_heard_within(agent, timeout, now)
-            && !(state.agents()[&agent].processes())
-                .any(|id| evidence.is_worker_heard(&self.health.config, id, now))
+            && !(state.agents()[&agent].processes()).any(|id| {
+                evidence.is_worker_heard(&self.health.config, id, now)
+                    || evidence.processes.is_heard_within(id, MAX_RENEWAL_GAP, now)
+            })
     }
 
     pub(super) fn check_standbys(&mut self, leader: &mut impl Leader<Self>) {

@@ -206,7 +206,7 @@ fn promoted_standby_that_is_cut_off_moves_despite_a_progress_timeout() {
     let mut harness = start_job_with(3, JobSpec { progress_timeout, ..build_job(3) });
     harness.has_network = true;
     harness.disconnect_machine(0);
-    harness.run_with_reports(1.5);
+    harness.run_with_reports(2.0);
     let (host, assignment) = harness.list_standbys().remove(0);
     let (process, incarnation) = (assignment.process, Incarnation(2));
     let holder = LeaseHolder::Process(process, incarnation);
@@ -274,8 +274,9 @@ fn standby_is_promoted_only_while_the_leader_knows_its_original_to_be_silent() {
     assert_eq!(harness.call(request.clone()), refusal);
     harness.run_with_reports(0.5);
     harness.send_heartbeats(vec![LeaseHolder::Process(standby.process, Incarnation(1))]);
+    harness.run_with_reports(1.8);
     assert_eq!(harness.call(request.clone()), refusal);
-    harness.run_with_reports(1.0);
+    harness.run_with_reports(0.1);
     for _ in 0..2 {
         assert!(matches!(harness.call_control(request.clone()), ControlResponse::Opened(_)));
     }
