@@ -28,7 +28,7 @@ What we saw, none of it explained:
 - **In the last run, shards lost their leaders before the fault.** `status` got no answer from 34 shards, and counted 3 servers as down. Later one tuple shard gave it no
   answer for 16 s or more.
 - **When all workers finished at once** in the middle run, `status` got no answer from the control shard for at least 33 s, and from up to 180 others. It ran on the machine
-  that also took the 6,400 reports, but the repair of the lost servers began a minute late, so the control shard was affected too.
+  that also took the 6,400 reports, but the repair of the lost servers began a minute late, so the control shard was affected too. [A later run](home-servers.md#results) reproduced that with a packet limit.
 - In the last run, the oldest checkpoint that a lost worker restored was 30 s old, although all had been told to save one 0.3 s before the fault. A worker that is blocked in a call cannot.
 
 One server that we sampled had no listen overflow, no TCP memory pressure and no dropped datagram, and retransmitted 0.6% of its segments. So we suspect the virtual network,

@@ -58,6 +58,27 @@ A broken link that no worker uses is found after up to one second for each serve
 
 ## Results
 
-Release builds on 16 cores of a virtual machine, in one network namespace, with data in memory. Each figure is one run.
+Release builds on 16 cores of a virtual machine, in one network namespace, with data in memory. Each figure is one run, of the first version: the later fixes were not measured. Where the old release is 0.7.0, both
+ran at the same time, except in the storm.
 
-@RESULTS
+| | Before | After |
+|---|---|---|
+| An agent with 8 nearly idle workers, hot standbys, and its shims: share of a core | 0.97% | 0.21% |
+| The same: wake-ups a second | 102 | 23 |
+| 1,600 agents and 40 servers without a job: packets/s of the control leader; of a follower; of another server | 36,700; 30,400; 1,800 (0.6.0) | 3,160; 1,360; 2,010 |
+| The same: cores of the leader | 0.87 (0.6.0) | 0.19 |
+| 320 workers with hot standbys, control servers limited to 3,500 packets/s, the leader paused for 0.5 s: silence of the control shard; evictions | 14 s; 3 | none; 0 |
+| A rack with the control leader and homes is cut off: the last standby is logged after | 1.21 s | 1.23 s |
+| 632 workers finish at once, control servers limited to 4,500 packets/s: silence of the control shard | 20 s | 8 s |
+
+The watchdog alone accounts for the shims: 0.52% and 40 wake-ups before, and none after. The other changes were measured only together.
+
+**The target of 0.1% and 10 wake-ups is missed.** The profile is flat, and a cold wake-up costs about 90 µs on this machine, so the five ticks and five replies alone are near the target. The timer wheel of
+tokio adds about four wake-ups a second, because it wakes once more for a deadline that is over 64 ms away. The probe, the report of the store and the check of the directory are the rest.
+
+**The silent control shard at the end of a job,** which [the run at the target size](full-size.md) left unexplained, is reproduced by the last row at a tenth of the size and of the packet rate. The packet limit of the control servers is
+reached and stays so. Idle supervision had used most of it. When the leader is late, the traffic of its followers rises to the limit too, which fits the route queries of workers that wait for a commit or a finish.
+Those now query every 2 s instead of four times a second. That change was not measured, and the packets were not broken down by message.
+
+**Open.** Of 124 seeds of the stability class, 2000000196 failed with the first version: a machine that is throttled to 10 kB/s keeps its lease, its blame comes and goes, and its stalled worker stays. The old probes,
+at 45 kB/s, probably choked such a link until the lease ended. That is a guess, and the seed was not run with the old code.
