@@ -46,6 +46,8 @@ pub struct Cluster {
     /// `None` if the sessions have no agent.
     pub(crate) peer_copies: Option<Vec<CheckpointCopy>>,
     pub(crate) map: ClusterMap,
+    /// Whether no renewal reaches the control shard, as for a machine that is suspected.
+    pub loses_renewals: bool,
     /// The lease renewals that the next heartbeat forwards.
     pub(crate) renewals: Vec<(LeaseHolder, Option<WorkerActivity>)>,
     pub(crate) available: Available,
@@ -73,6 +75,7 @@ impl Default for Cluster {
             client_count: 0,
             peer_copies: None,
             map: ClusterMap::default(),
+            loses_renewals: false,
             renewals: Vec::new(),
             available: Available::default(),
             min_idle_takers_per_shard: None,
@@ -271,7 +274,7 @@ impl Cluster {
                 | ServerRequest::DeclareLoss(_),
             ) => unreachable!("only an operator sends this"),
             ClientMessageBody::Server(ServerRequest::RenewLease(holder, job, activity)) => {
-                self.renewals.push((holder, activity));
+                self.renewals.extend((!self.loses_renewals).then_some((holder, activity)));
                 let revision = job.and_then(|job| self.map.suspending_jobs.get(&job));
                 Response::LeaseRenewed {
                     suspension_revision: revision.copied(),

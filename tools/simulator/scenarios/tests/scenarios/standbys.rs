@@ -34,13 +34,14 @@ fn get_summary(cluster: &mut Cluster) -> ProcessSummary {
 /// Returns a cluster with a job of one process, and the first worker of that.
 fn start_job() -> (Cluster, Client) {
     let mut cluster = Cluster::default();
+    cluster.loses_renewals = true;
     list_assignments(&mut cluster, ORIGINAL_AGENT);
     submit_job(&mut cluster, JobSpec { standby_mode: StandbyMode::Hot, ..build_job_spec(1) });
     let assignment = list_assignments(&mut cluster, ORIGINAL_AGENT).remove(0);
     let original = open_worker(&mut cluster, &assignment);
     list_assignments(&mut cluster, STANDBY_AGENT);
-    // An open counts as a heartbeat for 1 s.
-    (0..3).for_each(|_| report_heard_agents(&mut cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]));
+    // An open counts as a renewal, which refuses a promotion for 1.8 s.
+    (0..5).for_each(|_| report_heard_agents(&mut cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]));
     (cluster, original)
 }
 
