@@ -97,3 +97,17 @@ cores. Six workers are lost with the control leader. The runs were not alternate
 
 Spares save the whole start. The rest is the replay of the oldest checkpoint, of 2.5 to 4.4 s. A warm standby starts its program at 1.2 s
 instead of 10.6 s. The gain of the cold download by itself was not measured.
+
+`bench rack-failure --processes 1600 --servers 10 --racks 20 --rate 23750`, on 16 saturated cores, as root. Each figure is the last of 80 lost workers, in one
+run. The two builds differ by more than the priority, such as by the home servers and a shorter checkpoint period.
+
+| Seconds after the fault | Hot, without priority | Hot, with | Cold, without | Cold, with |
+|---|---|---|---|---|
+| Standbys are placed | 1.4 | 1.3 | 3.2 | 2.6 |
+| Their shims run | 5.3 | 1.5 | 4.6 | 2.8 |
+| The lease ends | | | 10.7 | 10.7 |
+| The program runs | 7.5 | 1.7 | 12.3 | 11.1 |
+| `open` returns | 9.8 | 2.0 | 14.1 | 12.0 |
+| Caught up | 10.6 | **2.7** | 14.8 | **12.1** |
+
+The default misses 12 s even at this quarter of the full size. The lease leaves it 1.3 s, and the open takes 0.9 s of those.
