@@ -35,6 +35,8 @@ The share of a tag is a dynamic threshold, as in the shared buffers of switches:
 - On a quota of 256 MiB, one batch of about 205 to 217 MiB used to pass as an overdue put, and now stalls. This is calculated, not measured.
 - The order is exact within a shard only. A log with more shards than the others has longer waits.
 
+Unconstrained calls show no cost. `bench put-take --processes 6400 --seconds 8` on tmpfs, alternated, had 202, 218 and 213 thousand operations/s, and 0.7.0 had 168, 221 and 214 thousand.
+
 ## Size
 
 | | Lines |
@@ -48,6 +50,9 @@ The share of a tag is a dynamic threshold, as in the shared buffers of switches:
 `bench mixed --processes 6400` had a p99 of 8 s on a saturated disk. A preloaded library that passes the writes of each server through one device of 186 MB/s reproduces
 that. But 5.8% of the calls are large and the loop is closed, so nearly all processes wait for a large put at any time, and by Little's law no order shortens that wait. The p99 of all calls is
 thus that of large puts. Tuple logs are separate, and small calls stay fast. The benchmark now reports both groups.
+
+In three runs of 15 s on 16 cores, small calls had a p99 of 42, 46 and 65 ms, and large ones 11.0, 11.5 and 10.5 s. The slowest large call took 12.3 to 12.7 s, against 17 and 18 s
+in two runs of 0.7.0. In two of the three runs the slowest small call took over 3 s, which is not explained.
 
 I also built a window of 32 MiB for each log, behind which large puts waited in the admission queue without their payloads. It was removed. These are single runs of 45 s on 16 cores:
 
