@@ -42,6 +42,10 @@ The result is local to B: it ignores C, and records that. There is no log entry 
 change time of its file, so `cp -a`, `tar` and `rsync` cannot restore one. An exclusion relies on the assumption only after a readmission during which A was silent, since
 A is asked first.
 
+The likely way to break it is a server that also exports the rendezvous directory: one snapshot of its disk then holds both, and the release before this one detected that rollback.
+So such a server trusts no token once a peer has recorded that its own data is elsewhere. If all stores are on that file system, a snapshot rolls them all back, which was never detectable.
+What remains are two snapshots of two file systems. Only a unit test covers this rule; no snapshot was restored.
+
 A crash just after the creation or before the removal of a token leaves its empty file behind, as does a server that never returns.
 
 **Three voters only.** With five, A may readmit C and commit with B, which still excludes C. If A and B then both return with old disks, which five voters

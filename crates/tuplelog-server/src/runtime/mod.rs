@@ -162,7 +162,8 @@ fn run_store(
 ) -> Result<(), ServerError> {
     let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
     let history_file = HistoryFile::read(directory);
-    let token_store = TokenFiles::locate(cluster).map(TokenFiles::spawn_store);
+    let token_store =
+        TokenFiles::locate(cluster, directory.get_store_path()).map(TokenFiles::spawn_store);
     let (history, contact_table) = (history_file.get_history(), Arc::default());
     let engines = open_engines(config, directory, |id, host| {
         (host.stored_history, host.token_store) = (history.clone(), token_store.clone());

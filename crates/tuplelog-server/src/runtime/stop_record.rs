@@ -46,8 +46,8 @@ pub(super) struct StopRecord {
     /// `None` in a cluster that has only seeds.
     rendezvous_path: Option<PathBuf>,
     is_sole_replica: bool,
-    /// Whether a stop saves the markers. That takes peers, and a shared rendezvous directory.
-    saves_markers: bool,
+    /// `None` if a stop saves no markers. That takes peers, and a shared rendezvous directory.
+    token_files: Option<TokenFiles>,
     /// `None` if the store has no saved markers. It is empty if their record was gone.
     saved_marks: Option<BTreeMap<String, LogMark>>,
 }
@@ -66,7 +66,11 @@ impl StopRecord {
             .as_ref()
             .map(|path| path.join(format!("{}.{STOP_TOKEN_NAME}", directory.store())));
         let is_sole_replica = replica_count == 1;
-        let saves_markers = !is_sole_replica && TokenFiles::locate(cluster).is_some();
+        let token_files =
+            TokenFiles::locate(cluster, directory.get_store_path()).filter(|_| !is_sole_replica);
+        if let Some(Err(cause)) = token_files.as_ref().map(TokenFiles::announce_separate_data) {
+            tracing::warn!(%cause, "cannot record the file system of the data in the rendezvous directory");
+        }
         let markers_path = store_path.with_file_name(SAVED_MARKERS_NAME);
         let saved = match fs::read(&markers_path) {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
@@ -97,7 +101,7 @@ impl StopRecord {
             saved.as_ref().is_some_and(|own| Some(&own.record) == removed_record.as_ref());
         let saved_marks = saved.map(|own| if is_confirmed { own.marks } else { BTreeMap::new() });
         let record =
-            Self { store_path, rendezvous_path, is_sole_replica, saves_markers, saved_marks };
+            Self { store_path, rendezvous_path, is_sole_replica, token_files, saved_marks };
         if is_confirmed {
             // The markers in memory then stay valid if this start fails.
             record.remove_saved_markers()?;
@@ -172,7 +176,7 @@ impl StopRecord {
         [&self.store_path, path]
             .into_iter()
             .try_for_each(|path| write_record_file(path, &token))?;
-        if !self.saves_markers {
+        if !self.token_files.map_or(Ok(false), |files| files.can_vouch_for_store())? {
             return Ok(());
         }
         let saved = SavedMarkers { record: (token.into(), read_stamp(path)?), marks };

@@ -14,6 +14,8 @@ use tuplelog_storage::fs::ignore_not_found;
 use tuplelog_transport::ClusterFile;
 
 const DIRECTORY_NAME: &str = "tokens";
+/// This file exists once any server has had its data on another file system than the tokens.
+const SEPARATE_DATA_NAME: &str = "separate-data";
 const CANCELLED_EXTENSION: &str = "cancelled";
 
 /// Returns the change time of the file at `path`, in nanoseconds.
@@ -24,15 +26,38 @@ pub(super) fn read_stamp(path: &Path) -> io::Result<u64> {
 
 pub(super) struct TokenFiles {
     directory: PathBuf,
+    store_path: PathBuf,
 }
 
 impl TokenFiles {
     /// Returns `None` for a cluster with seeds. Each of its machines may have its own rendezvous
     /// directory, on the disk of its data.
-    pub fn locate(cluster: &ClusterFile) -> Option<Self> {
+    pub fn locate(cluster: &ClusterFile, store_path: PathBuf) -> Option<Self> {
         let rendezvous =
             cluster.get_rendezvous_directory().filter(|_| cluster.seeds().is_empty())?;
-        Some(Self { directory: rendezvous.join(DIRECTORY_NAME) })
+        Some(Self { directory: rendezvous.join(DIRECTORY_NAME), store_path })
+    }
+
+    fn shares_file_system(&self) -> io::Result<bool> {
+        let rendezvous = self.directory.with_file_name("");
+        Ok(fs::metadata(rendezvous)?.dev() == fs::metadata(&self.store_path)?.dev())
+    }
+
+    /// Tells the other servers if a snapshot of the rendezvous directory would omit this store.
+    pub fn announce_separate_data(&self) -> io::Result<()> {
+        let path = self.directory.join(SEPARATE_DATA_NAME);
+        if !self.shares_file_system()? && !path.try_exists()? {
+            fs::create_dir_all(&self.directory)?;
+            File::create(path)?;
+            self.sync_directory()?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if one snapshot can roll back the rendezvous directory and this store, but not
+    /// every store. The old store would then find its tokens unused.
+    pub fn can_vouch_for_store(&self) -> io::Result<bool> {
+        Ok(!self.shares_file_system()? || !self.directory.join(SEPARATE_DATA_NAME).try_exists()?)
     }
 
     fn get_path(&self, id: u64) -> PathBuf {
@@ -75,7 +100,9 @@ impl TokenFiles {
     }
 
     fn redeem_token(&self, token: Token) -> io::Result<bool> {
-        Ok(self.change_file(token, fs::remove_file)? && self.sync_directory().is_ok())
+        Ok(self.can_vouch_for_store()?
+            && self.change_file(token, fs::remove_file)?
+            && self.sync_directory().is_ok())
     }
 
     fn cancel_token(&self, token: Token) -> io::Result<bool> {
@@ -146,10 +173,29 @@ impl TokenStore for TokenThread {
 mod tests {
     use super::*;
 
+    fn create_files(rendezvous: &Path, store_path: &Path) -> TokenFiles {
+        TokenFiles { directory: rendezvous.join(DIRECTORY_NAME), store_path: store_path.into() }
+    }
+
+    #[test]
+    fn store_beside_the_tokens_redeems_none_once_another_store_is_on_its_own_file_system() {
+        let directory = tempfile::tempdir().unwrap();
+        let [local, separate] =
+            [directory.path(), Path::new("/proc")].map(|path| create_files(directory.path(), path));
+        let redeem_new_token =
+            |files: &TokenFiles| files.redeem_token(files.create_token().unwrap()).unwrap();
+        local.announce_separate_data().unwrap();
+        assert!(redeem_new_token(&local));
+
+        separate.announce_separate_data().unwrap();
+
+        assert_eq!([&local, &separate].map(redeem_new_token), [false, true]);
+    }
+
     #[test]
     fn token_is_redeemed_once_although_its_file_is_restored() {
         let directory = tempfile::tempdir().unwrap();
-        let files = TokenFiles { directory: directory.path().join(DIRECTORY_NAME) };
+        let files = create_files(directory.path(), directory.path());
         let token = files.create_token().unwrap();
         assert_eq!([(); 2].map(|()| files.redeem_token(token).unwrap()), [true, false]);
 
@@ -164,7 +210,7 @@ mod tests {
     #[test]
     fn cancellation_can_be_repeated_and_excludes_a_redemption() {
         let directory = tempfile::tempdir().unwrap();
-        let files = TokenFiles { directory: directory.path().join(DIRECTORY_NAME) };
+        let files = create_files(directory.path(), directory.path());
         let token = files.create_token().unwrap();
         assert_eq!([(); 2].map(|()| files.cancel_token(token).unwrap()), [true; 2]);
         assert!(!files.redeem_token(token).unwrap());
