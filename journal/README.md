@@ -152,6 +152,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Review of the tests that changed after 0.1.0](changed-tests.md)
 - [CI in concurrent stages](concurrent-ci.md)
 - [The independent check of streams](fault-check-of-streams.md)
+- [The independent check of early replacements, reservations and exclusions](fault-check-of-recovery.md)
 
 ## Reviews
 

@@ -261,7 +261,7 @@ A model that wrote none of these features read each changed or deleted test. Cha
 | `prepare_hang` runs `true` instead of `sleep 600` | As strict. Its job only makes the agent write a line. |
 | `preferred_leader_does_not_lead_while_its_disk_is_slower…` | It now sets the eviction itself. The detection has tests of its own, one with real processes, so the pair is as strict. |
 | The heartbeat tests of the router | A new mechanism. Four dead servers of five may now lose three heartbeats in a row, where four of nine lost one; a lost rack loses none. |
-| `loss_of_every_tenth_packet_shows_on_several_of_many_links` | **Weaker.** It required every report, under saturation. It now requires 60%, without saturation. Five other tests of links run as a server, and no longer as an agent. |
+| `loss_of_every_tenth_packet_shows_on_several_of_many_links` | It was weakened to 60% of the reports, and has its old assertions again. `loss_during_a_burst…` stays **weaker:** it expects one stalled link after 2 s, instead of two after 0.7 s. Five tests of links run as a server, and no longer as an agent. |
 | `machine_that_keeps_its_lease_and_loses_its_reports…` | Deleted with its rule, since a report now travels in the heartbeat. |
 | The simulator counted a machine as silent if only its agent was cut off. | **Weaker,** and it hid an earlier promotion than in 0.7.0. After the report, its author changed the product and restored the invariant. |
 | The scenarios of admission | About twenty tests of permits, tickets and overdue puts went with those mechanisms. One test covers large reads at the memory limit, so **their order and a crashed reader** have no test in virtual time. |
@@ -273,3 +273,12 @@ A model that wrote none of these features read each changed or deleted test. Cha
 | `corrupt_last_segment` | It damages every frame, since a manifest now follows the first. The old damage remains as `corrupt_frame`. |
 | The planner's model has one kind of bulk shard. | As strict as before. **Only the initial balance** is tested with checkpoint shards, beside the simulator. |
 | `test_rebooted_majority_serves` | A fixed issue. `majority_that_was_stopped_in_turn_serves_after_a_reboot` has its scenario. |
+| `standby_is_not_promoted_while_a_deposed_leader…` | The request now waits instead of being refused. The test still forbids a promotion at that time, and asserts both later outcomes. |
+| `test_start_after_a_setup_call_is_counted` | A fixed issue. It became a unit test, so no real double crash is timed. |
+| `sender_leaves_homes_that_do_not_forward` | A test of the same change. Its limit grew from six lost heartbeats to seven with the mechanism. |
+| `new_cluster_is_exactly_balanced…` | **Narrower.** Its largest cluster has 28 servers instead of 200. |
+| `draining::Pipeline` | It has at least as many items as before. |
+| The simulator accepts a sync of the agent for R32. | It follows the product, and a new planted bug covers it. |
+
+That model changed these itself, so they have had no second reader: the move of the audit and the known issues to [one harness](one-harness.md), and the new faults, which change the schedule of each
+seed of the harness. A drain is a new cause for a restart in the checker and the simulator. Seeds of the simulator keep their parameters, but some gain faults, and one in eight lasting faults is now a hung disk.
