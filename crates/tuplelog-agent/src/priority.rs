@@ -7,8 +7,9 @@
 
 use std::time::{Duration, Instant};
 
+use nix::unistd::getsid;
 use rustix::fs::{Mode, OFlags};
-use rustix::process::{Pid, getpid, getsid};
+use rustix::process::{Pid, getpid};
 use rustix::thread::{CapabilitySet, capabilities};
 
 /// The weight of 28 ordinary sessions.
@@ -23,7 +24,9 @@ pub(crate) fn raise_priority(leader: Pid) -> bool {
     let required = CapabilitySet::SYS_ADMIN | CapabilitySet::SYS_NICE;
     let is_permitted = capabilities(None).is_ok_and(|sets| sets.effective.contains(required));
     // An agent that was started from a shell shares the session of that.
-    if is_permitted && getsid(Some(leader)) == Ok(leader) {
+    // The session id is 0 if its leader is in another PID namespace, which a rustix `Pid` cannot hold.
+    let session = nix::unistd::Pid::from_raw(leader.as_raw_pid());
+    if is_permitted && getsid(Some(session)) == Ok(session) {
         set_session_nice(leader, RAISED_NICE);
     }
     is_permitted

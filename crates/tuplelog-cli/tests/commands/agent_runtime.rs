@@ -11,7 +11,7 @@ use tuplelog_local::Signal;
 use tuplelog_protocol::inspect::ProcessFilter;
 use tuplelog_protocol::job::ExitCause;
 
-use crate::support::{Background, TestCluster, build_command, wait_until};
+use crate::support::{Background, EXECUTABLE, TestCluster, build_command, wait_until};
 
 /// Prints the pids of three descendants: one in another process group, an orphan in another session
 /// without the environment of the worker, and one that reads a pipe.
@@ -227,6 +227,22 @@ fn shim_leads_a_session_of_its_own_and_is_reaped() {
     fs::write(cluster.0.directory().join("stop"), "").unwrap();
     job.expect_exit(0);
     assert_eq!(getsid(Some(shim)), Err(rustix::io::Errno::SRCH));
+}
+
+/// `getsid` returns 0 there.
+#[test]
+fn agent_runs_a_worker_in_a_pid_namespace_without_its_session_leader() {
+    let cluster = TestCluster::start(0);
+    let mut command = std::process::Command::new("unshare");
+    command.args("--map-root-user --pid --mount-proc --kill-child".split(' ')).arg(EXECUTABLE);
+    command.args("agent --cluster agent.toml --data-dir agent --source-ip 127.0.0.1".split(' '));
+    let _agent = Background::spawn(command.current_dir(cluster.0.directory()));
+
+    cluster.get_json("run --stream-count 0 --detach --space test -- true");
+
+    wait_until("the job has finished", || {
+        (cluster.get_json("job list")[0]["state"] == "finished").then_some(())
+    });
 }
 
 /// 6,400 workers must fit a `pid_max` of 32,768, with their agents and some threads that come and go.
