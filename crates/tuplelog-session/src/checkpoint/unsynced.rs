@@ -24,7 +24,11 @@ impl Checkpointer {
             && self.unsynced.is_empty()
             && self.offer_checkpoint(context, Some(&checkpoint));
         let own_sync = (!is_delegated).then(|| context.request_output_sync());
-        self.unsynced.pop_back_if(|older| older.own_sync.is_none() || older.own_sync == own_sync);
+        if let Some(older) = self.unsynced.back_mut() {
+            older.own_sync = older.own_sync.or(own_sync);
+        }
+        // A part stays, because the other streams may complete or flush its checkpoint (R33).
+        self.unsynced.pop_back_if(|older| self.parts.is_none() && older.own_sync == own_sync);
         self.unsynced.push_back(UnsyncedCheckpoint { checkpoint, own_sync });
         self.adopt_synced(context);
     }

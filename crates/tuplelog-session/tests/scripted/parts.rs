@@ -399,3 +399,31 @@ fn part_is_not_flushed_before_the_output_of_its_stream_is_synced() {
 
     assert_eq!(worker.list_committed_counters(), [1]);
 }
+
+#[test]
+fn suspend_keeps_the_part_that_waits_for_the_sync_of_the_agent() {
+    let mut worker =
+        Worker::open_with(|options, _| options.syncs_output = options.stream_index == 1);
+    worker.save_complete_checkpoint(LARGE_LENGTH);
+    worker.admission_refusal = Some(Refusal::Busy(BusyCause::Initializing));
+    worker.wait_until_due();
+    worker.try_save_part(1, LARGE_LENGTH, Durability::Eventual).unwrap();
+    worker.try_save_part(1, LARGE_LENGTH, Durability::Final).unwrap();
+    let stream = &mut worker.streams[1];
+    assert_eq!(stream.take_events(), [Event::SyncOutput]);
+    stream.session.handle_output_sync(stream.now, Ok(()));
+    worker.exchange_messages();
+    [0, 2].into_iter().for_each(|index| _ = worker.save_part(index, LARGE_LENGTH));
+    worker.exchange_messages();
+
+    worker.admission_refusal = None;
+    let admission = worker.last_admission.take().unwrap();
+    worker.streams[0].reply(&admission, Response::Done);
+    worker.exchange_messages();
+
+    assert_eq!(worker.list_committed_counters(), [2]);
+    for index in [0, 2] {
+        worker.try_save_part(index, LARGE_LENGTH, Durability::Final).unwrap();
+    }
+    assert_eq!(worker.list_committed_counters(), [2, 3]);
+}

@@ -49,6 +49,8 @@ pub struct Worker {
     pub admissions: Vec<FlushRequest>,
     /// The answer to each of those, if it is not the admission.
     pub admission_refusal: Option<Refusal>,
+    /// The last of those requests, which a test may answer again after a refusal.
+    pub last_admission: Option<Sent>,
     /// The stream whose chunks get no answer.
     pub stalled_stream: Option<usize>,
     pub directive: PartDirective,
@@ -111,6 +113,7 @@ impl Worker {
                 }
                 Some(ControlRequest::AdmitFlush(request)) => {
                     self.admissions.push(request);
+                    self.last_admission = Some(sent.clone());
                     result = self.admission_refusal.clone().map_or(result, Err);
                 }
                 Some(ControlRequest::CompleteCheckpoint { id, .. }) => self.completions.push(id),
