@@ -24,9 +24,13 @@ impl ControlService {
                     agent.descriptor.name
                 )));
             }
-            // A mistyped name must not replace the workers of a running machine.
-            let silence = self.health.evidence.agents.measure_silence(id, self.clock.now());
-            if silence < self.health.config.heartbeat_timeout {
+            // A mistyped name must not replace the workers of a running machine, even if its agent is down.
+            let (evidence, config) = (&self.health.evidence, &self.health.config);
+            let now = self.clock.now();
+            let silence = evidence.agents.measure_silence(id, now);
+            if silence < config.heartbeat_timeout
+                || agent.processes().any(|process| evidence.is_worker_heard(config, process, now))
+            {
                 return Err(Refusal::Busy(BusyCause::OriginalAlive));
             }
             expiry.lost_agents.push(id);

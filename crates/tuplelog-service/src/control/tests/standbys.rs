@@ -526,3 +526,20 @@ fn outdated_program_restarts_without_a_failure() {
     assert_eq!(harness.list_assignments(0)[0].epoch, epoch.next());
     assert!(harness.leader.state.get_failure_history(process).is_none());
 }
+
+#[test]
+fn machine_is_not_declared_dead_while_a_shim_is_heard() {
+    let mut harness = start_job_in_mode(3, StandbyMode::Cold, build_job(1));
+    let worker = harness.list_assignments(0).remove(0);
+    let shim = LeaseHolder::Shim(worker.process, worker.epoch);
+    let request = ControlRequest::DeclareDead(vec![(AgentId(0), build_agent(0).epoch)]);
+    harness.disconnect_machine(0);
+    harness.run_with_reports(1.1);
+
+    harness.report_liveness(vec![shim], Duration::ZERO);
+
+    assert_eq!(harness.call(request.clone()), Err(Refusal::Busy(BusyCause::OriginalAlive)));
+    harness.run_with_reports(1.2);
+    harness.call(request).unwrap();
+    assert_eq!(harness.list_assignments(0), []);
+}
