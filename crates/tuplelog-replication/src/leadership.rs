@@ -39,6 +39,11 @@ pub(crate) struct Leadership<T> {
 pub(crate) struct Follower {
     /// The read of the entries that it needs next.
     pub entry_read: Option<ReadId>,
+    /// The tick at which `entry_read` started.
+    pub entry_read_tick: u64,
+    /// The applied index of the leader, and the tick since which the follower has been ahead of the
+    /// leader at that index.
+    pub ahead_since: Option<(u64, u64)>,
     /// An entry that it needs and that the leader failed to read.
     pub unreadable_index: Option<u64>,
     pub lag_limit: LagLimit,

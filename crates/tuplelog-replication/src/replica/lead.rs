@@ -5,9 +5,13 @@ use tuplelog_protocol::ids::ShardKind;
 use tuplelog_state::StateMachine;
 
 use super::Replica;
+use crate::config::count_ticks;
 use crate::context::{Context, Resources};
 use crate::event::Event;
 use crate::leadership::Leadership;
+
+/// A leader steps down once its own disk has blocked the shard for this long.
+const HUNG_DISK_TICKS: u64 = count_ticks(3_000);
 
 impl<M: StateMachine, T> Replica<M, T> {
     /// Makes `leadership` agree with the role of the Raft node.
@@ -25,6 +29,44 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.node.step_down();
         }
         self.end_leadership(context);
+    }
+
+    /// Returns whether the disk of this leader has blocked the shard for `HUNG_DISK_TICKS`, and the
+    /// other voters can elect a successor. It is called on every tick.
+    ///
+    /// The evidence is a voter that stays ahead of the leader, or that waits for one read. It does
+    /// not depend on the commit index, which a hung disk can block too. A write that is merely late
+    /// is no evidence: if all disks stall, an election does not help.
+    pub(super) fn detect_hung_disk(&mut self, tick: u64) -> bool {
+        let Some(leadership) = &mut self.leadership else { return false };
+        let (applied_index, persisted_index) =
+            (self.applied_index, self.node.get_persisted_index());
+        let get_responsive_peer =
+            |id| self.peers.get_peer(id).filter(|peer| peer.is_responsive(tick));
+        let mut is_blocked = false;
+        for (&id, follower) in &mut leadership.followers {
+            let is_voter = self.membership.voters.iter().any(|voter| voter.replica == id);
+            let (Some(peer), Some(progress)) =
+                (get_responsive_peer(id).filter(|_| is_voter), self.node.get_progress(id))
+            else {
+                follower.ahead_since = None;
+                continue;
+            };
+            let is_ahead =
+                progress.matched_index > persisted_index || peer.applied_index > applied_index;
+            let earlier = follower.ahead_since.filter(|(index, _)| *index == applied_index);
+            follower.ahead_since = is_ahead.then(|| earlier.unwrap_or((applied_index, tick)));
+            let ahead_tick = follower.ahead_since.map(|(_, start_tick)| start_tick);
+            let read_tick = follower.entry_read.map(|_| follower.entry_read_tick);
+            is_blocked |= (ahead_tick.into_iter().chain(read_tick))
+                .any(|start_tick| tick - start_tick >= HUNG_DISK_TICKS);
+        }
+        is_blocked
+            && leadership.detect_apply_stall(tick, applied_index, self.node.get_last_index())
+            && self.membership.is_quorum(|voter| {
+                voter.replica != self.address.replica
+                    && get_responsive_peer(voter.replica).is_some()
+            })
     }
 
     pub(super) fn end_leadership(&mut self, context: &mut Context<M, T>) {

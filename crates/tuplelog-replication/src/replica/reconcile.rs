@@ -62,6 +62,11 @@ impl<M: StateMachine, T> Replica<M, T> {
         let tick = context.resources.tick;
         self.track_followers(tick);
         self.exclude_silent_followers(&mut context.resources);
+        if self.detect_hung_disk(tick) {
+            // A transfer would have to send the successor entries from that disk.
+            tracing::warn!(shard = %self.address.shard, "stepping down: a disk operation blocks the shard");
+            return self.resign_leadership(context);
+        }
         let (Some(leadership), Some(placement)) = (&self.leadership, &self.placement) else {
             return;
         };

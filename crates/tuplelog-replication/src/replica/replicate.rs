@@ -125,6 +125,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             let entries = store.get_cached_entries(shard, range.clone(), APPEND_MESSAGE_BYTES);
             if entries.is_empty() {
                 follower.entry_read = Some(store.read_entries(shard, range, APPEND_MESSAGE_BYTES));
+                follower.entry_read_tick = resources.tick;
             } else {
                 self.node.send_entries(id, entries);
             }

@@ -5,6 +5,7 @@ mod controller;
 mod copies;
 mod damage;
 mod exclusions;
+mod hung_disks;
 mod machine;
 mod model;
 mod network;
