@@ -26,6 +26,8 @@ use crate::shard::{AnyShard, Replies, STORE, Shard};
 pub const TUPLE_SHARD_COUNT: u32 = 2;
 /// The number of chunk shards of every scenario.
 pub const CHUNK_SHARD_COUNT: u32 = 2;
+/// The number of checkpoint shards of every scenario.
+pub const CHECKPOINT_SHARD_COUNT: u32 = 1;
 /// The space that every client opens.
 pub const SPACE_NAME: &str = "scenario";
 
@@ -67,6 +69,9 @@ impl Default for Cluster {
         }
         for number in 0..CHUNK_SHARD_COUNT {
             shards.insert(ShardId::chunk(number), Shard::<ChunkService>::create(now));
+        }
+        for number in 0..CHECKPOINT_SHARD_COUNT {
+            shards.insert(ShardId::checkpoint(number), Shard::<ChunkService>::create(now));
         }
         let mut cluster = Self {
             now,

@@ -13,7 +13,9 @@ use tuplelog_protocol::inspect::{Inspection, Report, ShardStatistics};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::space::{KeyRouting, SpaceSettings};
 
-use crate::cluster::{CHUNK_SHARD_COUNT, Cluster, SPACE_NAME, TUPLE_SHARD_COUNT};
+use crate::cluster::{
+    CHECKPOINT_SHARD_COUNT, CHUNK_SHARD_COUNT, Cluster, SPACE_NAME, TUPLE_SHARD_COUNT,
+};
 use crate::shard::STORE;
 
 const MAX_HEARTBEAT_COUNT: usize = 20;
@@ -141,7 +143,7 @@ impl Cluster {
             settings: ClusterSettings {
                 tuple_shard_count: TUPLE_SHARD_COUNT,
                 chunk_shard_count: CHUNK_SHARD_COUNT,
-                checkpoint_shard_count: 0,
+                checkpoint_shard_count: CHECKPOINT_SHARD_COUNT,
                 ..ClusterSettings::new(1)
             },
             map_version: MapVersion(0),

@@ -26,8 +26,8 @@ struct Worker {
     /// The task that each take returned, in any incarnation.
     taken_tasks: BTreeMap<usize, Tuple>,
     is_open: bool,
-    /// The replaced incarnations that were still opening. Each may rightly open last, once.
-    unfinished_open_count: usize,
+    /// The replaced clients whose open had not returned when `client` started. Only they may fence it.
+    overlapping_clients: Vec<Client>,
     is_call_due: bool,
     is_finished: bool,
 }
@@ -35,6 +35,14 @@ struct Worker {
 impl Worker {
     fn start_incarnation(cluster: &mut Cluster, rank: usize) -> Client {
         cluster.start_open(&format!("worker-{rank}"))
+    }
+
+    /// The old client keeps running, as after a false suspicion.
+    fn replace_client(&mut self, cluster: &mut Cluster) {
+        // The first event of a client is the result of its open.
+        self.overlapping_clients.retain(|client| cluster.poll_event(*client).is_none());
+        (self.is_open, self.is_call_due) = (false, false);
+        self.client = Self::start_incarnation(cluster, self.rank);
     }
 
     fn choose_call(&self) -> Call {
@@ -87,11 +95,8 @@ impl Worker {
                 self.call_count += 1;
             }
             Event::CallCompleted(_) => self.call_count += 1,
-            Event::Failed(Error::Fenced { .. }) if self.unfinished_open_count > 0 => {
-                self.unfinished_open_count -= 1;
-                (self.is_open, self.is_call_due) = (false, false);
-                self.client = Self::start_incarnation(cluster, self.rank);
-                return;
+            Event::Failed(Error::Fenced { .. }) if !self.overlapping_clients.is_empty() => {
+                return self.replace_client(cluster);
             }
             Event::Failed(error) => panic!("worker {} failed: {error}", self.rank),
             Event::CheckpointCommitted(_) | Event::Promoted | Event::SyncOutput => return,
@@ -110,7 +115,7 @@ fn run_bag_of_tasks(mut cluster: Cluster, seed: u64) {
             call_count: 0,
             taken_tasks: BTreeMap::new(),
             is_open: false,
-            unfinished_open_count: 0,
+            overlapping_clients: Vec::new(),
             is_call_due: false,
             is_finished: false,
         })
@@ -127,9 +132,10 @@ fn run_bag_of_tasks(mut cluster: Cluster, seed: u64) {
         in_flight.extend(cluster.take_held_messages());
         match random.u32(..200) {
             0..2 if worker.choose_call() != Call::Finish => {
-                // The old incarnation keeps running, as after a false suspicion.
-                worker.unfinished_open_count += usize::from(!std::mem::take(&mut worker.is_open));
-                worker.client = Worker::start_incarnation(&mut cluster, worker.rank);
+                if !worker.is_open {
+                    worker.overlapping_clients.push(worker.client);
+                }
+                worker.replace_client(&mut cluster);
             }
             2..4 => cluster.change_leader(random.choice(cluster.list_shards()).unwrap()),
             4..8 => cluster.deliver_feed(),
