@@ -18,3 +18,4 @@ voters must form a quorum. The check precedes every other step of `reconcile_pla
 
 **Tests.** Four tests in `tuplelog-replication/tests/cluster/hung_disks.rs` timed out before: one or both followers need a read, a membership change is
 unapplied, and only reads hang. The fifth checks that a leader keeps its term if all disks stall, or if a follower is dead.
+At 9b410b3b with only this fix, the seed passes: the leader steps down at 5.2 s, and its successor leads at 6.0 s.
