@@ -277,6 +277,7 @@ A model that wrote none of these features read each changed or deleted test. Cha
 | `test_start_after_a_setup_call_is_counted` | A fixed issue. It became a unit test, so no real double crash is timed. |
 | `sender_leaves_homes_that_do_not_forward` | A test of the same change. Its limit grew from six lost heartbeats to seven with the mechanism. |
 | `new_cluster_is_exactly_balanced…` | **Narrower.** Its largest cluster has 28 servers instead of 200. |
+| The scenario `random_faults` accepts a fence while an earlier open overlaps, instead of once for each. | Looser, since an open whose reply is lost can fence again. Only its diff was read. |
 | `draining::Pipeline` | It has at least as many items as before. |
 | The simulator accepts a sync of the agent for R32. | It follows the product, and a new planted bug covers it. |
 

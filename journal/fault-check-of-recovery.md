@@ -54,15 +54,17 @@ All ran in the development profile, on 2 to 4 cores of a machine with a load of 
 | 9b410b3b | `--seed 21 --seconds 420 --servers 3 --standby warm` | 156,712 | 70 | passed |
 | 620b8446 | `--standby --idle-takers 64`; `--seed 31 --seconds 240 --standby warm --spares 1 --servers 5 --agents 4` | 60,558 | 55 | passed |
 | d3f9eb46 | `--seed 41 --seconds 200 --servers 3 --standby --spares 1` | 88,641 | 38 | passed |
+| 01e79b9c | `--seed 51 --seconds 100`; `--standby --idle-takers 64` | 69,071 | 42 | passed |
+| 590cbcb2 | `--seed 61 --seconds 30` | 46,601 | 12 | passed |
 
 No run lost a tuple or gave a wrong answer, and the longest recovery took 11.9 s. At 620b8446, 116 of the 117 tests of the testbed passed, among them the upgrade from 0.7.0; `test_lossy_machine` was left out.
 
 | Class of the simulator | Seeds at 7f7152a5 | Later |
 |---|---|---|
 | protocol | 500 from 10000 | 150 from 20000 at d3f9eb46 |
-| features | 300 from 1000010000, of which one failed | 80 from 1000020000 at d3f9eb46 |
-| streams | 200 from 4000010000, of which one failed | none |
-| limits | 60 from 3000010000 | none |
+| features | 300 from 1000010000, of which one failed | 80 from 1000020000 at d3f9eb46; 16 from 1000030000 at 590cbcb2 |
+| streams | 200 from 4000010000, of which one failed | 60 from 4000020000 at d3f9eb46 |
+| limits | 60 from 3000010000 | 16 from 3000020000 at d3f9eb46 |
 | stability | none | 4 from 2000000100 at 9b410b3b; 2000000196 at d3f9eb46 |
 
 Seeds 1000010275, 4000010099 and [2000000196](home-servers.md) each passed at a later commit that had no fix for it, because its schedule had shifted. So a later pass of a seed shows nothing.
