@@ -103,3 +103,10 @@ admitted it, and the evidence of that replica then made it exit as a fork. A wit
 | One of five voters is dead, and two others reboot | See above. |
 
 `status` then prints one command. It used to name `declare-lost` without the option that the command demanded, and one server at a time.
+
+## An exclusion that outlived the outage
+
+`server_that_crashes_and_reboots_beside_a_dead_one_serves` failed once, and then in 8 of 40 simultaneous runs: tokens were left. The first guess, a kill before the record was written, was
+wrong, since the tokens dated from the return of the dead server. One follower gets only a check from another that returns. It was ignored if it came while the receiver was itself
+being verified, had no response of that peer, or was still creating its token. The follower then kept excluding a live voter until the next election, which cost time and no safety.
+A replica now remembers that check, and acts on it at its next tick. The test passed 40 of 40 afterwards, and a scenario returns the voter at 200 offsets.

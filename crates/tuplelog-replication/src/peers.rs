@@ -40,6 +40,8 @@ pub(crate) struct Peer {
     pub check_request_tick: Option<u64>,
     /// The tick of the last message other than a check, unless the connection has failed since.
     pub heard_tick: Option<u64>,
+    /// The tick of the last check request that the peer has sent as a trusted replica, and not before its exclusion.
+    pub trusted_check_tick: Option<u64>,
     /// The tick of the last message, if that was quiet.
     pub quiet_tick: Option<u64>,
     pub applied_index: u64,
@@ -55,6 +57,11 @@ pub(crate) struct Peer {
 impl Peer {
     pub fn is_responsive(&self, tick: u64) -> bool {
         self.heard_tick.is_some_and(|heard_tick| tick - heard_tick < SILENCE_TICKS)
+    }
+
+    /// Returns whether the peer has just started. Its check may be its only message to a follower.
+    pub fn has_returned(&self, tick: u64) -> bool {
+        self.trusted_check_tick.is_some_and(|check_tick| tick - check_tick < SILENCE_TICKS)
     }
 }
 
@@ -82,6 +89,7 @@ impl Peers {
                 check_boot_id: 0,
                 check_request_tick: None,
                 heard_tick: None,
+                trusted_check_tick: None,
                 quiet_tick: None,
                 applied_index: 0,
                 available: Available::default(),

@@ -111,7 +111,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.is_admitted()
             && self.peers.marks.exclusion.is_none()
             && self.exclusion.ended_token.is_none()
-            && self.peers.get_peer(peer.replica).is_some_and(|peer| !peer.is_responsive(tick))
+            && self
+                .peers
+                .get_peer(peer.replica)
+                .is_some_and(|peer| !peer.is_responsive(tick) && !peer.has_returned(tick))
     }
 
     pub(super) fn prepare_exclusion(&mut self, resources: &Resources, peer: Member) {
@@ -133,6 +136,9 @@ impl<M: StateMachine, T> Replica<M, T> {
             Some(partner) => {
                 tracing::debug!(shard = %self.address.shard, peer = %peer.store, "excluding a voter");
                 let exclusion = Exclusion { peer, partner, token, is_revoked: false };
+                if let Some(peer) = self.peers.register_peer(peer, resources.tick) {
+                    peer.trusted_check_tick = None;
+                }
                 self.write_exclusion(resources, Some(exclusion));
             }
             None => discard_token(resources, token),
@@ -198,8 +204,12 @@ impl<M: StateMachine, T> Replica<M, T> {
         } else if !self.membership.voters.contains(&exclusion.peer) {
             self.end_exclusion(&mut context.resources, exclusion.token);
         } else {
-            // These exclusions can prove nothing, and a new one needs a new token.
-            if exclusion.is_revoked
+            // Its check may have come before this replica could act, and a follower gets no other message.
+            let has_returned = (self.peers.get_peer(exclusion.peer.replica))
+                .is_some_and(|peer| peer.trusted_check_tick.is_some());
+            // The other exclusions can prove nothing, and a new one needs a new token.
+            if has_returned
+                || exclusion.is_revoked
                 || self.exclusion.redemption.0.is_some()
                 || !self.membership.voters.contains(&exclusion.partner)
             {

@@ -31,6 +31,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         if let Body::CheckResponse(response) = message.body {
             return self.handle_check_response(context, from, message.mark, response);
         }
+        if let Body::CheckRequest(CheckStage::Trusted, _) = message.body {
+            peer.trusted_check_tick = Some(tick);
+        }
         if peer.check.is_none() || self.admission == VerificationState::Checking {
             self.check_peers(context);
             return Ok(());

@@ -33,6 +33,19 @@ fn any_reboots_beside_a_dead_voter_need_no_operator() {
 }
 
 #[test]
+fn voter_that_returns_during_a_new_exclusion_is_readmitted_by_both_others() {
+    for delay_ms in (0..4_000).step_by(20) {
+        let mut simulation = start_without(2);
+        reboot_node(&mut simulation, delay_ms as usize / 20 % 2);
+        simulation.run_for(delay_ms);
+        simulation.start_node(2);
+        simulation.verify_convergence();
+        simulation.run_for(3_000);
+        assert_eq!(simulation.token_store.count_tokens(), 0, "after {delay_ms} ms");
+    }
+}
+
+#[test]
 fn reboot_during_the_replacement_of_a_dead_voter_needs_no_operator() {
     for delay_ms in (0..2_000).step_by(100) {
         let mut simulation = start_without(2);

@@ -289,9 +289,10 @@ async fn keep_rollback_markers(
     logs: &[(EngineId, Arc<RealFileSystem>)],
     stop_record: &StopRecord,
 ) -> Result<(), ServerError> {
-    let mut has_failed = false;
+    let (mut has_failed, mut is_announced) = (false, false);
     loop {
         tokio::time::sleep(MARKER_CHECK_INTERVAL).await;
+        is_announced = is_announced || stop_record.announce_separate_data().is_ok();
         if let Err(cause) = stop_record.remove_missed_record() {
             tracing::debug!(%cause, "cannot remove the stop record");
         }

@@ -68,9 +68,6 @@ impl StopRecord {
         let is_sole_replica = replica_count == 1;
         let token_files =
             TokenFiles::locate(cluster, directory.get_store_path()).filter(|_| !is_sole_replica);
-        if let Some(Err(cause)) = token_files.as_ref().map(TokenFiles::announce_separate_data) {
-            tracing::warn!(%cause, "cannot record the file system of the data in the rendezvous directory");
-        }
         let markers_path = store_path.with_file_name(SAVED_MARKERS_NAME);
         let saved = match fs::read(&markers_path) {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
@@ -115,6 +112,11 @@ impl StopRecord {
             Some(None) => PreviousStop::Unconfirmed,
             Some(Some(mark)) => PreviousStop::Confirmed(*mark),
         }
+    }
+
+    /// See [`TokenFiles::announce_separate_data`]. It fails until the rendezvous directory exists.
+    pub fn announce_separate_data(&self) -> io::Result<()> {
+        self.token_files.as_ref().map_or(Ok(()), TokenFiles::announce_separate_data)
     }
 
     /// Removes a record that [`Self::take`] has missed, as before the mount of the rendezvous directory.
