@@ -283,3 +283,5 @@ A model that wrote none of these features read each changed or deleted test. Cha
 
 That model changed these itself, so they have had no second reader: the move of the audit and the known issues to [one harness](one-harness.md), and the new faults, which change the schedule of each
 seed of the harness. A drain is a new cause for a restart in the checker and the simulator. Seeds of the simulator keep their parameters, but some gain faults, and one in eight lasting faults is now a hung disk.
+
+The rewritten rule of `random_faults` has had a second reader, who agrees: an open that has not returned may take effect at any time, and more than once.
