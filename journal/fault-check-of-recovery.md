@@ -68,3 +68,18 @@ No run lost a tuple or gave a wrong answer, and the longest recovery took 11.9 s
 | stability | none | 4 from 2000000100 at 9b410b3b; 2000000196 at d3f9eb46 |
 
 Seeds 1000010275, 4000010099 and [2000000196](home-servers.md) each passed at a later commit that had no fix for it, because its schedule had shifted. So a later pass of a seed shows nothing.
+
+## The last record
+
+The same harness and simulator ran on the final product code, 68a62da1, on an idle machine. The author of the last fix ran them.
+
+| Run | Result |
+|---|---|
+| `--seed 71 --seconds 200` | 214,483 calls under 38 faults; passed |
+| `--seed 72 --seconds 200 --servers 3 --standby warm --spares 1` | 248,414 calls under 33 faults; passed |
+| `--seed 73 --seconds 200 --standby` | 36 faults; **failed** `completion`, and no other check |
+| From seed 20000 of each class: 200 protocol, 150 features, 15 stability, 50 limits, 80 streams | passed |
+
+In the failure, a worker with three streams was killed on a draining machine, restarted there, and moved 20 ms later. By the logs and the code, its shim killed the launcher and closed its
+socket before it killed the launcher's children. In between, their `open` returned "Connection refused", which the harness recorded as a failed process. The successor continued, and no tuple
+was lost. It is not fixed. `await_start` should treat a refused connection like the end of one, and kill its process.

@@ -64,3 +64,9 @@ fence only the chunk and checkpoint shards that a process has used, and let a co
 | 8 workers with `--use-processor` and steps of 200 ms, debug build | 10.7 | 10.8 | 12.2, with 1.2 of replay |
 
 Neither shows a gap beyond the lease and the replay. Heavy-tailed tuples with 6,400 workers at 15,000 calls/s ran only on the contended host, and did not end.
+
+## Alternated with 0.7.0
+
+With the fault at second 15, three runs took 14.0, 12.7 and 13.2 s, against 53.7, 54.3 and 46.3. [Performance](../docs/reference/performance.md#recovery-on-one-machine) has the rest.
+The longest call of a survivor and the p99 are worse in every run, and that was not investigated. Two changes could explain it: the benchmark now has the output sync, and the priority takes
+processor time from the survivors. The next measurement should turn each off by itself.
