@@ -285,3 +285,6 @@ That model changed these itself, so they have had no second reader: the move of 
 seed of the harness. A drain is a new cause for a restart in the checker and the simulator. Seeds of the simulator keep their parameters, but some gain faults, and one in eight lasting faults is now a hung disk.
 
 The rewritten rule of `random_faults` has had a second reader, who agrees: an open that has not returned may take effect at any time, and more than once.
+
+`client_that_never_reads_its_replies_...` failed once in its set-up, and its first fetch returned no payload in 3 of 120 runs, 40 at a time. It asks an arbitrary replica, which
+may not have applied the put. It now repeats that fetch until all 30 payloads are there; the load and the memory bound are unchanged. This change had no second reader.

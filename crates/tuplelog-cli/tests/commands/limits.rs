@@ -294,10 +294,17 @@ fn client_that_never_reads_its_replies_costs_bounded_memory_and_blocks_no_other(
     run_raw_client(&cluster, async |dialer, store| {
         let mut connection = connect(&dialer, store).await;
         let fetch = Request::FetchTuples((1..=30).map(TupleId).collect(), FetchMode::Mandatory);
-        let reply = send_request(&mut connection, ShardId::tuple(0), fetch.clone()).await;
-        assert!(
-            matches!(reply, Ok(Response::Payloads(payloads)) if payloads.iter().flatten().count() == 30)
-        );
+        // The server may be a follower, which has no payload until it has applied the put.
+        for attempt in 1.. {
+            let reply = send_request(&mut connection, ShardId::tuple(0), fetch.clone()).await;
+            let Ok(Response::Payloads(payloads)) = reply else { panic!("the reply is {reply:?}") };
+            let payload_count = payloads.iter().flatten().count();
+            if payload_count == 30 {
+                break;
+            }
+            assert!(attempt < 300, "the server has {payload_count} of 30 payloads");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         // The replies would have 4.5 GB. The server stops reading or closes the connection.
         (0..5000).for_each(|number| {
             connection.queue(&create_message(number, ShardId::tuple(0), fetch.clone())).unwrap()
