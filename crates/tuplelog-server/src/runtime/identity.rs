@@ -16,12 +16,12 @@ use crate::engine::EngineLayout;
 
 /// Version 2 has epochs in the names of log files, which a reader of version 1 would overlook.
 /// Version 3 has increments of snapshots, which a reader of version 2 would take for damage.
-/// Versions 5 to 9 have commands that a reader of the version before cannot decode.
-pub(super) const FORMAT_VERSION: u32 = 9;
+/// Versions 5 to 10 have commands that a reader of the version before cannot decode.
+pub(super) const FORMAT_VERSION: u32 = 10;
 // An earlier release must refuse the directory before it meets an entry that it cannot decode.
 const _: () = assert!(matches!(
     (FORMAT_VERSION, CONTROL_FORMAT_VERSION, TUPLE_FORMAT_VERSION, CHUNK_FORMAT_VERSION),
-    (9, 9, 6, 2)
+    (10, 10, 6, 2)
 ));
 const FIRST_VERSION_WITH_CHECKSUM: u32 = 4;
 pub(super) const IDENTITY_FILE_NAME: &str = "store.json";
