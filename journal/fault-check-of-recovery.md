@@ -82,4 +82,4 @@ The same harness and simulator ran on the final product code, 68a62da1, on an id
 
 In the failure, a worker with three streams was killed on a draining machine, restarted there, and moved 20 ms later. By the logs and the code, its shim killed the launcher and closed its
 socket before it killed the launcher's children. In between, their `open` returned "Connection refused", which the harness recorded as a failed process. The successor continued, and no tuple
-was lost. It is not fixed. `await_start` should treat a refused connection like the end of one, and kill its process.
+was lost. The shim now keeps its listening socket until the descendants are dead, so such an `open` blocks instead.

@@ -12,7 +12,7 @@ import os, pathlib, signal, sys, time, tuplelog
 directory = pathlib.Path(sys.argv[1])
 (directory / f"{os.getpid()}.start").touch()
 with tuplelog.open() as process:
-    assert "TUPLELOG_RANK" not in os.environ
+    assert os.environ["TUPLELOG_RANK"] == "unknown-until-open"
     while process.incarnation == 1:
         if len(starts := list(directory.glob("*.start"))) == 2:
             (directory / "early").write_text(" ".join(path.stem for path in starts))

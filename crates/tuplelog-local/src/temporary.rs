@@ -16,6 +16,7 @@ use crate::options::LocalOptions;
 use crate::rollback_markers::remove_rollback_markers_under;
 
 const DIRECTORY_PREFIX: &str = "tuplelog-temporary-";
+const LOG_TAIL_LINE_COUNT: usize = 25;
 
 /// The process that runs [`clean_up_after_owner`]. Dropping it makes it clean up.
 #[derive(Debug)]
@@ -63,6 +64,16 @@ impl LocalCluster {
         cluster.cleaner = Some(cleaner);
         Ok(cluster)
     }
+
+    /// Shows why a test has failed, before the logs are removed.
+    fn print_log_tails(&self) {
+        for node in self.nodes() {
+            let log = std::fs::read_to_string(self.get_log_path(&node.name)).unwrap_or_default();
+            let lines = Vec::from_iter(log.lines());
+            let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
+            eprintln!("The log of {} ends with:\n{tail}", node.name);
+        }
+    }
 }
 
 impl Drop for LocalCluster {
@@ -71,6 +82,9 @@ impl Drop for LocalCluster {
             // The nodes are children of this process, so only it can reap them. The cleaner then
             // removes the files.
             let _ = self.kill_all();
+            if std::thread::panicking() {
+                self.print_log_tails();
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::AgentId;
+use tuplelog_protocol::job::environment::UNKNOWN_UNTIL_OPEN;
 use tuplelog_protocol::job::{Assignment, Launch, SpareGroup, StandbyMode, environment};
 use tuplelog_transport::Dialer;
 
@@ -81,7 +82,13 @@ impl Launcher {
 
     fn list_spare_variables(&self) -> Vec<Variable> {
         let socket_path = self.export_path(&self.directory.generate_spare_socket_path());
-        vec![(environment::SHIM_SOCKET, socket_path), (environment::EARLY_START, "spare".into())]
+        vec![
+            (environment::SHIM_SOCKET, socket_path),
+            (environment::EARLY_START, "spare".into()),
+            // Without a value, a program with a default would run every worker as one rank.
+            (environment::RANK, UNKNOWN_UNTIL_OPEN.into()),
+            (environment::SIZE, UNKNOWN_UNTIL_OPEN.into()),
+        ]
     }
 
     fn list_identity_variables(&self, assignment: &Assignment) -> Vec<Variable> {

@@ -42,6 +42,11 @@ pub(super) struct StreamServer {
 }
 
 impl StreamServer {
+    /// Closes every connection.
+    pub fn into_listener(self) -> ShimListener {
+        self.listener
+    }
+
     pub fn bind(metadata: &WorkerMetadata) -> io::Result<Self> {
         let listener = ShimListener::bind(metadata.get_shim_socket_path())?;
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;

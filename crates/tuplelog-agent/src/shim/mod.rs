@@ -119,9 +119,11 @@ pub fn run_shim() -> io::Result<()> {
                 &record,
                 &mut metadata,
             );
-            // What the worker has left behind can open no stream, and waits for no reply.
-            drop(server);
+            // What the worker has left behind loses its streams. A later open blocks until the kill,
+            // because an error would run the code that follows it.
+            let listener = server.into_listener();
             kill_descendants(&mut events);
+            drop(listener);
             // This exit may finish the worker, and then nothing writes its files again (R32).
             if cause == ExitCause::Code(0)
                 && metadata.get_variable(environment::SYNC_OUTPUT) != Some("false")

@@ -399,7 +399,14 @@ async fn start_job(
     // An operator who suspends the job meanwhile changes its revision.
     while resume_mode.allows_resume(&job) {
         let revision = job.revision;
-        job = admin.change_job_at_revision(job.id, revision, JobChange::Resume).await?;
+        job = match admin.change_job_at_revision(job.id, revision, JobChange::Resume).await {
+            Ok(job) => job,
+            // It may have finished since it was listed.
+            Err(error) => match admin.get_job(job.id).await? {
+                job if job.state == JobState::Finished => return Ok((job, monitor)),
+                _ => return Err(error.into()),
+            },
+        };
         if job.state == JobState::Running || job.revision == revision {
             print_notice!("tuplelog: resumed job {} in space {:?}", job.id, job.space);
             break;

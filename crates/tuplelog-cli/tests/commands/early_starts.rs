@@ -14,7 +14,7 @@ use crate::support::{Background, TestCluster, get_worker_arguments, wait_until};
 const AGENT_COUNT: usize = 3;
 const ENDLESS_LEASE: Duration = Duration::from_hours(1);
 /// Appends the pid, the rank and the agent of each start to the file `$0`.
-const RECORD_START: &str = r#"echo "$$ ${TUPLELOG_RANK-none} $TUPLELOG_AGENT_SOCKET" >> "$0""#;
+const RECORD_START: &str = r#"echo "$$ $TUPLELOG_RANK $TUPLELOG_AGENT_SOCKET" >> "$0""#;
 
 /// A job with one worker.
 struct Fixture {
@@ -191,7 +191,7 @@ fn rack_is_declared_dead_only_when_it_is_silent() {
 #[test]
 fn spares_serve_a_crash_a_handover_and_a_hot_standby() {
     let (mut fixture, spares) = Fixture::start_with_spares("--standby");
-    let has_no_rank = |line: &String| line.split(' ').nth(1) == Some("none");
+    let has_no_rank = |line: &String| line.split(' ').nth(1) == Some("unknown-until-open");
     assert!(fixture.read_starts().iter().all(has_no_rank));
 
     fixture.cluster.find_worker("worker-0").handle.send_signal(Signal::KILL);

@@ -182,7 +182,8 @@ impl ControlState {
         }
         for (AssignmentId { process: id, epoch }, silence) in expiry.activated_standbys {
             if self.get_waiting_standby(id).is_some_and(|standby| standby.1 == epoch)
-                && self.tables.agents.is_lost(self.tables.assignments[&id].agent)
+                && (self.tables.assignments.get(&id))
+                    .is_some_and(|original| self.tables.agents.is_lost(original.agent))
             {
                 self.record_silent_interruption(id, InterruptionCause::LeaseExpiry, silence);
                 self.activate_standby(id);

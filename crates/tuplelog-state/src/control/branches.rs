@@ -88,6 +88,14 @@ impl ControlState {
         if self.check_space_is_idle(source).is_err() {
             return Err(Refusal::Invalid(format!("space {name:?} got a job during the copy")));
         }
+        // A free name must have no stream, or a later worker of that name could not create it.
+        if self
+            .list_names(target)
+            .iter()
+            .any(|(_, name, _)| self.find_log(target, name, 0).is_none())
+        {
+            return Err(Refusal::Invalid("the copy lacks the first stream of a process".into()));
+        }
         self.copy_finished_names(source, target);
         self.copy_properties(source, target)
     }
@@ -106,7 +114,7 @@ impl ControlState {
             let has_original = self.find_log(source.space, name, *index).is_some();
             match self.tables.logs.get(id) {
                 Some(copy) => copy.job.is_some() || (*index > 0 && !has_original),
-                None => has_original,
+                None => has_original || *index > 0,
             }
         };
         let cause = if source.revision != branch.revision {

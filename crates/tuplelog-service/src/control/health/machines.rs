@@ -16,6 +16,9 @@ use crate::control::clock::Uptime;
 /// The first report of a term may be that of a former home, so a new leader waits this long for the others.
 const MIN_UPTIME: Duration = HEARTBEAT_TIMEOUT.checked_div(4).unwrap();
 
+/// After a silence of most machines, the last healthy one is heard within this time of the majority.
+const MAX_RETURN_DELAY: Duration = HEARTBEAT_TIMEOUT.saturating_mul(4);
+
 #[derive(Clone, Copy)]
 struct Observation {
     /// The last report of a home.
@@ -54,8 +57,8 @@ impl MachineTable {
         if row.silence < timeout {
             return (now - row.time < HEARTBEAT_TIMEOUT).then_some(true);
         }
-        let is_heard_since = |time| row.silence + time < row.time;
-        self.mass_silence_at.is_none_or(is_heard_since).then_some(false)
+        let is_own_silence = |time| row.silence.min(MAX_RETURN_DELAY + timeout) + time < row.time;
+        self.mass_silence_at.is_none_or(is_own_silence).then_some(false)
     }
 
     fn get_observation(&self, agent: AgentId) -> Option<Observation> {

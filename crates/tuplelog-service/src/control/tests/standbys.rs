@@ -148,6 +148,20 @@ fn machines_get_no_standby_during_or_after_a_mass_silence() {
 }
 
 #[test]
+fn machine_that_stays_silent_after_a_mass_silence_gets_a_standby() {
+    let mut harness = start_job(3, 1);
+    (0..2).for_each(|agent| harness.disconnect_machine(agent));
+    harness.run_with_reports(1.5);
+    harness.reconnect_machine(1);
+
+    harness.run_with_reports(4.5);
+    assert_eq!(harness.list_standbys(), []);
+    harness.run_with_reports(1.5);
+
+    assert_eq!(harness.list_standbys().len(), 1);
+}
+
+#[test]
 fn standby_ends_when_the_original_is_heard_and_a_flapping_machine_backs_off() {
     let mut harness = start_job(3, 1);
     let count_ticks_until_standby = |harness: &mut Harness| {
