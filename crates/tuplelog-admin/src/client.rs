@@ -296,6 +296,13 @@ impl Admin {
         Ok(request_variant!(self, request => JobSpec)?)
     }
 
+    /// Gives the elastic `group` of `job` `count` members, unless the job has changed. Returns its summary
+    /// either way.
+    pub async fn scale_job(&self, job: &JobSummary, group: &str, count: u32) -> Result<JobSummary> {
+        let (job, revision, group) = (job.id, job.revision, group.into());
+        request_variant!(self, ControlRequest::ScaleJob { job, revision, group, count } => Job)
+    }
+
     /// Changes `job` if it still has `revision`. Returns its summary either way.
     pub async fn change_job_at_revision(
         &self,

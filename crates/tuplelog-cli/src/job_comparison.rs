@@ -85,6 +85,11 @@ pub fn list_kept_job_settings(stored: &JobSpec, requested: &JobSpec) -> BTreeSet
     {
         settings.insert("spare_count".into());
     }
+    if pair_groups(stored, requested)
+        .any(|(stored, requested)| stored.elasticity != requested.elasticity)
+    {
+        settings.insert("min_count and on_failure".into());
+    }
     if stored.evacuates_slow_machines != requested.evacuates_slow_machines {
         settings.insert("evacuate_slow_machines".into());
     }

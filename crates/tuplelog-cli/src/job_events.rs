@@ -11,6 +11,7 @@ use tuplelog_protocol::job::JobState;
 
 const FAILURE: &str = "failure";
 const MOVE: &str = "move";
+const RETIREMENT: &str = "retirement";
 const RECOVERY: &str = "recovery";
 
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -36,7 +37,7 @@ impl EventRow {
     }
 
     pub fn is_interruption(&self) -> bool {
-        [FAILURE, MOVE].contains(&&*self.event)
+        [FAILURE, MOVE, RETIREMENT].contains(&&*self.event)
     }
 }
 
@@ -90,6 +91,13 @@ pub fn build_rows(events: &[(u64, JobEvent)]) -> Vec<EventRow> {
                 cause: Some(shortfall.to_string()),
                 ..EventRow::for_worker("stall", worker)
             },
+            JobEventKind::Retired(worker) => EventRow {
+                cause: Some("it failed repeatedly without progress; its job continues".into()),
+                ..EventRow::for_worker(RETIREMENT, worker)
+            },
+            JobEventKind::Scaled { group, count } => {
+                EventRow::for_job(format!("{group} scaled to {count}"))
+            }
             JobEventKind::Recovered(worker) => {
                 let (start, cause) = interruptions.remove(&*worker.process).unzip();
                 let lost = start.map(|start| time.saturating_sub(start));

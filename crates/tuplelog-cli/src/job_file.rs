@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, de};
-use tuplelog_protocol::job::{Launch, ProcessGroup, StandbyMode};
+use tuplelog_protocol::job::{Elasticity, FailurePolicy, Launch, ProcessGroup, StandbyMode};
 use tuplelog_protocol::space::KeyDeclaration;
 use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::{self, deserialize_path, expand_home};
@@ -65,6 +65,8 @@ pub struct Group {
     pub program_files: Vec<PathBuf>,
     #[serde(default)]
     pub spare_count: u32,
+    pub min_count: Option<NonZeroU32>,
+    pub on_failure: Option<FailurePolicy>,
 }
 
 /// Reads the name of a mode, or `true` for the highest one.
@@ -146,6 +148,8 @@ impl JobFile {
                 program_files: convert_program_files(&group.program_files)?,
                 stream_count: group.stream_count.unwrap_or(1),
                 spare_count: group.spare_count,
+                elasticity: (group.build_elasticity(count))
+                    .with_context(|| format!("group {name:?}"))?,
             });
         }
         Ok(groups)
@@ -153,6 +157,19 @@ impl JobFile {
 }
 
 impl Group {
+    fn build_elasticity(&self, count: u32) -> anyhow::Result<Option<Elasticity>> {
+        let on_failure = self.on_failure.unwrap_or_default();
+        let Some(min_count) = self.min_count.map(NonZeroU32::get) else {
+            ensure!(
+                on_failure == FailurePolicy::Fail,
+                "on_failure is retire, which needs a min_count: the fewest members that may continue"
+            );
+            return Ok(None);
+        };
+        ensure!(min_count <= count, "min_count is {min_count}; it must not exceed count, {count}");
+        Ok(Some(Elasticity { min_count, on_failure }))
+    }
+
     fn build_launch(&self, overrides: &[(String, String)]) -> anyhow::Result<Launch> {
         ensure!(!self.command.is_empty(), "command is empty; list the program and its arguments");
         let mut environment: BTreeMap<String, String> = list_search_paths().collect();

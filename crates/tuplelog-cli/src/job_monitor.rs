@@ -43,6 +43,10 @@ pub struct JobRow<'a> {
     shortfall: Option<String>,
     process_count: u64,
     finished_count: u64,
+    /// Those of the finished processes that were retired.
+    retired_count: u32,
+    /// The members that `job scale` has removed, and that still run.
+    leaving_count: u32,
     pending_count: u64,
     restart_count: u64,
     output_directory: Option<&'a str>,
@@ -58,11 +62,17 @@ impl<'a> From<&'a JobSummary> for JobRow<'a> {
             shortfall: job.shortfall.map(|shortfall| shortfall.to_string()),
             process_count: job.process_count,
             finished_count: job.finished_count,
+            retired_count: count_retired(job),
+            leaving_count: job.ensembles.iter().map(|ensemble| ensemble.leaving_count).sum(),
             pending_count: job.pending_count,
             restart_count: job.restart_count,
             output_directory: job.output_directory.as_deref(),
         }
     }
+}
+
+fn count_retired(job: &JobSummary) -> u32 {
+    job.ensembles.iter().map(|ensemble| ensemble.retired_count).sum()
 }
 
 struct OutputCopier {
@@ -205,6 +215,10 @@ impl JobMonitor {
              restart count {restart_count}",
             format_variant(job.state)
         );
+        let retired = processes.iter().filter(|process| process.is_retired);
+        if let names @ [_, ..] = &Vec::from_iter(retired.map(|process| &*process.name))[..] {
+            print_notice!("tuplelog: of those, these were retired: {}", names.join(", "));
+        }
         if let Some(shortfall) = job.shortfall {
             print_notice!("tuplelog: {shortfall}; the job then resumes by itself");
         }

@@ -1,4 +1,4 @@
-//! Changes how the workers of a stopped job are started and supervised.
+//! Changes how the workers of a job are supervised, and how those of a stopped one are started.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -9,7 +9,7 @@ use anyhow::ensure;
 use tuplelog_admin::Admin;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::inspect::JobSummary;
-use tuplelog_protocol::job::{JobSpec, Launch, StandbyMode};
+use tuplelog_protocol::job::{Elasticity, FailurePolicy, JobSpec, Launch, StandbyMode};
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::job_file::{
@@ -26,8 +26,8 @@ pub struct JobUpdate {
     /// PYTHONPATH from here
     #[arg(last = true)]
     command: Vec<String>,
-    /// Change the command, variables, directory, streams, spares and program files of only this group; needed for a command if the job
-    /// has several
+    /// Change the command, variables, directory, streams, spares, program files and elasticity of only this group;
+    /// needed for a command if the job has several
     #[arg(long, value_name = "NAME")]
     group: Option<String>,
     /// Set a variable of the workers, as `run` does; repeatable
@@ -63,6 +63,12 @@ pub struct JobUpdate {
     /// Fail the job when a process fails this often without progress
     #[arg(long, value_name = "COUNT")]
     max_failures: Option<NonZeroU32>,
+    /// The fewest members of an elastic group
+    #[arg(long, value_name = "COUNT")]
+    min_count: Option<NonZeroU32>,
+    /// Whether a member of an elastic group that reaches --max-failures makes the job `fail`, or must `retire`
+    #[arg(long, value_name = "POLICY")]
+    on_failure: Option<FailurePolicy>,
     /// Restart a worker that makes no call for this long
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     progress_timeout: Option<Duration>,
@@ -118,8 +124,14 @@ impl JobUpdate {
                 "the job has the groups {names:?}; pass --group to choose the one that runs the command"
             ),
         }
+        let mut has_elastic_group = false;
         for group in &mut spec.groups {
             if self.group.as_ref().is_none_or(|name| *name == group.name) {
+                if let Some(Elasticity { min_count, on_failure }) = &mut group.elasticity {
+                    *min_count = self.min_count.map_or(*min_count, NonZeroU32::get);
+                    *on_failure = self.on_failure.unwrap_or(*on_failure);
+                    has_elastic_group = true;
+                }
                 self.change_launch(&mut group.launch)?;
                 group.stream_count = self.stream_count.unwrap_or(group.stream_count);
                 group.spare_count = self.spare_count.unwrap_or(group.spare_count);
@@ -128,6 +140,10 @@ impl JobUpdate {
                 }
             }
         }
+        ensure!(
+            has_elastic_group || (self.min_count.is_none() && self.on_failure.is_none()),
+            "--min-count and --on-failure apply to a group that was submitted with a min_count"
+        );
         self.change_context(spec)?;
         spec.max_failure_count = self.max_failures.map_or(spec.max_failure_count, NonZeroU32::get);
         spec.progress_timeout =
@@ -171,6 +187,9 @@ impl JobUpdate {
         }
         if let Some(path) = &self.working_dir {
             launch.working_directory = Some(convert_path(path)?);
+        }
+        if self.environment.is_empty() && self.removed_variables.is_empty() {
+            return Ok(());
         }
         let mut environment = BTreeMap::from_iter(launch.environment.drain(..));
         environment.retain(|name, _| !self.removed_variables.contains(name));

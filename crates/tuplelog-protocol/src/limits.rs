@@ -32,6 +32,9 @@ pub const LIST_PAGE_BYTES: usize = 4 << 20;
 pub const WATCH_SLOT_COUNT: u8 = 8;
 /// The most members of a group.
 pub const MAX_GROUP_SIZE: u32 = 1 << 20;
+/// The most ranks that an elastic group may ever have had. One call puts a tuple for each member, and
+/// takes one from each.
+pub const MAX_ELASTIC_RANK_COUNT: u32 = 2000;
 /// The most streams of one worker.
 pub const MAX_STREAM_COUNT: u32 = 4096;
 /// The most groups of one process.

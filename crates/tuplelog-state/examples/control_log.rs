@@ -98,6 +98,7 @@ fn build_submission(count: u32) -> ControlCommand {
         stream_count: 1,
         program_files: vec![],
         spare_count: 0,
+        elasticity: None,
     };
     let spec = JobSpec {
         space: "ocean".into(),

@@ -96,6 +96,7 @@ fn create_process_group(target: &Target, group: &Group) -> Result<ProcessGroup> 
         },
         program_files: Vec::new(),
         spare_count: group.spare_count,
+        elasticity: None,
         // The workers of a generator that has several are external processes.
         stream_count: group.has_process_per_worker().into(),
     })

@@ -162,6 +162,7 @@ async fn submit_job(admin: &Admin, display: &Display) -> Result<JobId> {
             launch,
             program_files: Vec::new(),
             spare_count: 0,
+            elasticity: None,
             stream_count: 1,
         }],
         output_directory: None,

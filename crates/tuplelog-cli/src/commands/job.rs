@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::control::{ControlRequest, JobChange, SuspensionRequester};
@@ -62,12 +62,22 @@ pub enum Arguments {
         #[arg(long)]
         accept_divergence: bool,
     },
-    /// Change the command, the environment or the supervision of a suspended or failed job
+    /// Change the supervision of a job, or the command and the environment of a suspended or failed one
     Update {
         #[command(flatten)]
         reference: JobReference,
         #[command(flatten)]
         update: Box<JobUpdate>,
+    },
+    /// Add members to an elastic group, or ask its highest ranks to leave
+    Scale {
+        #[command(flatten)]
+        reference: JobReference,
+        /// The new number of members
+        count: u32,
+        /// The group; needed if the job has several elastic ones
+        #[arg(long, value_name = "NAME")]
+        group: Option<String>,
     },
     /// Copy a job whose workers have stopped with `suspend` to a new space, as a suspended job
     Branch {
@@ -163,6 +173,10 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             update.apply_to_job(&admin, &job).await?;
             global.print_record(&JobRow::from(&admin.get_job(job.id).await?))?;
         }
+        Arguments::Scale { reference, count, group } => {
+            let job = reference.find_job_to_change(&admin).await?;
+            global.print_record(&JobRow::from(&scale_job(&admin, job, group, count).await?))?;
+        }
         Arguments::Branch { reference, new_space } => {
             global.check_unlogged_change("job branch")?;
             let job = reference.find_job_to_change(&admin).await?;
@@ -185,6 +199,28 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+async fn scale_job(
+    admin: &Admin,
+    job: JobSummary,
+    group: Option<String>,
+    count: u32,
+) -> anyhow::Result<JobSummary> {
+    let names = Vec::from_iter(job.ensembles.iter().map(|ensemble| &ensemble.group));
+    let group = match (group, &names[..]) {
+        (Some(group), _) => group,
+        (None, [name]) => name.to_string(),
+        (None, []) => bail!("job {} has no elastic group; submit one with --min-count", job.id),
+        (None, _) => bail!("job {} has the elastic groups {names:?}; pass --group", job.id),
+    };
+    let scaled = admin.scale_job(&job, &group, count).await?;
+    ensure!(
+        (scaled.ensembles.iter()).any(|it| (&it.group, it.active_count) == (&group, count)),
+        "job {} has changed meanwhile; see `tuplelog job list`, and try again",
+        job.id
+    );
+    Ok(scaled)
 }
 
 impl JobReference {

@@ -118,7 +118,11 @@ impl<'a> ProcessRow<'a> {
             name: &process.name,
             stream: process.stream.index,
             job: process.job,
-            state: format_variant(process.state),
+            state: if process.is_retired {
+                "retired".into()
+            } else {
+                format_variant(process.state)
+            },
             incarnation: process.incarnation,
             agent: find_name(process.agent),
             standby_agent: find_name(process.standby_agent),

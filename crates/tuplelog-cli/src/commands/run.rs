@@ -15,7 +15,7 @@ use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::inspect::JobSummary;
-use tuplelog_protocol::job::{JobSpec, JobState, StandbyMode};
+use tuplelog_protocol::job::{FailurePolicy, JobSpec, JobState, StandbyMode};
 use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::parse_duration;
 
@@ -85,6 +85,14 @@ pub struct Arguments {
     /// Fail the job when a process fails this often without progress [default: 5]
     #[arg(long, value_name = "COUNT")]
     max_failures: Option<NonZeroU32>,
+    /// Make the group elastic, with at least this many members. Its program follows the changes with
+    /// `update_members`, and `job scale` can resize it
+    #[arg(long, value_name = "COUNT")]
+    min_count: Option<NonZeroU32>,
+    /// What a process does at --max-failures: `fail` fails the job, and `retire` ends only that member of
+    /// an elastic group [default: fail]
+    #[arg(long, value_name = "POLICY")]
+    on_failure: Option<FailurePolicy>,
     /// Restart a worker that makes no call for this long, as a failure; a blocked call does not count [default: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     progress_timeout: Option<Duration>,
@@ -261,6 +269,8 @@ impl Arguments {
         for group in &mut file.groups {
             group.stream_count = self.stream_count.or(group.stream_count);
             group.spare_count = self.spare_count.unwrap_or(group.spare_count);
+            group.min_count = self.min_count.or(group.min_count);
+            group.on_failure = self.on_failure.or(group.on_failure);
             group.program_files.extend(self.program_files.iter().cloned());
         }
         let space = self.space.clone().or_else(|| file.space.clone());
@@ -312,6 +322,8 @@ impl Arguments {
             stream_count: None,
             program_files: Vec::new(),
             spare_count: 0,
+            min_count: None,
+            on_failure: None,
         }
     }
 }

@@ -39,6 +39,15 @@ pub enum JobEventKind {
     Recovered(WorkerSite),
     /// The worker has waited so long for capacity that the job is suspended.
     Stalled(WorkerSite, Shortfall),
+    /// The member of an elastic group kept failing, and its process was ended.
+    Retired(WorkerSite),
+    /// An operator changed the number of members of an elastic group.
+    Scaled {
+        /// The name of the group.
+        group: String,
+        /// The new number.
+        count: u32,
+    },
 }
 
 /// A process, and where it runs.

@@ -41,6 +41,41 @@ pub struct ProcessGroup {
     /// program if it starts slowly. See `journal/early-replacements.md`.
     #[serde(with = "AddedIn::<9>")]
     pub spare_count: u32,
+    /// Present if the members of the group may change while its job runs.
+    #[serde(with = "AddedIn::<10>")]
+    pub elasticity: Option<Elasticity>,
+}
+
+/// The declaration that the program of a group handles changes of its membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Elasticity {
+    /// No retirement and no `job scale` leaves the group fewer members than this. At least 1.
+    pub min_count: u32,
+    /// What becomes of a member that has reached `max_failure_count`.
+    pub on_failure: FailurePolicy,
+}
+
+/// The consequence of a worker that keeps failing without progress.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FailurePolicy {
+    /// Its job fails, and can be resumed.
+    #[default]
+    Fail,
+    /// Its process ends for good, and the other members continue.
+    Retire,
+}
+
+impl FromStr for FailurePolicy {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "fail" => Ok(Self::Fail),
+            "retire" => Ok(Self::Retire),
+            _ => Err(format!("on_failure is {text:?}; it must be fail or retire")),
+        }
+    }
 }
 
 /// How far the replacement of a worker gets while the original is silent, and may still run. Each mode

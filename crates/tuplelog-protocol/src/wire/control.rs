@@ -8,6 +8,7 @@ use crate::admission::StallReport;
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, ServerHeartbeat};
+use crate::ensemble::{EnsemblePosition, EnsembleVersion, EnsembleView};
 use crate::event::JobEvent;
 use crate::flush::FlushRequest;
 use crate::group::Memberships;
@@ -84,6 +85,10 @@ pub enum ControlRequest {
     SkipVerification { process: ProcessId, incarnation: Incarnation },
     /// The response is `Join`.
     JoinGroup(Join),
+    /// The response is `Ensemble`, with the current state of the elastic group `group`.
+    GetEnsemble { space: SpaceId, group: String },
+    /// The same, as soon as that is newer than `known_version`. It is not logged.
+    WatchEnsemble { space: SpaceId, group: String, known_version: Option<EnsembleVersion> },
     /// Adds the process `name` to the job of the caller (R15).
     Spawn { header: CallHeader, name: String, command: Vec<String>, stream_count: u32 },
     /// Finishes an external process, or marks a stream for this incarnation (R10).
@@ -115,9 +120,12 @@ pub enum ControlRequest {
     /// Changes a job, if its `JobSummary::revision` is still `revision`. The response is `Job`,
     /// changed or not.
     ChangeJob { job: JobId, revision: u64, change: JobChange },
-    /// Replaces the launches and the supervision settings of a stopped job by those of `spec`, if its
-    /// revision is still `revision`. The response is `JobSpec`, changed or not.
+    /// Replaces the supervision settings of a job, and the launches of a stopped one, by those of `spec`,
+    /// if its revision is still `revision`. The response is `JobSpec`, changed or not.
     UpdateJob { job: JobId, revision: u64, spec: JobSpec },
+    /// Gives the elastic group `group` `count` active members, if the revision of the job is still
+    /// `revision`. The response is `Job`, changed or not.
+    ScaleJob { job: JobId, revision: u64, group: String, count: u32 },
     /// Forgets a job that has ended, and frees the last checkpoints of its workers.
     DeleteJob { job: JobId },
     /// The response is `Job`, with the new job.
@@ -178,6 +186,8 @@ pub enum ControlResponse {
     PartReports(Vec<(u32, PartReport)>, WorkerProgress),
     /// The answer to `JoinGroup`.
     Join(JoinResult),
+    /// The state of an elastic group, or `None` if the space has no such group.
+    Ensemble(Option<EnsembleView>),
     /// The map and the routes.
     Heartbeat(HeartbeatReply),
     /// One page of the control feed.
@@ -273,6 +283,8 @@ pub struct Opened {
     /// The groups of the process. `None` if it is older than control format 4, or was opened or spawned
     /// by such a process. Its collectives then have version 1 or 2, which form no groups.
     pub memberships: Option<Memberships>,
+    /// Present if the worker is a member of an elastic group.
+    pub ensemble: Option<EnsemblePosition>,
     /// What selects between those two versions.
     pub group_origin: GroupOrigin,
     /// Whether the replay may differ in the floats, bytes and arrays that it puts (R25).

@@ -10,6 +10,7 @@ use crate::chunk::CheckpointManifest;
 use crate::chunk::{ChunkId, ChunkOwner};
 use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement, WorkerActivity};
 use crate::control::{RecoveryProgress, SuspensionRequester};
+use crate::ensemble::EnsembleSummary;
 use crate::flush::FlushStatus;
 use crate::health::{BrokenLink, DiskFault, EvictionCause};
 use crate::ids::{
@@ -174,6 +175,8 @@ pub struct JobSummary {
     pub unverified_count: u64,
     /// The names of the first few of those.
     pub unverified_names: Vec<String>,
+    /// Its elastic groups.
+    pub ensembles: Vec<EnsembleSummary>,
 }
 
 /// Selects processes.
@@ -206,10 +209,12 @@ pub struct ProcessSummary {
     pub job: Option<JobId>,
     /// The rank and the size that agents give it, until it has finished.
     pub group_position: Option<(u32, u32)>,
-    /// The job and the index of the group whose variables agents give its worker, until it is retired.
+    /// The job and the index of the group whose variables agents give its worker, until it has finished.
     pub launch_group: Option<(JobId, usize)>,
     /// Its state.
     pub state: ProcessState,
+    /// Whether it is `Finished` because it kept failing in an elastic group.
+    pub is_retired: bool,
     /// Its current incarnation.
     pub incarnation: Incarnation,
     /// The agent that it is assigned to.

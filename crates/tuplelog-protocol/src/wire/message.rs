@@ -308,6 +308,9 @@ impl ControlRequest {
             | Self::PollDirective(_)
             | Self::PollReports(_)
             | Self::JoinGroup(_)
+            | Self::GetEnsemble { .. }
+            | Self::WatchEnsemble { .. }
+            | Self::ScaleJob { .. }
             | Self::Spawn { .. }
             | Self::Finish { .. }
             | Self::ForceFinish { .. }

@@ -8,6 +8,7 @@ pub mod chunk;
 pub mod cluster;
 pub mod control;
 pub mod datagram;
+pub mod ensemble;
 pub mod flush;
 pub mod handover;
 pub mod health;

@@ -10,6 +10,7 @@ mod clock;
 mod deaths;
 mod decisions;
 mod disk_faults;
+mod ensembles;
 mod flush;
 mod formations;
 mod full_servers;
@@ -56,6 +57,7 @@ use self::barriers::BarrierWaiters;
 use self::capacity::CapacityMonitor;
 pub use self::clock::Clock;
 use self::clock::Uptime;
+use self::ensembles::EnsembleWatches;
 use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
 use self::formations::Formations;
 use self::handovers::Handovers;
@@ -117,6 +119,7 @@ struct ControlService {
     barrier_waiters: BarrierWaiters,
     parts: PartRelay,
     formations: Formations,
+    ensemble_watches: EnsembleWatches,
     /// Planning waits for these, so that it never works from an outdated placement.
     unapplied_cluster_command_count: usize,
     is_expiry_unapplied: bool,
@@ -150,6 +153,7 @@ impl ControlService {
             barrier_waiters: BarrierWaiters::default(),
             parts: PartRelay::default(),
             formations: Formations::default(),
+            ensemble_watches: EnsembleWatches::default(),
             unapplied_cluster_command_count: 0,
             is_expiry_unapplied: false,
         }
@@ -233,6 +237,7 @@ impl ControlService {
     fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.flushes.handle_disconnect(connection);
         self.formations.handle_disconnect(connection);
+        self.ensemble_watches.handle_disconnect(connection);
         self.barrier_waiters.handle_disconnect(connection);
     }
 
@@ -255,6 +260,7 @@ impl ControlService {
         self.barrier_waiters.answer_fenced(leader);
         self.parts.remove_ended(leader);
         self.formations.handle_tick(leader, now);
+        self.ensemble_watches.answer_changed(leader);
         for report in self.progress.find_hung_workers(leader.state(), &self.health, now) {
             leader.propose(self.classify_exit(leader.state(), report), None);
         }

@@ -32,6 +32,9 @@ impl ControlService {
             Request::PollReports(poll) => self.parts.handle_report_poll(leader, origin, poll, now),
             Request::OfferHandover(offer) => self.handovers.handle_offer(leader, origin, offer),
             Request::JoinGroup(join) => self.formations.handle_request(leader, origin, join, now),
+            Request::WatchEnsemble { space, group, known_version } => {
+                self.ensemble_watches.insert_watch(origin, (space, group, known_version));
+            }
             Request::CheckProgram(check) => {
                 self.program_lists.handle_check(leader, origin, check, now)
             }
@@ -72,6 +75,7 @@ impl ControlService {
             | Request::ListJobs(_)
             | Request::ListJobEvents { .. }
             | Request::GetJobSpec { .. }
+            | Request::GetEnsemble { .. }
             | Request::ListProcesses { .. }
             | Request::ListSpaces(_)
             | Request::GetStatus => leader.confirm(origin, request.into()),
@@ -130,6 +134,9 @@ impl ControlService {
             }
             Request::UpdateJob { job, revision, spec } => {
                 Command::UpdateJob { job, revision, spec }
+            }
+            Request::ScaleJob { job, revision, group, count } => {
+                Command::ScaleJob { job, revision, group, count }
             }
             Request::CompleteSpaceCopy { source, target } => {
                 Command::CompleteSpaceCopy { source, target }
@@ -259,6 +266,9 @@ impl ControlService {
             ControlRequest::ListJobs(after) => ControlResponse::Jobs(
                 self.expired_processes.add_to_jobs(state, state.list_job_page(after)),
             ),
+            ControlRequest::GetEnsemble { space, group } => {
+                ControlResponse::Ensemble(state.build_ensemble_view(space, &group))
+            }
             ControlRequest::GetJobSpec { job } => {
                 ControlResponse::JobSpec(state.get_job_spec(job)?)
             }

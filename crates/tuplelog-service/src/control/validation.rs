@@ -13,8 +13,8 @@ use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGrou
 use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
 use tuplelog_protocol::limits::{
-    MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
-    MAX_SHARD_COUNT, MAX_STREAM_COUNT,
+    MAX_CHECKPOINT_BYTES, MAX_ELASTIC_RANK_COUNT, MAX_FIELD_COUNT, MAX_GROUP_SIZE,
+    MAX_INLINE_BYTES, MAX_PAGE_LENGTH, MAX_SHARD_COUNT, MAX_STREAM_COUNT,
 };
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
@@ -98,6 +98,9 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         ControlRequest::SubmitJob { spec, .. } | ControlRequest::UpdateJob { spec, .. } => {
             validate_job(spec)
         }
+        ControlRequest::GetEnsemble { group, .. }
+        | ControlRequest::WatchEnsemble { group, .. }
+        | ControlRequest::ScaleJob { group, .. } => validate_name("group", group),
         ControlRequest::BranchJob(branch) => {
             validate_output_directory(branch.output_directory.as_ref())
         }
@@ -196,9 +199,10 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
     validate_output_directory(spec.output_directory.as_ref())?;
     validate_context(&spec.context)?;
     let mut names = BTreeSet::new();
-    for ProcessGroup { name, count, launch, stream_count, program_files, spare_count } in
-        &spec.groups
-    {
+    for group in &spec.groups {
+        let ProcessGroup { name, count, launch, stream_count, program_files, spare_count, .. } =
+            group;
+        validate_elasticity(group)?;
         require(*spare_count == 0 || *stream_count > 0, || {
             format!(
                 "group {name:?} has a spare_count of {spare_count} and a stream_count of 0, so no \
@@ -213,6 +217,14 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
         validate_launch(launch)?;
     }
     Ok(())
+}
+
+/// `min_count` may exceed the submitted count, because `job scale` adds members.
+fn validate_elasticity(group: &ProcessGroup) -> Result<(), Refusal> {
+    let Some(elasticity) = group.elasticity else { return Ok(()) };
+    require_range("the count of an elastic group", group.count, 1..=MAX_ELASTIC_RANK_COUNT)?;
+    require_range("min_count", elasticity.min_count, 1..=MAX_ELASTIC_RANK_COUNT)?;
+    validate_name("process", &format!("{}-{}", group.name, MAX_ELASTIC_RANK_COUNT - 1))
 }
 
 /// The agent passes these in one variable, with newlines between them.

@@ -100,6 +100,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
         memberships: None,
+        ensemble: None,
         group_origin: Default::default(),
         min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },
         standby_mode: Default::default(),

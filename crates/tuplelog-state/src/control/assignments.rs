@@ -201,7 +201,9 @@ impl ControlState {
         let worker = self.tables.workers.get(&id)?;
         Some(match worker.launch {
             LaunchSource::Group { group_index, rank } => {
-                (rank, self.tables.jobs.records[&worker.job].groups[group_index].count)
+                // A rank that `job scale` has added is past the submitted count.
+                let count = self.tables.jobs.records[&worker.job].groups[group_index].count;
+                (rank, count.max(rank + 1))
             }
             LaunchSource::Spawned { .. } => (0, 1),
         })

@@ -50,6 +50,7 @@ impl ControlState {
             resume_count: source.resume_count,
             suspension_requester: Some(SuspensionRequester::Operator),
             opened_groups: source.opened_groups.clone(),
+            ensembles: source.ensembles.clone(),
             ..Job::new(space)
         });
         self.tables.jobs.ids_by_token.insert(token, job);

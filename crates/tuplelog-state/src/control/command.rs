@@ -85,6 +85,12 @@ pub enum ControlCommand {
         revision: u64,
         spec: JobSpec,
     },
+    ScaleJob {
+        job: JobId,
+        revision: u64,
+        group: String,
+        count: u32,
+    },
     BranchJob(Branch),
     /// See `ControlRequest::CompleteSpaceCopy`.
     CompleteSpaceCopy {
@@ -161,6 +167,7 @@ pub enum FailureAction {
     /// It waits for another agent, for this reason.
     Move(String),
     /// Its job is suspended, so that the other workers flush their peer checkpoints, and then fails.
+    /// A member of an elastic group may be retired instead.
     FailJob,
 }
 

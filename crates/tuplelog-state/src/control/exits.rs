@@ -227,6 +227,7 @@ impl ControlState {
         match action {
             FailureAction::Restart => self.restart_worker(id),
             FailureAction::Move(_) => self.displace_worker(id),
+            FailureAction::FailJob if self.retire_member(id) => {}
             FailureAction::FailJob => self.suspend_failing_job(id, FAILURE_FLUSH_TIMEOUT),
         }
     }

@@ -40,7 +40,7 @@ pub(super) enum CheckpointDisposal {
 
 impl ControlState {
     /// Replaces a log by its compact record, and lets the shards free it.
-    pub(super) fn retire_log(
+    pub(super) fn end_log(
         &mut self,
         id: ProcessId,
         stream: StreamPosition,

@@ -80,28 +80,29 @@ impl ControlState {
 
     /// Ends a worker with all its streams, or an external process, and frees its checkpoint.
     pub(super) fn finish_process(&mut self, id: ProcessId) {
-        self.retire_process(id, CheckpointDisposal::Free);
+        self.end_process(id, CheckpointDisposal::Free);
     }
 
-    /// Ends a worker that has succeeded, or an external process that has called `finish`. Its checkpoint
-    /// stays until an operator frees it, because it may be the only record of the run.
+    /// Ends a worker that has succeeded or is retired, or an external process that has called `finish`. Its
+    /// checkpoint stays until an operator frees it, because it may be the only record of the run.
     pub(super) fn complete_process(&mut self, id: ProcessId) {
-        self.retire_process(id, CheckpointDisposal::Retain);
+        self.end_process(id, CheckpointDisposal::Retain);
     }
 
-    fn retire_process(&mut self, id: ProcessId, disposal: CheckpointDisposal) {
+    fn end_process(&mut self, id: ProcessId, disposal: CheckpointDisposal) {
         let process = self.get_process(id).expect("an unfinished process has a log");
         let (job, position, streams) = (process.job(), process.get_stream(), self.list_streams(id));
         assert_eq!(position.worker, id, "a stream finishes only with its worker");
         let mut was_awaited = false;
         if self.tables.workers.contains_key(&id) {
+            self.record_member_end(id, disposal);
             self.unassign_worker(id, WorkerState::Stopped);
             was_awaited = self.remove_from_job_barrier(id);
             self.tables.workers.remove(&id);
         }
         for stream in streams {
             let index = self.tables.logs[&stream].stream_index;
-            self.retire_log(stream, StreamPosition { index, ..position }, disposal);
+            self.end_log(stream, StreamPosition { index, ..position }, disposal);
         }
         let Some(job) = job else { return };
         self.remove_from_job(job, id);

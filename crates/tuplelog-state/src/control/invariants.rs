@@ -111,6 +111,7 @@ impl ControlState {
     }
 
     fn assert_job_is_consistent(&self, id: JobId, job: &Job) {
+        self.assert_ensembles_are_consistent(job);
         let members = Vec::from_iter(iterate_ids(&job.process_ids, ProcessId(0)));
         let unfinished = members.iter().filter(|member| self.tables.logs.contains_key(member));
         assert!(job.remaining.iter().eq(unfinished), "job {id}");

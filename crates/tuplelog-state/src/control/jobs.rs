@@ -16,6 +16,7 @@ use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
 use super::barrier::ReplayBarrier;
+use super::ensembles::Ensemble;
 use super::events::EventLog;
 use super::feed::get_id_range;
 use super::groups::Groups;
@@ -75,6 +76,9 @@ pub(super) struct Job {
     /// What its last stalled worker waited for.
     #[serde(with = "AddedIn::<9>")]
     pub shortfall: Option<Shortfall>,
+    /// By the index of each elastic group.
+    #[serde(with = "AddedIn::<10>")]
+    pub ensembles: Table<usize, Ensemble>,
 }
 
 impl Job {
@@ -105,6 +109,7 @@ impl Job {
             programs: Programs::default(),
             unconfirmed_worker: None,
             shortfall: None,
+            ensembles: Table::default(),
         }
     }
 
@@ -123,19 +128,62 @@ impl Job {
         matches!(self.state, JobState::Finished | JobState::Cancelled)
     }
 
-    /// Returns why `groups` cannot replace those of this job, if they cannot.
-    fn find_update_conflict(&self, groups: &[ProcessGroup]) -> Option<String> {
-        let get_size = |group: &ProcessGroup| (group.name.clone(), group.count);
-        if !self.groups.iter().map(get_size).eq(groups.iter().map(get_size)) {
-            return Some("the names and sizes of its groups are fixed".into());
+    /// Returns why the job can get no new revision now. Workers tell suspensions apart by that.
+    pub fn check_changeable(&self) -> Result<(), String> {
+        match self.state {
+            JobState::Suspending => Err("it is being suspended; wait until it has stopped".into()),
+            JobState::Finished | JobState::Cancelled => Err("it has ended".into()),
+            JobState::Running | JobState::Suspended | JobState::Failed => Ok(()),
+        }
+    }
+
+    /// Returns why `spec` cannot replace the settings of this job, which has the id `id`.
+    fn check_update(&self, id: JobId, spec: &JobSpec) -> Result<(), String> {
+        self.check_changeable()?;
+        let get_shape =
+            |group: &ProcessGroup| (group.name.clone(), group.count, group.elasticity.is_some());
+        if !self.groups.iter().map(get_shape).eq(spec.groups.iter().map(get_shape)) {
+            return Err(
+                "the names and sizes of its groups, and which have a min_count, are fixed".into()
+            );
+        }
+        if self.is_active() && !self.has_same_launches(spec) {
+            return Err(format!(
+                "it is running, so only its supervision can change; stop it with `tuplelog job \
+                 suspend {id}`"
+            ));
+        }
+        // The mode decides, at the open of a worker, how often that renews its lease.
+        if self.is_active()
+            && spec.standby_mode == StandbyMode::Hot
+            && self.standby_mode != spec.standby_mode
+        {
+            return Err(format!(
+                "its running workers renew their leases too rarely for hot standbys; stop it with \
+                 `tuplelog job suspend {id}`"
+            ));
         }
         let mut opened =
-            self.opened_groups.iter().map(|&index| (&self.groups[index], &groups[index]));
-        let (old, new) = opened.find(|(old, new)| old.stream_count != new.stream_count)?;
-        Some(format!(
-            "group {:?} has logs of {} streams, so its stream_count cannot become {}; submit a new job",
-            old.name, old.stream_count, new.stream_count
-        ))
+            self.opened_groups.iter().map(|&index| (&self.groups[index], &spec.groups[index]));
+        match opened.find(|(old, new)| old.stream_count != new.stream_count) {
+            None => Ok(()),
+            Some((old, new)) => Err(format!(
+                "group {:?} has logs of {} streams, so its stream_count cannot become {}; submit a new job",
+                old.name, old.stream_count, new.stream_count
+            )),
+        }
+    }
+
+    /// Returns whether `spec` starts each worker as this job does. Otherwise a recovery of a running job
+    /// would mix two programs without R26. A worker of a group with spares lacks some variables.
+    fn has_same_launches(&self, spec: &JobSpec) -> bool {
+        let is_same = |(old, new): (&ProcessGroup, &ProcessGroup)| {
+            let (spare_count, elasticity) = (old.spare_count, old.elasticity);
+            *old == ProcessGroup { spare_count, elasticity, ..new.clone() }
+                && (spare_count == 0) == (new.spare_count == 0)
+        };
+        self.groups.iter().zip(&spec.groups).all(is_same)
+            && (&*self.context, &self.output_directory) == (&spec.context, &spec.output_directory)
     }
 }
 
@@ -212,6 +260,7 @@ impl ControlState {
         });
         self.tables.jobs.ids_by_token.insert(token, job);
         self.record_event(job, JobEventKind::StateChanged(JobState::Running));
+        self.create_ensembles(job);
         for (name, launch) in iterate_members(&groups) {
             let id = self.create_log(space, &name, 0, Groups::new(Some(job)));
             self.add_worker(job, id, launch);
@@ -349,7 +398,6 @@ impl ControlState {
         Ok(true)
     }
 
-    /// A running job is refused, because a recovery would then mix two programs without R26.
     pub(super) fn update_job(
         &mut self,
         id: JobId,
@@ -360,15 +408,11 @@ impl ControlState {
         if job.revision != revision {
             return Ok(());
         }
-        let conflict = match job.state {
-            JobState::Running | JobState::Suspending => {
-                Some(format!("it is running; stop it with `tuplelog job suspend {id}`"))
-            }
-            JobState::Finished | JobState::Cancelled => Some("it has ended".into()),
-            JobState::Suspended | JobState::Failed => job.find_update_conflict(&spec.groups),
-        };
-        if let Some(cause) = conflict {
-            return Err(Refusal::Invalid(format!("cannot update job {id}: {cause}")));
+        job.check_update(id, &spec)
+            .map_err(|cause| Refusal::Invalid(format!("cannot update job {id}: {cause}")))?;
+        if job.standby_mode != spec.standby_mode {
+            // The mode of a standby never changes, so the leader starts others.
+            self.tables.jobs.list_remaining(id).into_iter().for_each(|id| self.end_standby(id));
         }
         let job = self.get_job_mut(id);
         job.groups = spec.groups.into();
@@ -378,9 +422,13 @@ impl ControlState {
         job.standby_mode = spec.standby_mode;
         job.evacuates_slow_machines = spec.evacuates_slow_machines;
         job.context = spec.context.into();
-        job.started_groups.clear();
-        job.programs.clear();
         job.revision += 1;
+        if job.is_active() {
+            self.announce_spares(id);
+        } else {
+            job.started_groups.clear();
+            job.programs.clear();
+        }
         self.record_event(id, JobEventKind::Updated);
         Ok(())
     }

@@ -13,6 +13,7 @@ mod checkpoints;
 mod cluster;
 mod command;
 mod conversion;
+mod ensembles;
 mod events;
 mod exits;
 mod failures;
@@ -137,6 +138,10 @@ impl ControlState {
                 self.change_job(job, revision, change)?;
                 ControlResponse::Job(self.summarize_job(job)?)
             }
+            Command::ScaleJob { job, revision, group, count } => {
+                self.scale_job(job, revision, &group, count)?;
+                ControlResponse::Job(self.summarize_job(job)?)
+            }
             Command::BranchJob(branch) => {
                 let job = self.branch_job(branch)?;
                 ControlResponse::Job(self.summarize_job(job)?)
@@ -221,6 +226,7 @@ impl ControlState {
             | Command::ChangeJob { .. }
             | Command::BranchJob(_)
             | Command::UpdateJob { .. }
+            | Command::ScaleJob { .. }
             | Command::CreateSpace { .. } => unreachable!("{command:?} has a response"),
         }
         Ok(())

@@ -245,6 +245,7 @@ impl ControlState {
             resume_count: job.map(|job| job.resume_count),
             is_barrier_closed: self.is_barrier_closed(id),
             memberships: log.groups.memberships.clone(),
+            ensemble: self.get_ensemble_position(stream.worker),
             group_origin: GroupOrigin {
                 job: log.groups.job,
                 is_format_2_space: !space.is_of_format_3,

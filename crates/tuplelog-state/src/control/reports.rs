@@ -201,6 +201,7 @@ impl ControlState {
             pending_count: job.pending_count,
             restart_count: job.restart_count,
             event_count: job.events.count_events(),
+            ensembles: job.summarize_ensembles(),
             unverified_count: unverified.len() as u64,
             unverified_names: (unverified.iter().take(MAX_NAMED_PROCESS_COUNT))
                 .map(format_name)
@@ -255,6 +256,7 @@ impl ControlState {
             group_position: self.get_group_position(stream.worker),
             launch_group: log.job.zip(worker.and_then(|worker| worker.launch.get_group_index())),
             state: process.summarize_state(),
+            is_retired: false,
             incarnation: log.incarnation,
             agent: process.agent(),
             standby_agent: process.get_standby().map(|(agent, _)| agent),
@@ -279,6 +281,8 @@ impl ControlState {
             group_position: None,
             launch_group: None,
             state: ProcessState::Finished,
+            is_retired: (process.job.and_then(|job| self.tables.jobs.records.get(&job)))
+                .is_some_and(|job| job.has_retired(&process.name)),
             incarnation: process.incarnation,
             agent: None,
             standby_agent: None,

@@ -156,6 +156,7 @@ fn answer_open(open: Open) -> ControlResponse {
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
         memberships: None,
+        ensemble: None,
         group_origin: Default::default(),
         standby_mode: Default::default(),
         has_spares: false,

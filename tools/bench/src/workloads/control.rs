@@ -112,6 +112,7 @@ pub async fn run_control(bench: &Bench, options: &ControlOptions) -> Result<Repo
         launch,
         program_files: Vec::new(),
         spare_count: 0,
+        elasticity: None,
         stream_count: 1,
     };
     target.submit_job(vec![group], Default::default()).await?;

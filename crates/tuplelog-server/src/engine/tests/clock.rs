@@ -25,6 +25,7 @@ fn event_times_follow_a_step_of_the_wall_clock() {
             launch,
             program_files: Vec::new(),
             spare_count: 0,
+            elasticity: None,
             stream_count: 1,
         }],
         output_directory: None,

@@ -216,6 +216,7 @@ impl TestStore {
                 launch: build_launch(),
                 program_files: Vec::new(),
                 spare_count: 0,
+                elasticity: None,
                 stream_count: 1,
             }],
             output_directory: None,

@@ -131,6 +131,7 @@ fn build_job(count: u32) -> JobSpec {
             launch,
             program_files: Vec::new(),
             spare_count: 0,
+            elasticity: None,
             stream_count: 1,
         }],
         output_directory: None,

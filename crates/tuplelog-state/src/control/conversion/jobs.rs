@@ -104,6 +104,7 @@ fn convert_job(tables: &old::Tables, job: &old::jobs::Job) -> Job {
         stream_count: get_evidence(index).get_stream_count(),
         program_files: Vec::new(),
         spare_count: 0,
+        elasticity: None,
     });
     let state = transcode(&job.state);
     Job {

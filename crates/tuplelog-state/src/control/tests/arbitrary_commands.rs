@@ -3,11 +3,11 @@
 use proptest::prelude::*;
 use tuplelog_protocol::control::{AgentChange, Branch, Promotion};
 use tuplelog_protocol::ids::AssignmentEpoch;
-use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::job::{AssignmentId, Elasticity, FailurePolicy};
 
 use super::*;
 
-const KIND_COUNT: u8 = 48;
+const KIND_COUNT: u8 = 50;
 
 /// Builds a command from small numbers. An even `second` stands for the current incarnation, epoch or revision.
 fn build_command(
@@ -36,6 +36,8 @@ fn build_command(
     let mut spec = build_job(["worker", "other"][second as usize % 2], 2);
     (spec.groups[0].stream_count, spec.standby_mode) =
         (stream_index, tuplelog_protocol::job::StandbyMode::Hot);
+    spec.groups[0].elasticity =
+        (first % 2 == 1).then_some(Elasticity { min_count: 1, on_failure: FailurePolicy::Retire });
     let version = state.tables.spaces.get_version();
     let copy_space = state.tables.spaces.find_id("copy").unwrap_or_default();
     match kind {
@@ -124,6 +126,7 @@ fn build_command(
             agent,
             change: [AgentChange::Drain, AgentChange::Activate][second as usize % 2],
         },
+        47..49 => Command::ScaleJob { job, revision, group: "worker".into(), count: third as u32 },
         _ => Command::DeleteSpace { space: SpaceId(first + second) },
     }
 }
@@ -138,6 +141,7 @@ proptest! {
             state.apply_and_schedule(build_command(&state, step));
             state.assert_invariants();
             state.list_jobs();
+            state.build_ensemble_view(SpaceId(1), "worker");
             state.list_processes(&ProcessFilter::Unfinished, ProcessId(0)).unwrap();
         }
     }

@@ -3,6 +3,7 @@
 mod arbitrary_commands;
 mod barriers;
 mod cluster;
+mod ensembles;
 mod exits;
 mod feed;
 mod finishes;
@@ -103,6 +104,7 @@ fn build_job(group: &str, count: u32) -> JobSpec {
             launch,
             program_files: Vec::new(),
             spare_count: 0,
+            elasticity: None,
             stream_count: 1,
         }],
         output_directory: None,

@@ -50,6 +50,7 @@ pub fn build_job_spec(count: u32) -> JobSpec {
             launch,
             program_files: Vec::new(),
             spare_count: 0,
+            elasticity: None,
             stream_count: 1,
         }],
         output_directory: None,
