@@ -25,7 +25,7 @@ const QUORUM_STEP_DURATION: Duration = Duration::from_secs(4);
 /// Lets a paused server complete the system calls that it has started.
 const PAUSE_SETTLE_DURATION: Duration = Duration::from_millis(500);
 const MAX_ADDED_SERVER_COUNT: u32 = 2;
-const REPLICA_COUNT: usize = 3;
+pub const REPLICA_COUNT: usize = 3;
 
 pub struct Injector<'a> {
     pub cluster: &'a mut LocalCluster,

@@ -6,12 +6,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 use tuplelog_checker::{CheckOptions, history};
 use tuplelog_local::{NodeRole, Signal};
 
 use crate::clock::get_time_ns;
 use crate::corrupt_copies::corrupt_copies;
-use crate::injector::{Injector, STABLE_DURATION};
+use crate::injector::{Injector, REPLICA_COUNT, STABLE_DURATION};
 use crate::job::wait_until;
 use crate::schedule::{RecoveryFault, RecoveryRound};
 use crate::workload::get_promotion_crash_path;
@@ -46,6 +47,7 @@ impl Injector<'_> {
         let start_ns = get_time_ns();
         eprintln!("{:.3} {description}", start_ns as f64 / 1e9);
         let crash_path = get_promotion_crash_path(history_directory);
+        let mut removed_server = None;
         match round.fault {
             RecoveryFault::LoseHolders => {
                 holders.iter().try_for_each(|holder| self.cluster.kill_node(&holder.name))?;
@@ -78,6 +80,7 @@ impl Injector<'_> {
                 let duration = Duration::from_nanos(get_time_ns() - start_ns);
                 ensure!(duration <= CheckOptions::default().max_delay, "a drain took {duration:?}");
             }
+            RecoveryFault::RemoveServer => removed_server = self.remove_server(&mut random)?,
             RecoveryFault::ChangeProgram => unreachable!("it has its own round"),
         }
 
@@ -89,6 +92,11 @@ impl Injector<'_> {
         sleep(OUTAGE_DURATION);
 
         self.cluster.spawn_node(&agent.name)?;
+        if let Some((name, store)) = removed_server {
+            self.cluster.spawn_node(&name)?;
+            sleep(STABLE_DURATION);
+            self.activate_node(&store)?;
+        }
         self.check_nodes_running()?;
         match round.fault {
             RecoveryFault::FillHolders => {
@@ -111,5 +119,25 @@ impl Injector<'_> {
             ),
             ..Default::default()
         })
+    }
+
+    /// Kills a server if the others suffice, and removes every store that is down. Returns the name
+    /// and the store of that server.
+    fn remove_server(&self, random: &mut fastrand::Rng) -> Result<Option<(String, String)>> {
+        let status = self.operator.run_command(&["status"])?;
+        let rows = status["servers"].as_array().context("`status` lists no servers")?;
+        let get_text = |row: &Value, key: &str| row[key].as_str().unwrap_or_default().to_owned();
+        let active =
+            Vec::from_iter(rows.iter().filter(|row| row["up"] == true && row["state"] == "active"));
+        let chosen = random.choice(&active).filter(|_| active.len() > REPLICA_COUNT).copied();
+        chosen.map_or(Ok(()), |row| self.cluster.kill_node(&get_text(row, "name")))?;
+        for row in rows.iter().filter(|row| row["up"] == false).chain(chosen) {
+            // The command refuses a server until its replicas have been rebuilt.
+            let arguments = ["node", "remove", &get_text(row, "store")];
+            wait_until("the server is removed", || {
+                Ok(self.operator.run_command(&arguments).is_ok())
+            })?;
+        }
+        Ok(chosen.map(|row| (get_text(row, "name"), get_text(row, "store"))))
     }
 }

@@ -127,6 +127,8 @@ pub enum RecoveryFault {
     ChangeProgram,
     /// The machine is drained first, which must end within the limit on delays.
     DrainMachine,
+    /// A server is removed, and returns with its old data. Stores that were wiped are removed for good.
+    RemoveServer,
 }
 
 /// The number of other rounds before each round with a recovery fault.
@@ -323,7 +325,8 @@ mod tests {
         };
         let (mut schedule, mut reference) = (Schedule::new(1), Schedule::new(1));
         let mut faults = Vec::new();
-        for _ in 0..100 {
+        for _ in 0..(ROUNDS_PER_RECOVERY_ROUND as usize + 1) * RecoveryFault::value_variants().len()
+        {
             match schedule.draw_recovery_round(&[]) {
                 Some(round) => faults.push(round.fault),
                 None => {
