@@ -287,4 +287,10 @@ seed of the harness. A drain is a new cause for a restart in the checker and the
 The rewritten rule of `random_faults` has had a second reader, who agrees: an open that has not returned may take effect at any time, and more than once.
 
 `client_that_never_reads_its_replies_...` failed once in its set-up, and its first fetch returned no payload in 3 of 120 runs, 40 at a time. It asks an arbitrary replica, which
-may not have applied the put. It now repeats that fetch until all 30 payloads are there; the load and the memory bound are unchanged. This change had no second reader.
+may not have applied the put. It now repeats that fetch until all 30 payloads are there; the load and the memory bound are unchanged. A second reader agrees: the loop is
+only the set-up, it still fails on any other reply, and its last iteration is the old assertion.
+
+The same reader checked [the readmission of a voter whose check came early](exclusions.md#an-exclusion-that-outlived-the-outage). It changes no existing test. It only starts a
+readmission earlier or declines an exclusion, and either is safe at any time, since a readmission still leaves its evidence first. The remembered check is cleared when an exclusion is written,
+so a check from before the outage cannot end it. Two costs remain. A server now announces its separate data 1 s after its start instead of before it opens its logs, which matters only at the first start
+of the first such server. And a failure to announce is retried without the warning that it had.
