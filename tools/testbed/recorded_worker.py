@@ -1,7 +1,8 @@
 """A worker that writes its calls in the format of `tuplelog check`: `python THIS DIRECTORY`.
 
 Ranks pass tuples around a ring, share a bag, reduce, and leave an archive that they take at the
-end, which the file `DIRECTORY/stop` requests. It must also run on the previous release.
+end, which the file `DIRECTORY/stop` requests. A second argument limits the archive of each rank to
+that many tuples. It must also run on the previous release.
 """
 
 import json
@@ -131,12 +132,14 @@ class RecordedProcess:
         return {"call_count": self.call_count, "digest": zlib.crc32(state)}
 
 
-def run_steps(client: RecordedProcess, stop_path: Path) -> None:
+def run_steps(client: RecordedProcess, stop_path: Path, max_archive_length: int) -> None:
     while client.step != LAST_STEP and not client.agree_on_stop(stop_path.exists()):
         next_rank = (client.rank + 1) % client.size
         client.put_tuples(("ring", next_rank), ("bag", client.step), ("archive", client.rank))
         client.take_tuple("ring", client.rank)
         client.take_tuple("bag", None)
+        if client.step >= max_archive_length:
+            client.take_tuple("archive", client.rank)
         client.step += 1
         if not client.process.is_replaying:
             time.sleep(0.02)
@@ -150,4 +153,5 @@ def run_steps(client: RecordedProcess, stop_path: Path) -> None:
 
 
 if __name__ == "__main__":
-    run_steps(RecordedProcess(Path(sys.argv[1])), Path(sys.argv[1], "stop"))
+    max_archive_length = int(sys.argv[2]) if len(sys.argv) > 2 else LAST_STEP
+    run_steps(RecordedProcess(Path(sys.argv[1])), Path(sys.argv[1], "stop"), max_archive_length)

@@ -27,13 +27,15 @@ LEAK_KEYS = (
 
 
 class RecordedJob:
-    def __init__(self, cluster: Cluster, python: str) -> None:
+    def __init__(self, cluster: Cluster, options: str = "--servers 5 --agents 3") -> None:
+        """Starts the cluster, for which `options` go to `local start`."""
         self.cluster, self.space = cluster, Space(cluster, "job")
         self.directory = cluster.directory.with_name("history")
         self.directory.mkdir()
-        options = "--servers 5 --agents 3 -- --threads 2 --disk-quota 1GiB --cache-size 1MiB"
-        cluster.start(*options.split())
-        self.space.submit_job("-n", str(WORKER_COUNT), *self.create_command(python))
+        cluster.start(*f"{options} -- --threads 2 --disk-quota 1GiB --cache-size 1MiB".split())
+
+    def submit(self, python: str, worker_count: int = WORKER_COUNT, *arguments: str) -> None:
+        self.space.submit_job("-n", str(worker_count), *self.create_command(python), *arguments)
 
     def create_command(self, python: str) -> list[str]:
         return ["--", *shlex.split(python), str(WORKER_PATH), str(self.directory)]
@@ -81,10 +83,12 @@ class RecordedJob:
         self.record_restarts(names)
 
     def finish_and_check(self) -> None:
+        """Prints the report of the checker."""
         (self.directory / "stop").touch()
         self.space.wait_for_job()
         report = self.cluster.run("--json", "check", str(self.directory))
-        assert report.returncode == 0, report.stdout + report.stderr
+        print(report.stdout)
+        assert report.returncode == 0, report.stderr
         assert json.loads(report.stdout)["replayed_call_count"] > 0
         self.space.control_job("delete")
         for key in LEAK_KEYS:
@@ -92,7 +96,8 @@ class RecordedJob:
 
 
 def test_job_survives_kills(cluster: Cluster) -> None:
-    job = RecordedJob(cluster, sys.executable)
+    job = RecordedJob(cluster)
+    job.submit(sys.executable)
     job.inject_faults()
     job.finish_and_check()
 
@@ -103,7 +108,8 @@ def test_job_continues_after_an_upgrade(cluster: Cluster) -> None:
     """The new release replays the logs of the old one, whose servers and agents were killed."""
     old_directory = Path(os.environ["TESTBED_OLD_VENV"], "bin")
     cluster.executable = str(old_directory / "tuplelog")
-    job = RecordedJob(cluster, f"env -u PYTHONPATH {old_directory / 'python'}")
+    job = RecordedJob(cluster)
+    job.submit(f"env -u PYTHONPATH {old_directory / 'python'}")
     job.inject_faults()
     wait_until(lambda: any(cluster.directory.rglob("*.snapshot")), 120)
     job.space.control_job("suspend", "--timeout", "0s")
