@@ -150,6 +150,7 @@ impl JobFile {
                 spare_count: group.spare_count,
                 elasticity: (group.build_elasticity(count))
                     .with_context(|| format!("group {name:?}"))?,
+                shape: Default::default(),
             });
         }
         Ok(groups)

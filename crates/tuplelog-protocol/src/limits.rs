@@ -37,6 +37,10 @@ pub const MAX_GROUP_SIZE: u32 = 1 << 20;
 pub const MAX_ELASTIC_RANK_COUNT: u32 = 2000;
 /// The most streams of one worker.
 pub const MAX_STREAM_COUNT: u32 = 4096;
+/// The most machines of one worker.
+pub const MAX_MACHINE_COUNT: u32 = 1024;
+/// The most slots, cores or GPUs that one worker has on one machine.
+pub const MAX_DEVICE_COUNT: u32 = 4096;
 /// The most groups of one process.
 pub const MAX_GROUP_COUNT: usize = 4096;
 /// The most tuple shards of a cluster, and the most chunk shards.

@@ -86,6 +86,7 @@ fn build_registration(id: u64) -> ControlCommand {
         slot_count: SLOT_COUNT as u32,
         spare_slot_count: 1,
         epoch: Default::default(),
+        resources: Default::default(),
     })
 }
 
@@ -99,6 +100,7 @@ fn build_submission(count: u32) -> ControlCommand {
         program_files: vec![],
         spare_count: 0,
         elasticity: None,
+        shape: Default::default(),
     };
     let spec = JobSpec {
         space: "ocean".into(),
@@ -121,6 +123,7 @@ fn build_assignments(ids: impl Iterator<Item = ProcessId>, epoch: u64) -> Contro
         agent: AgentId((process.0 - 1) / SLOT_COUNT),
         assignment_bytes: 200,
         previous_agent: None,
+        further_agents: Vec::new(),
     });
     ControlCommand::AssignProcesses(placements.collect(), u64::MAX)
 }

@@ -99,6 +99,7 @@ fn create_process_group(target: &Target, group: &Group) -> Result<ProcessGroup> 
         elasticity: None,
         // The workers of a generator that has several are external processes.
         stream_count: group.has_process_per_worker().into(),
+        shape: Default::default(),
     })
 }
 

@@ -229,6 +229,7 @@ impl Machine {
             slot_count: scenario.slot_count,
             spare_slot_count: scenario.spare_slot_count,
             epoch: Default::default(),
+            resources: Default::default(),
         };
         self.records.values_mut().for_each(|record| record.is_exit_delivered = false);
         let workers = self.records.values().map(|record| (record.worker, record.placement_token));

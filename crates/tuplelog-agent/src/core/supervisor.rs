@@ -42,7 +42,7 @@ enum WorkerState {
     },
     /// The reply to the report had the next assignment.
     Restarting {
-        assignment: Assignment,
+        assignment: Box<Assignment>,
         start_at: Instant,
     },
     /// The reply had none. From this time on, no list should have the assignment any more.
@@ -138,7 +138,8 @@ impl Supervisor {
                 if assignment.epoch > self.worker.epoch =>
             {
                 let delay = context.config.get_restart_delay(self.quick_failure_count);
-                self.state = WorkerState::Restarting { assignment, start_at: context.now + delay };
+                let (assignment, start_at) = (Box::new(assignment), context.now + delay);
+                self.state = WorkerState::Restarting { assignment, start_at };
             }
             Ok(Some(ControlResponse::Restart(_))) => {
                 self.state =
@@ -211,7 +212,7 @@ impl Supervisor {
                 self.restart_worker(context, listed.clone());
             }
             (WorkerState::Restarting { assignment, start_at }, _) if *start_at <= now => {
-                let assignment = assignment.clone();
+                let assignment = (**assignment).clone();
                 self.restart_worker(context, assignment);
             }
             (WorkerState::Reported(_), Target::Assigned(listed))

@@ -29,6 +29,8 @@ fn build_assignment(epoch: u64) -> Assignment {
         prefetch_queries: Vec::new(),
         program_files: Vec::new(),
         stream_count: 1,
+        devices: Default::default(),
+        gang: None,
     }
 }
 
@@ -40,6 +42,7 @@ fn create_agent(records: impl IntoIterator<Item = (AssignmentId, u64)>) -> Agent
         slot_count: 1,
         spare_slot_count: 0,
         epoch: Default::default(),
+        resources: Default::default(),
     };
     Agent::new(Instant::now(), AgentConfig::default(), descriptor, records, 0)
 }

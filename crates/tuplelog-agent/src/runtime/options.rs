@@ -93,6 +93,7 @@ impl AgentOptions {
             slot_count,
             spare_slot_count: self.spare_slots,
             epoch: directory.advance_epoch()?,
+            resources: Default::default(),
         })
     }
 }

@@ -164,6 +164,7 @@ async fn submit_job(admin: &Admin, display: &Display) -> Result<JobId> {
             spare_count: 0,
             elasticity: None,
             stream_count: 1,
+            shape: Default::default(),
         }],
         output_directory: None,
         max_failure_count: 3,

@@ -10,6 +10,7 @@ use crate::context::SubmitterContext;
 use crate::format::AddedIn;
 use crate::ids::{AgentId, AssignmentEpoch, ProcessId};
 use crate::space::SpaceSettings;
+use crate::stored::shape::{Resources, WorkerShape};
 
 /// How to start a worker. No shell is involved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,9 @@ pub struct ProcessGroup {
     /// Present if the members of the group may change while its job runs.
     #[serde(with = "AddedIn::<10>")]
     pub elasticity: Option<Elasticity>,
+    /// The machines and resources of each worker.
+    #[serde(with = "AddedIn::<10>")]
+    pub shape: WorkerShape,
 }
 
 /// The declaration that the program of a group handles changes of its membership.
@@ -195,6 +199,9 @@ pub struct AgentDescriptor {
     pub spare_slot_count: u32,
     /// Fences the agents that have registered under `id` with a lower one.
     pub epoch: AgentEpoch,
+    /// What its workers can reserve.
+    #[serde(with = "AddedIn::<10>")]
+    pub resources: Resources,
 }
 
 /// Orders the executions of the agents that have one id, as copies of a data directory do.
@@ -208,7 +215,7 @@ pub struct AgentEpoch {
 
 /// Identifies an assignment, also among spaces that have had the same name. As text it is
 /// `PROCESS:EPOCH`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AssignmentId {
     /// The process.
     pub process: ProcessId,
@@ -247,6 +254,8 @@ pub enum ExitCause {
     ProgramChanged(String),
     /// A file of its program changed while it waited in `open`. That is no failure: another start loads that file.
     ProgramOutdated,
+    /// Another machine of its gang had exited, and this one had seen no failure.
+    EndedWithGang,
 }
 
 impl ExitCause {
@@ -261,7 +270,7 @@ impl ExitCause {
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
             Self::StreamFailed { .. } | Self::NeverOpened | Self::ProgramChanged(_) => false,
-            Self::Unknown | Self::Stopped | Self::ProgramOutdated => true,
+            Self::Unknown | Self::Stopped | Self::ProgramOutdated | Self::EndedWithGang => true,
         }
     }
 }
@@ -289,6 +298,7 @@ impl fmt::Display for ExitCause {
                  if the command never opens, declare that with --stream-count 0, or with a \
                  `stream_count` of 0 in its `spawn`",
             ),
+            Self::EndedWithGang => formatter.write_str("another machine of its gang exited"),
             Self::Unknown => formatter.write_str("its agent did not see the exit status"),
         }
     }

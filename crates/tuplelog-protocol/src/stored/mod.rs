@@ -19,6 +19,7 @@ pub mod job;
 pub mod key;
 pub mod lineage;
 pub mod program;
+pub mod shape;
 pub mod shortfall;
 pub mod space;
 pub mod tuple;

@@ -142,6 +142,8 @@ pub enum LeaseHolder {
     Process(ProcessId, Incarnation),
     /// The shim of a worker whose agent is dead, stopped or hung.
     Shim(ProcessId, AssignmentEpoch),
+    /// The same for the machine of a gang with this agent. It renews the lease of only that machine.
+    GangShim(ProcessId, AssignmentEpoch, AgentId),
 }
 
 /// Where a worker runs.

@@ -11,6 +11,7 @@ use crate::cluster::{HeartbeatReply, ServerHeartbeat};
 use crate::ensemble::{EnsemblePosition, EnsembleVersion, EnsembleView};
 use crate::event::JobEvent;
 use crate::flush::FlushRequest;
+use crate::gang::{GangReport, WorkerShape};
 use crate::group::Memberships;
 use crate::handover::{HandoverOffer, HandoverStep};
 use crate::heartbeat::LivenessReport;
@@ -90,7 +91,13 @@ pub enum ControlRequest {
     /// The same, as soon as that is newer than `known_version`. It is not logged.
     WatchEnsemble { space: SpaceId, group: String, known_version: Option<EnsembleVersion> },
     /// Adds the process `name` to the job of the caller (R15).
-    Spawn { header: CallHeader, name: String, command: Vec<String>, stream_count: u32 },
+    Spawn {
+        header: CallHeader,
+        name: String,
+        command: Vec<String>,
+        stream_count: u32,
+        shape: WorkerShape,
+    },
     /// Finishes an external process, or marks a stream for this incarnation (R10).
     Finish { process: ProcessId, incarnation: Incarnation },
     /// The same for an operator, who may also finish a process that has no worker.
@@ -108,6 +115,8 @@ pub enum ControlRequest {
     PollAssignments { agent: AgentDescriptor, known_version: Option<u64> },
     /// Agents only. Ends the assignment. The response is `Restart`.
     ReportExit(ExitReport, ExitCredentials),
+    /// Agents only. It replaces `ReportExit` for a gang. The response is `Restart(None)`.
+    ReportGangMachine(GangReport),
     /// Agents only. It is not logged.
     ReportSpares(AgentId, Vec<SpareReport>),
     /// Agents only. The response is `HolderPlan`. It is not logged.

@@ -12,6 +12,7 @@ use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement
 use crate::control::{RecoveryProgress, SuspensionRequester};
 use crate::ensemble::EnsembleSummary;
 use crate::flush::FlushStatus;
+use crate::gang::Resources;
 use crate::health::{BrokenLink, DiskFault, EvictionCause};
 use crate::ids::{
     AgentId, AssignmentEpoch, FeedVersion, Incarnation, JobId, LogIndex, ProcessId, Sequence,
@@ -105,6 +106,10 @@ pub struct AgentSummary {
     pub is_up: bool,
     /// The number of processes that are assigned to it.
     pub process_count: u32,
+    /// The slots that they and its standbys occupy.
+    pub used_slot_count: u32,
+    /// What they have reserved.
+    pub used_resources: Resources,
     /// Whether an operator has drained it.
     pub is_draining: bool,
     /// Whether its links are bad now, so that its workers move.
@@ -167,6 +172,8 @@ pub struct JobSummary {
     pub finished_count: u64,
     /// The number of processes that wait for a free slot.
     pub pending_count: u64,
+    /// What the first of those needs, if that is more than one slot, and how many agents have it.
+    pub shortage: Option<String>,
     /// The number of incarnations after the first, over all its processes.
     pub restart_count: u64,
     /// The number of its events, which is that of the next one.
@@ -219,6 +226,8 @@ pub struct ProcessSummary {
     pub incarnation: Incarnation,
     /// The agent that it is assigned to.
     pub agent: Option<AgentId>,
+    /// In the row of stream 0 of a gang, its agents after that one, by machine index.
+    pub further_agents: Vec<AgentId>,
     /// The epoch of its newest assignment.
     pub epoch: AssignmentEpoch,
     /// The agent that runs its standby.

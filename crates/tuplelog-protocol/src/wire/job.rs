@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::context::SubmitterContext;
+use crate::gang::{DeviceIndexes, GangAssignment};
 use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use crate::peer::CopyQuery;
 pub use crate::stored::job::*;
@@ -146,6 +147,7 @@ pub struct Assignment {
     pub incarnation: Incarnation,
     /// Whether a worker had opened a stream under this assignment by then. An agent that has lost its
     /// record of that worker starts no other: its exit could finish the process with the marks of the first.
+    /// In a gang: whether this machine has reported its endpoint or its exit.
     pub is_opened: bool,
     /// The job of the process.
     pub job: JobId,
@@ -176,6 +178,10 @@ pub struct Assignment {
     pub has_spares: bool,
     /// For a standby, the peer checkpoint of each stream that its agent downloads in advance.
     pub prefetch_queries: Vec<CopyQuery>,
+    /// The cores and GPUs that it has reserved on this machine.
+    pub devices: DeviceIndexes,
+    /// Present for a gang.
+    pub gang: Option<Box<GangAssignment>>,
 }
 
 impl Assignment {

@@ -284,6 +284,7 @@ impl ControlRequest {
             }
             Self::PollAssignments { .. }
             | Self::ReportExit(..)
+            | Self::ReportGangMachine(_)
             | Self::ReportSpares(..)
             | Self::ReportCopies(_)
             | Self::LocateCopies { .. } => role == Role::Agent,

@@ -10,6 +10,7 @@ pub mod control;
 pub mod datagram;
 pub mod ensemble;
 pub mod flush;
+pub mod gang;
 pub mod handover;
 pub mod health;
 pub mod heartbeat;

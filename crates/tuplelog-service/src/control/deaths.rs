@@ -29,7 +29,9 @@ impl ControlService {
             let now = self.clock.now();
             let silence = evidence.agents.measure_silence(id, now);
             if silence < config.heartbeat_timeout
-                || agent.processes().any(|process| evidence.is_worker_heard(config, process, now))
+                || agent
+                    .processes()
+                    .any(|process| evidence.is_worker_heard_on(config, state, (process, id), now))
             {
                 return Err(Refusal::Busy(BusyCause::OriginalAlive));
             }

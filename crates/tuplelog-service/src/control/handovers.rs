@@ -168,7 +168,7 @@ impl ControlService {
             }
             self.handovers.activate_handover(id, process, agent);
             // Blame may be wrong, so only a drain moves a worker without its checkpoint.
-            let is_drain = state.agents()[&agent].is_draining;
+            let is_drain = state.find_draining_agent(id).is_some();
             if self.is_handover_ready(state, id) {
                 self.handovers.evacuation_times.extend((!is_drain).then_some((id, now)));
                 return true;

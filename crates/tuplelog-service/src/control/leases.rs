@@ -10,7 +10,7 @@ use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
 use tuplelog_protocol::inspect::{JobSummary, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::AssignmentId;
-use tuplelog_state::control::{ControlCommand, ControlState, LeaseExpiry};
+use tuplelog_state::control::{ControlCommand, ControlState, LeaseExpiry, SlotKind};
 
 use super::ControlService;
 use super::clock::Uptime;
@@ -46,7 +46,7 @@ impl ExpiredProcesses {
         id: ProcessId,
     ) -> Option<AssignmentEpoch> {
         let epoch = *self.assignments.get(&id)?;
-        state.agents()[&state.get_assigned_agent(id, epoch)?].is_lost.then_some(epoch)
+        state.get_assigned_agent(id, epoch).and(state.find_lost_agent(id)).and(Some(epoch))
     }
 
     pub fn group_by_job(&self, state: &ControlState) -> BTreeMap<JobId, Vec<ProcessId>> {
@@ -65,7 +65,10 @@ impl ExpiredProcesses {
     pub fn add_to_jobs(&self, state: &ControlState, mut jobs: Vec<JobSummary>) -> Vec<JobSummary> {
         let groups = self.group_by_job(state);
         for job in &mut jobs {
-            job.pending_count += groups.get(&job.id).map_or(0, Vec::len) as u64;
+            let Some(expired) = groups.get(&job.id) else { continue };
+            job.pending_count += expired.len() as u64;
+            job.shortage =
+                state.describe_shortage(expired[0], SlotKind::Spare).or(job.shortage.take());
         }
         jobs
     }
@@ -84,6 +87,7 @@ impl ControlService {
         let Some(lease) = get_lease(state) else { return };
         self.lease_usage.forget_heard_holders(|holder| match holder {
             LeaseHolder::Agent(id) => evidence.agents.get_silence(id, now).is_some(),
+            LeaseHolder::GangShim(..) => true,
             LeaseHolder::Process(id, _) | LeaseHolder::Shim(id, _) => {
                 evidence.processes.get_silence(id, now).is_some()
                     || evidence.worker_reports.get_silence(id, now).is_some()
@@ -115,9 +119,10 @@ impl ControlService {
 
     /// Returns for how long the agent of the worker `id` has been silent.
     pub(super) fn measure_agent_silence(&self, state: &ControlState, id: ProcessId) -> Duration {
-        let agent = state.get_process(id).and_then(|process| process.agent());
-        let agents = &self.health.evidence.agents;
-        agent.map_or(Duration::ZERO, |agent| agents.measure_silence(agent, self.clock.now()))
+        let (agents, now) = (&self.health.evidence.agents, self.clock.now());
+        let silences =
+            state.list_agents(id).into_iter().map(|agent| agents.measure_silence(agent, now));
+        silences.max().unwrap_or_default()
     }
 
     /// Returns whether `agent` can take an expired process. One that is silent would start no successor.
@@ -178,7 +183,10 @@ impl Leases<'_> {
             {
                 expiry.forgotten_agents.push(id);
             }
-            let expired = agent.processes().filter_map(|id| self.check_process(id));
+            let expired = agent.processes().filter_map(|process| match agent.has_gang(process) {
+                true => self.check_gang(process, id, lease),
+                false => self.check_process(process),
+            });
             expiry.lost_assignments.extend(expired.map(|assignment| (assignment, silence)));
         }
         expiry
@@ -213,23 +221,37 @@ impl Leases<'_> {
                 let usage = add_silence(self.lease, inherited, self.measure_process_silence(id));
                 (usage >= min_usage).then_some((holder, usage))
             };
-            rows.extend(agent.processes().filter_map(measure_process));
+            rows.extend(agent.local_processes().filter_map(measure_process));
         }
         rows
+    }
+
+    fn measure_process_silence(&self, id: ProcessId) -> Duration {
+        let evidence = &self.health.evidence;
+        let silence = evidence.processes.measure_silence(id, self.now);
+        self.discount_outages(silence.min(evidence.worker_reports.measure_silence(id, self.now)))
     }
 
     /// Every process lease starts again while no agent is heard, so the first to return does not take
     /// the processes of the others. It also does while the servers relay no renewals, but for at most two
     /// leases: they may only be cut off from this leader.
-    fn measure_process_silence(&self, id: ProcessId) -> Duration {
+    fn discount_outages(&self, silence: Duration) -> Duration {
         let evidence = &self.health.evidence;
-        let silence = evidence
-            .processes
-            .measure_silence(id, self.now)
-            .min(evidence.worker_reports.measure_silence(id, self.now));
         silence.min(evidence.agents.measure_contact(self.now)).min(
             evidence.measure_relay_uptime(self.now).max(silence.saturating_sub(2 * self.lease)),
         )
+    }
+
+    /// Returns the assignment of the gang `id`, unless its shim on the machine of the lost `agent` has been heard
+    /// within `lease`. The renewals of its streams do not say which machine runs.
+    fn check_gang(&self, id: ProcessId, agent: AgentId, lease: Duration) -> Option<AssignmentId> {
+        let assignment = AssignmentId { process: id, epoch: self.state.get_process(id)?.epoch() };
+        let evidence = &self.health.evidence;
+        let silence = match self.state.is_gang_running_on(assignment, agent) {
+            true => evidence.gang_shims.measure_silence((assignment, agent), self.now),
+            false => Duration::MAX,
+        };
+        (self.discount_outages(silence) >= lease).then_some(assignment)
     }
 
     /// Returns the assignment of a process of a lost agent, if its lease has expired.

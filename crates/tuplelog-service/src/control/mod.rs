@@ -419,7 +419,8 @@ impl ControlService {
     }
 
     fn record_request(&mut self, state: &ControlState, process: ProcessId) {
-        if let Some(agent) = state.get_process(process).and_then(|row| row.agent()) {
+        let row = state.get_process(process).filter(|row| !state.is_gang(row.get_stream().worker));
+        if let Some(agent) = row.and_then(|row| row.agent()) {
             self.health.evidence.record_request(agent, self.clock.now());
         }
     }

@@ -163,8 +163,18 @@ impl ProgressMonitor {
             // While the whole machine is silent, or the worker says that its call is stalled, missing
             // renewals are a fault of the machine or the network. Those that arrive still count.
             let stall = health.evidence.get_call_stall(AssignmentId { process, epoch: worker.0 });
-            let is_machine_silent = health.evidence.agents.measure_silence(agent, now) >= lease / 2
-                && !health.evidence.processes.is_heard_within(process, lease / 2, now);
+            let is_silent = |agent| health.evidence.agents.measure_silence(agent, now) >= lease / 2;
+            let is_machine_silent = match state.is_gang(process) {
+                true => state.list_agents(process).into_iter().any(|agent| {
+                    let machine = (AssignmentId { process, epoch: worker.0 }, agent);
+                    is_silent(agent)
+                        && !health.evidence.gang_shims.is_heard_within(machine, lease / 2, now)
+                }),
+                false => {
+                    is_silent(agent)
+                        && !health.evidence.processes.is_heard_within(process, lease / 2, now)
+                }
+            };
             let unverified = state.list_unverified_streams(process);
             let idle_times = state.list_streams(process).into_iter().map(|stream| {
                 let unobserved = Observation { worker, time: now, activity: None };

@@ -2,6 +2,7 @@
 
 use tuplelog_protocol::cluster::ServerHeartbeat;
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse};
+use tuplelog_protocol::gang::{GangEvent, GangReport};
 use tuplelog_protocol::ids::MapVersion;
 use tuplelog_protocol::job::{AssignmentId, ExitCredentials, ExitReport};
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
@@ -48,6 +49,7 @@ impl ControlService {
             Request::ReportExit(report, credentials) => {
                 self.handle_exit(leader, origin, report, credentials)
             }
+            Request::ReportGangMachine(report) => handle_gang_report(leader, origin, report),
             Request::PollAssignments { agent, known_version } => {
                 self.handle_poll(leader, origin, agent, known_version);
             }
@@ -105,8 +107,8 @@ impl ControlService {
             Request::DiscardCheckpoint { process, incarnation, id } => {
                 Command::DiscardCheckpoint { process, incarnation, id }
             }
-            Request::Spawn { header, name, command, stream_count } => {
-                Command::Spawn { header, name, command, stream_count }
+            Request::Spawn { header, name, command, stream_count, shape } => {
+                Command::Spawn { header, name, command, stream_count, shape }
             }
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
             Request::ForceFinish { process, incarnation } => {
@@ -282,6 +284,26 @@ impl ControlService {
             request => unreachable!("{request:?} is never passed to `confirm`"),
         })
     }
+}
+
+fn handle_gang_report(
+    leader: &mut impl Leader<ControlService>,
+    origin: Origin,
+    report: GangReport,
+) {
+    let GangReport { assignment, agent, credentials, mut event } = report;
+    if leader.state().is_agent_fenced(agent, credentials.agent_epoch) {
+        return leader.reply(origin, Ok(ControlResponse::AgentFenced.into()));
+    }
+    if leader.state().is_assignment_reused(assignment, credentials.placement_token) {
+        return leader.reply(origin, Ok(ControlResponse::Restart(None).into()));
+    }
+    if let GangEvent::Exited(cause, output_tail) = event {
+        let AssignmentId { process, epoch } = assignment;
+        let exit = validation::truncate_report(ExitReport { process, epoch, cause, output_tail });
+        event = GangEvent::Exited(exit.cause, exit.output_tail);
+    }
+    leader.propose(ControlCommand::ReportGangMachine(assignment, agent, event), Some(origin));
 }
 
 /// A server takes its first map to name every replica that its disk may have lost, and has no version by which

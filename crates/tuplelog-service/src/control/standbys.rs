@@ -228,7 +228,7 @@ impl ControlService {
         };
         is_silent
             && !evidence.agents.is_heard_within(agent, timeout, now)
-            && !(state.agents()[&agent].processes()).any(|id| {
+            && !(state.agents()[&agent].local_processes()).any(|id| {
                 evidence.is_worker_heard(&self.health.config, id, now)
                     || evidence.processes.is_heard_within(id, MAX_RENEWAL_GAP, now)
             })

@@ -99,8 +99,8 @@ impl Suspensions {
             let is_pending = |id: &ProcessId| {
                 state.get_process(*id).is_some_and(|process| match process.agent() {
                     // An expired process stays on its lost agent until another has a slot.
-                    Some(agent) => {
-                        state.agents()[&agent].is_lost
+                    Some(_) => {
+                        state.find_lost_agent(*id).is_some()
                             && workers.is_silent_for(state, *id, lease, now)
                     }
                     None => !process.is_open(),

@@ -8,13 +8,15 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::context::{MAX_INPUT_BYTES, SubmitterContext};
 use tuplelog_protocol::control::{ControlRequest, OpenGuard};
 use tuplelog_protocol::flush::FlushRequest;
+use tuplelog_protocol::gang::{GangEvent, GangReport, WorkerShape};
 use tuplelog_protocol::inspect::ProcessFilter;
-use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGroup};
+use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGroup, StandbyMode};
 use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
 use tuplelog_protocol::limits::{
-    MAX_CHECKPOINT_BYTES, MAX_ELASTIC_RANK_COUNT, MAX_FIELD_COUNT, MAX_GROUP_SIZE,
-    MAX_INLINE_BYTES, MAX_PAGE_LENGTH, MAX_SHARD_COUNT, MAX_STREAM_COUNT,
+    MAX_CHECKPOINT_BYTES, MAX_DEVICE_COUNT, MAX_ELASTIC_RANK_COUNT, MAX_FIELD_COUNT,
+    MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_MACHINE_COUNT, MAX_PAGE_LENGTH, MAX_SHARD_COUNT,
+    MAX_STREAM_COUNT,
 };
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
@@ -72,7 +74,8 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             require_range("the size of the group", group.size, 1..=MAX_GROUP_SIZE)?;
             require_range("the rank", group.rank, 0..=group.size - 1)
         }
-        ControlRequest::Spawn { name, command, stream_count, .. } => {
+        ControlRequest::Spawn { name, command, stream_count, shape, .. } => {
+            validate_shape(shape)?;
             validate_stream_count(*stream_count)?;
             validate_name("process", name)?;
             validate_launch(&Launch { command: command.clone(), ..Launch::default() })
@@ -86,6 +89,10 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             validate_name("agent", &agent.name)?;
             validate_name("rack", &agent.rack)
         }
+        ControlRequest::ReportGangMachine(GangReport {
+            event: GangEvent::Listening(endpoint),
+            ..
+        }) => validate_name("host", &endpoint.host),
         ControlRequest::ReportStrings(strings) => {
             require_range("the number of strings", strings.len(), 1..=MAX_REPORTED_STRING_COUNT)?;
             require(strings.iter().all(|text| is_reportable_string(text)), || {
@@ -122,6 +129,32 @@ pub(super) fn truncate_report(mut report: ExitReport) -> ExitReport {
 
 fn validate_stream_count(stream_count: u32) -> Result<(), Refusal> {
     require_range("stream_count", stream_count, 0..=MAX_STREAM_COUNT)
+}
+
+fn validate_shape(shape: &WorkerShape) -> Result<(), Refusal> {
+    require_range("machine_count", shape.machine_count, 1..=MAX_MACHINE_COUNT)?;
+    require_range("slots_per_machine", shape.slots_per_machine, 1..=MAX_DEVICE_COUNT)?;
+    require_range("cores", shape.resources.core_count, 0..=MAX_DEVICE_COUNT)?;
+    require_range("gpus", shape.resources.gpu_count, 0..=MAX_DEVICE_COUNT)
+}
+
+/// A spare starts before it has a slot, and a standby replaces one machine.
+fn validate_group_shape(group: &ProcessGroup, standby_mode: StandbyMode) -> Result<(), Refusal> {
+    let ProcessGroup { name, shape, spare_count, .. } = group;
+    validate_shape(shape)?;
+    let has_devices = shape.resources.core_count > 0 || shape.resources.gpu_count > 0;
+    require(*spare_count == 0 || !shape.is_gang() && !has_devices, || {
+        format!(
+            "group {name:?} has a spare_count of {spare_count}, but a spare starts without a \
+             reservation, and each worker needs {shape}; set its spare_count to 0"
+        )
+    })?;
+    require(standby_mode == StandbyMode::Cold || !shape.is_gang(), || {
+        format!(
+            "the workers of group {name:?} are gangs of {shape}, which have no warm or hot standbys; \
+             remove `standby` from the job"
+        )
+    })
 }
 
 fn validate_name(kind: &str, name: &str) -> Result<(), Refusal> {
@@ -198,6 +231,7 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
     require_range("the number of streams in the job", stream_count, 0..=MAX_JOB_PROCESS_COUNT)?;
     validate_output_directory(spec.output_directory.as_ref())?;
     validate_context(&spec.context)?;
+    spec.groups.iter().try_for_each(|group| validate_group_shape(group, spec.standby_mode))?;
     let mut names = BTreeSet::new();
     for group in &spec.groups {
         let ProcessGroup { name, count, launch, stream_count, program_files, spare_count, .. } =

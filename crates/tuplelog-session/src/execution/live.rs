@@ -91,7 +91,13 @@ impl LiveStep {
             }
             Step::Spawn { name, command, stream_count } => {
                 live.pending_part_count = 1;
-                let request = ControlRequest::Spawn { header, name, command, stream_count };
+                let request = ControlRequest::Spawn {
+                    header,
+                    name,
+                    command,
+                    stream_count,
+                    shape: Default::default(),
+                };
                 context.send_control(request, Purpose::Step(StepRequest::Part));
             }
         }

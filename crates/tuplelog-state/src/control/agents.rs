@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::AgentChange;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::job::{AgentDescriptor, AgentEpoch};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
+use super::reservations::Reservation;
 use super::table::{Diff, Set, Table};
 
 /// A registered agent.
@@ -29,6 +31,9 @@ pub struct Agent {
     pub(super) index_in_rack: u64,
     /// Whether an operator has drained it.
     pub is_draining: bool,
+    /// Those of its processes and standbys.
+    #[serde(with = "AddedIn::<10>")]
+    pub(super) reservations: Table<ProcessId, Reservation>,
 }
 
 /// A kind of slot. An agent fills its ordinary slots first.
@@ -58,7 +63,7 @@ impl Agent {
 
     /// Returns the number of slots that its processes and standbys occupy.
     pub fn count_used_slots(&self) -> usize {
-        self.processes.len() + self.standbys.len()
+        self.measure_usage().slot_count
     }
 
     /// Returns the encoded length of its assignments.
@@ -141,6 +146,7 @@ impl Agents {
                 list_bytes: 0,
                 index_in_rack: *rack_size,
                 is_draining: false,
+                reservations: Table::default(),
             };
             *rack_size += 1;
             self.records.insert(id, agent);
@@ -187,6 +193,13 @@ impl Agents {
         self.advance_list_version(id);
     }
 
+    /// Accompanies [`Self::add_process`] or [`Self::add_standby`].
+    pub fn add_reservation(&mut self, id: AgentId, process: ProcessId, row: Option<Reservation>) {
+        if let Some(row) = row {
+            self.update_agent(id, |agent| _ = agent.reservations.insert(process, row));
+        }
+    }
+
     pub fn add_standby(&mut self, id: AgentId, process: ProcessId, assignment_bytes: usize) {
         self.update_agent(id, |agent| {
             agent.standbys.insert(process, assignment_bytes);
@@ -199,6 +212,7 @@ impl Agents {
     pub fn remove_process(&mut self, id: AgentId, process: ProcessId) {
         self.update_agent(id, |agent| {
             let removed = agent.processes.remove(&process).or(agent.standbys.remove(&process));
+            agent.reservations.remove(&process);
             agent.list_bytes -= removed.unwrap_or_default();
         });
         self.advance_list_version(id);

@@ -1,20 +1,26 @@
 //! Assigns workers to agents, and ends assignments.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::event::InterruptionCause;
+use tuplelog_protocol::format::AddedIn;
+use tuplelog_protocol::gang::DeviceIndexes;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{Assignment, AssignmentId, StandbyMode};
 
 use super::agents::SlotKind;
 use super::barrier::ReplayBarrier;
+use super::gangs::GangMachine;
 use super::logs::LogState;
-use super::table::Diff;
+use super::table::{Diff, Table};
 use super::workers::{LaunchSource, WorkerState};
-use super::{Agent, ControlState, LeaseExpiry, ProcessPlacement};
+use super::{ControlState, LeaseExpiry, ProcessPlacement};
 
 /// The one execution of a worker that may open its streams.
 #[derive(Clone, Debug, Serialize, Deserialize, Diff)]
 pub(super) struct AssignmentRecord {
+    /// The agent that runs the command.
     pub agent: AgentId,
     pub epoch: AssignmentEpoch,
     /// See [`Assignment::placement_token`].
@@ -24,6 +30,9 @@ pub(super) struct AssignmentRecord {
     pub state: AssignmentState,
     /// The barrier among the streams of the current incarnation.
     pub barrier: ReplayBarrier,
+    /// The machines by index, if the worker is a gang. The first is that of `agent`.
+    #[serde(with = "AddedIn::<10>")]
+    pub gang: Table<u32, GangMachine>,
 }
 
 /// How far the execution of an assignment has got.
@@ -40,7 +49,15 @@ pub(super) enum AssignmentState {
 impl AssignmentRecord {
     pub fn new(agent: AgentId, epoch: AssignmentEpoch, placement_token: u64) -> Self {
         let (state, barrier) = (AssignmentState::Starting, ReplayBarrier::default());
-        Self { agent, epoch, placement_token, restarted_epoch: None, state, barrier }
+        Self {
+            agent,
+            epoch,
+            placement_token,
+            restarted_epoch: None,
+            state,
+            barrier,
+            gang: Table::new(),
+        }
     }
 }
 
@@ -70,17 +87,28 @@ impl ControlState {
         worker.last_epoch
     }
 
+    /// The worker keeps the devices that it or its standby has on any of `agents`.
     pub(super) fn assign_worker(
         &mut self,
         id: ProcessId,
-        agent: AgentId,
+        agents: &[AgentId],
         epoch: AssignmentEpoch,
         placement_token: u64,
         assignment_bytes: usize,
     ) {
+        let shape = self.get_shape(id);
+        let choose_reservation = |agent| self.agents()[agent].choose_reservation(id, shape);
+        let reservations = Vec::from_iter(agents.iter().map(choose_reservation));
         self.unassign_worker(id, WorkerState::Assigned);
-        self.tables.assignments.insert(id, AssignmentRecord::new(agent, epoch, placement_token));
-        self.tables.agents.add_process(agent, id, assignment_bytes);
+        let mut record = AssignmentRecord::new(agents[0], epoch, placement_token);
+        for ((index, &agent), reservation) in (0..).zip(agents).zip(reservations) {
+            if shape.is_gang() {
+                record.gang.insert(index, GangMachine { agent, endpoint: None, exit: None });
+            }
+            self.tables.agents.add_process(agent, id, assignment_bytes);
+            self.tables.agents.add_reservation(agent, id, reservation);
+        }
+        self.tables.assignments.insert(id, record);
     }
 
     /// Takes a worker from its agent or out of the queue, and gives it `state`. That closes its streams,
@@ -94,7 +122,11 @@ impl ControlState {
             self.get_job_mut(job).pending_count -= 1;
         }
         if let Some(assignment) = self.tables.assignments.remove(&id) {
-            self.tables.agents.remove_process(assignment.agent, id);
+            assignment.iter_agents().for_each(|agent| self.tables.agents.remove_process(agent, id));
+            if !assignment.gang.is_empty() {
+                self.tables.exited_gangs.remove(&id);
+                self.get_worker_mut(id).previous_agents = assignment.iter_agents().collect();
+            }
             for stream in self.list_streams(id) {
                 self.get_log_mut(stream).state = LogState::Closed;
             }
@@ -113,17 +145,19 @@ impl ControlState {
     }
 
     pub(super) fn place_worker(&mut self, placement: ProcessPlacement, token: u64) {
-        let ProcessPlacement { process: id, epoch, agent, assignment_bytes, previous_agent } =
-            placement;
+        let ProcessPlacement {
+            process: id, epoch, agent, assignment_bytes, previous_agent, ..
+        } = placement;
+        let agents = Vec::from_iter([agent].into_iter().chain(placement.further_agents));
         let Some(worker) = self.tables.workers.get(&id) else { return };
         let current_agent = self.tables.assignments.get(&id).map(|assignment| assignment.agent);
-        let is_drain = current_agent.is_some_and(|current| self.agents()[&current].is_draining);
+        let is_drain = self.find_draining_agent(id).is_some();
         let needs_agent = match current_agent {
             // A worker that has called `suspend` leaves its agent by exiting.
             Some(_) => (previous_agent == current_agent || is_drain) && !self.is_stopping(id),
             None => worker.state == WorkerState::Queued,
         };
-        let has_slot = self.agents().get(&agent).is_some_and(Agent::has_free_slot);
+        let has_slot = self.can_place_worker(id, &agents);
         let is_activation = self.get_waiting_standby(id) == Some((agent, epoch));
         if !needs_agent || !(is_activation || has_slot && worker.last_epoch.next() == epoch) {
             return;
@@ -138,7 +172,18 @@ impl ControlState {
             return self.activate_standby(id);
         }
         let epoch = self.allocate_epoch(id);
-        self.assign_worker(id, agent, epoch, token, assignment_bytes);
+        self.assign_worker(id, &agents, epoch, token, assignment_bytes);
+    }
+
+    /// Returns whether `agents` are as many as the worker `id` needs, and each has room or is one of its gang.
+    fn can_place_worker(&self, id: ProcessId, agents: &[AgentId]) -> bool {
+        let shape = self.get_shape(id);
+        let has_room = |agent| {
+            let agent = self.agents().get(agent);
+            agent.is_some_and(|row| row.can_take(&shape) || row.has_gang(id) && row.is_usable())
+        };
+        [agents.len(), BTreeSet::from_iter(agents).len()] == [shape.machine_count as usize; 2]
+            && agents.iter().all(has_room)
     }
 
     /// Starts the next assignment on the same agent, which kills the worker if it still runs. It counts
@@ -150,7 +195,13 @@ impl ControlState {
         let AssignmentRecord { agent, epoch, placement_token, .. } = self.tables.assignments[&id];
         let assignment_bytes = self.agents()[&agent].processes[&id];
         let next_epoch = self.allocate_epoch(id);
-        self.assign_worker(id, agent, next_epoch, placement_token, assignment_bytes);
+        self.assign_worker(
+            id,
+            &self.list_agents(id),
+            next_epoch,
+            placement_token,
+            assignment_bytes,
+        );
         self.get_assignment_mut(id).restarted_epoch = Some(epoch);
     }
 
@@ -174,8 +225,7 @@ impl ControlState {
     pub(super) fn expire_leases(&mut self, expiry: LeaseExpiry) {
         expiry.lost_agents.into_iter().for_each(|agent| self.tables.agents.mark_lost(agent));
         for (AssignmentId { process: id, epoch }, silence) in expiry.lost_assignments {
-            let agent = self.get_assigned_agent(id, epoch);
-            if agent.is_some_and(|agent| self.tables.agents.is_lost(agent)) {
+            if self.get_assigned_agent(id, epoch).and(self.find_lost_agent(id)).is_some() {
                 self.record_silent_interruption(id, InterruptionCause::LeaseExpiry, silence);
                 self.displace_worker(id);
             }
@@ -209,11 +259,18 @@ impl ControlState {
         })
     }
 
-    /// Returns the assignment of a worker, if it has an agent.
-    pub(super) fn build_assignment(&self, id: ProcessId) -> Option<Assignment> {
-        let AssignmentRecord { epoch, state, .. } = *self.tables.assignments.get(&id)?;
-        let is_opened = state != AssignmentState::Starting;
-        Some(Assignment { epoch, is_opened, ..self.build_next_assignment(id)? })
+    /// Returns the assignment of a worker for `agent`, which is one of its own.
+    pub(super) fn build_assignment(&self, id: ProcessId, agent: AgentId) -> Option<Assignment> {
+        let record = self.tables.assignments.get(&id)?;
+        let gang = record.build_gang_assignment(agent, self.get_shape(id).slots_per_machine);
+        let (gang, has_started) = gang.unzip();
+        Some(Assignment {
+            epoch: record.epoch,
+            is_opened: has_started.unwrap_or(record.state != AssignmentState::Starting),
+            devices: self.agents()[&agent].get_devices(id),
+            gang: gang.map(Box::new),
+            ..self.build_next_assignment(id)?
+        })
     }
 
     /// Returns the next assignment of a worker.
@@ -248,6 +305,8 @@ impl ControlState {
             uses_hot_standbys: self.get_declared_standby_mode(worker) == StandbyMode::Hot,
             has_spares: self.has_spares(worker),
             prefetch_queries: Vec::new(),
+            devices: DeviceIndexes::default(),
+            gang: None,
         })
     }
 }

@@ -10,6 +10,7 @@ use tuplelog_protocol::control::{
     AgentChange, Branch, JobChange, Open, OpenGuard, OpenStream, Promotion, RecoveryProgress,
     ServerChange, SpaceTableVersion,
 };
+use tuplelog_protocol::gang::{GangEvent, WorkerShape};
 use tuplelog_protocol::group::Formation;
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, PlacementVersion, ProcessId,
@@ -56,6 +57,7 @@ pub enum ControlCommand {
         name: String,
         command: Vec<String>,
         stream_count: u32,
+        shape: WorkerShape,
     },
     FormGroup(Formation),
     Finish {
@@ -144,6 +146,7 @@ pub enum ControlCommand {
     },
     /// The action applies if the exit is a failure.
     ReportExit(ExitReport, FailureAction),
+    ReportGangMachine(AssignmentId, AgentId, GangEvent),
     /// Acts on the failures of a worker, if its assignment is still `epoch`.
     HandleFailures {
         process: ProcessId,
@@ -173,7 +176,7 @@ pub enum FailureAction {
 
 /// The agent that the leader chose for a process. It has no effect unless the process is waiting, or
 /// on `previous_agent` or a draining one, and `agent` has a free slot or the waiting standby of the process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ProcessPlacement {
     /// The process.
     pub process: ProcessId,
@@ -181,6 +184,8 @@ pub struct ProcessPlacement {
     pub epoch: AssignmentEpoch,
     /// The agent.
     pub agent: AgentId,
+    /// For a gang, the agents after that one, by machine index. Each needs room too.
+    pub further_agents: Vec<AgentId>,
     /// The encoded length of the assignment.
     pub assignment_bytes: usize,
     /// The agent that the process had when the leader decided.
@@ -266,6 +271,8 @@ pub enum ControlEvent {
     StreamOpened(AssignmentId, u32),
     /// A [`ControlCommand::FormGroup`], with or without an effect.
     FormationApplied,
+    /// A machine of a gang has reported its exit.
+    GangMachineExited,
     /// The process reported its frontier, which settles its newest failure.
     FrontierReported(ProcessId),
 }
@@ -277,6 +284,9 @@ impl ControlCommand {
             | Self::ForceFinish { process, .. }
             | Self::Finish { process, .. } => Some(ControlEvent::UploadEnded(*process)),
             Self::ExpireLeases(_) => Some(ControlEvent::LeasesExpired),
+            Self::ReportGangMachine(.., GangEvent::Exited(..)) => {
+                Some(ControlEvent::GangMachineExited)
+            }
             Self::FormGroup(_) => Some(ControlEvent::FormationApplied),
             Self::Cluster(_) => Some(ControlEvent::ClusterChanged),
             Self::ChangeStandbys { .. } => Some(ControlEvent::StandbysChanged),

@@ -73,7 +73,9 @@ impl ControlState {
     }
 
     pub(super) fn locate_worker(&self, id: ProcessId) -> Option<(JobId, WorkerSite)> {
-        let agent = self.tables.assignments.get(&id)?.agent;
+        // An event of a gang names the machine that has caused it.
+        let agent = self.find_lost_agent(id).or(self.find_draining_agent(id));
+        let agent = agent.or(Some(self.tables.assignments.get(&id)?.get_failing_agent()))?;
         let host = self.agents()[&agent].descriptor.name.clone();
         let process = self.tables.logs[&id].name.to_string();
         Some((self.tables.workers[&id].job, WorkerSite { process, agent, host }))

@@ -141,7 +141,7 @@ impl ControlState {
             assignment.state != AssignmentState::Starting && worker.streams.len() == 1;
         let mut failures = worker.failures.clone();
         failures.count_failure(
-            (!is_exempt).then_some(assignment.agent),
+            (!is_exempt).then(|| assignment.get_failing_agent()),
             cause,
             may_have_progressed,
         );
@@ -163,7 +163,7 @@ impl ControlState {
         let assignment = self.tables.assignments.get(&id)?;
         if assignment.epoch != epoch {
             let is_repeated = assignment.restarted_epoch == Some(epoch);
-            return self.build_assignment(id).filter(|_| is_repeated);
+            return self.build_assignment(id, assignment.agent).filter(|_| is_repeated);
         }
         match self.classify_exit(id, &cause) {
             ExitOutcome::Success => self.handle_success(id),
@@ -184,7 +184,7 @@ impl ControlState {
                 self.handle_failures(id, epoch, action);
             }
         }
-        self.build_assignment(id)
+        self.build_assignment(id, self.tables.assignments.get(&id)?.agent)
     }
 
     fn handle_success(&mut self, id: ProcessId) {

@@ -24,11 +24,13 @@ impl ControlState {
             assert!(standby.agent != assignment.agent && standby.epoch > assignment.epoch);
         }
         for (&id, agent) in self.agents().iter() {
-            assert!(agent.processes().all(|worker| tables.assignments[&worker].agent == id));
+            assert!(agent.processes().all(|worker| self.list_agents(worker).contains(&id)));
+            self.assert_reservations_are_consistent(agent);
             assert!(agent.standbys().all(|worker| tables.standbys[&worker].agent == id));
             let assignment_bytes = agent.processes.values().chain(agent.standbys.values());
             assert_eq!(agent.list_bytes, assignment_bytes.sum(), "agent {id}");
         }
+        assert!(tables.exited_gangs.iter().all(|id| tables.assignments.contains_key(id)));
         let pending_count: u64 = tables.jobs.records.values().map(|job| job.pending_count).sum();
         assert_eq!(tables.agents.queue.len() as u64, pending_count);
         for (&id, process) in &tables.finished {
@@ -94,7 +96,7 @@ impl ControlState {
 
     fn assert_assignment_is_consistent(&self, id: ProcessId) {
         let (assignment, worker) = (&self.tables.assignments[&id], &self.tables.workers[&id]);
-        assert!(self.agents()[&assignment.agent].processes.contains_key(&id), "worker {id}");
+        self.assert_gang_is_consistent(id);
         assert!(assignment.epoch <= worker.last_epoch, "worker {id}");
         assert!(assignment.barrier.awaited_streams.iter().all(|id| worker.streams.contains(id)));
         let mut logs = worker.streams.iter().map(|stream| &self.tables.logs[stream]);

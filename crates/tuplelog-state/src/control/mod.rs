@@ -20,6 +20,7 @@ mod failures;
 mod feed;
 mod finished;
 mod finishes;
+mod gangs;
 mod groups;
 mod invariants;
 mod jobs;
@@ -31,6 +32,7 @@ mod processes;
 mod programs;
 mod recoveries;
 mod reports;
+mod reservations;
 mod slot_loans;
 mod spaces;
 mod spares;
@@ -45,6 +47,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::{ControlResponse, FeedUpdate};
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{FeedVersion, GroupId, ProcessId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{Refusal, Response};
@@ -67,9 +70,10 @@ use self::logs::Log;
 pub use self::machine::{ControlEntry, ControlMachine, EntryOutcome, StateVersion, WorkingCopy};
 pub use self::processes::Process;
 pub use self::programs::ProgramComparison;
+pub use self::reservations::Usage;
 use self::spaces::Spaces;
 use self::standbys::Standby;
-use self::table::{Diff, Table};
+use self::table::{Diff, Set, Table};
 use self::workers::Worker;
 pub use tuplelog_protocol::parts::CommitKind;
 
@@ -102,6 +106,9 @@ struct Tables {
     jobs: Jobs,
     agents: Agents,
     feed: Feed,
+    /// The assigned gangs whose machines have all exited, until the leader has acted on that.
+    #[serde(with = "AddedIn::<10>")]
+    exited_gangs: Set<ProcessId>,
 }
 
 impl ControlState {
@@ -129,6 +136,10 @@ impl ControlState {
             Command::Promote(promotion, silence) => self.promote_standby(promotion, silence)?,
             Command::ReportExit(report, action) => {
                 ControlResponse::Restart(self.report_exit(report, action))
+            }
+            Command::ReportGangMachine(assignment, agent, event) => {
+                self.record_gang_event(assignment, agent, event);
+                ControlResponse::Restart(None)
             }
             Command::SubmitJob { token, spec } => {
                 let job = self.submit_job(token, spec)?;
@@ -173,8 +184,8 @@ impl ControlState {
             Command::DiscardCheckpoint { process, incarnation, id } => {
                 self.discard_complete_checkpoint(process, incarnation, id)?;
             }
-            Command::Spawn { header, name, command, stream_count } => {
-                self.spawn_worker(header, &name, command, stream_count)?;
+            Command::Spawn { header, name, command, stream_count, shape } => {
+                self.spawn_worker(header, &name, command, stream_count, shape)?;
             }
             Command::CompleteSpaceCopy { source, target } => {
                 self.complete_space_copy(source, target)?
@@ -222,6 +233,7 @@ impl ControlState {
             | Command::OpenStream(_)
             | Command::Promote(..)
             | Command::ReportExit(..)
+            | Command::ReportGangMachine(..)
             | Command::SubmitJob { .. }
             | Command::ChangeJob { .. }
             | Command::BranchJob(_)

@@ -79,7 +79,8 @@ impl ControlState {
         let id = assignment.process;
         let worker = self.tables.workers.get(&id).ok_or(Refusal::Finished)?;
         let fenced = self.tables.logs[&id].build_fenced_refusal();
-        let state = self.get_assignment(assignment).ok_or_else(|| fenced.clone())?.state;
+        let record = self.get_assignment(assignment).filter(|record| !record.is_gang_forming());
+        let state = record.ok_or_else(|| fenced.clone())?.state;
         let stream_count = self.count_declared_streams(worker);
         if stream_index >= stream_count {
             return Err(Refusal::Invalid(format!(

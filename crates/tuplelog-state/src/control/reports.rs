@@ -65,7 +65,8 @@ impl ControlState {
 
     /// Returns everything that is assigned to `agent`.
     pub fn build_assignment_list(&self, agent: &Agent) -> AssignmentList {
-        let assignments = agent.processes().filter_map(|id| self.build_assignment(id));
+        let assignments =
+            agent.processes().filter_map(|id| self.build_assignment(id, agent.descriptor.id));
         let standbys = agent.standbys().filter_map(|id| self.build_standby_assignment(id));
         let assignments = assignments.chain(standbys).collect();
         let spare_groups = self.list_spare_groups(agent);
@@ -199,6 +200,9 @@ impl ControlState {
             process_count: job.process_count,
             finished_count: job.process_count - job.remaining.len() as u64,
             pending_count: job.pending_count,
+            shortage: [SlotKind::Spare, SlotKind::Ordinary].into_iter().find_map(|kind| {
+                self.describe_shortage(self.waiting_processes(id, kind).next()?, kind)
+            }),
             restart_count: job.restart_count,
             event_count: job.events.count_events(),
             ensembles: job.summarize_ensembles(),
@@ -259,6 +263,7 @@ impl ControlState {
             is_retired: false,
             incarnation: log.incarnation,
             agent: process.agent(),
+            further_agents: self.list_agents(id).into_iter().skip(1).collect(),
             standby_agent: process.get_standby().map(|(agent, _)| agent),
             epoch: process.epoch(),
             checkpoint: log.checkpoint,
@@ -285,6 +290,7 @@ impl ControlState {
                 .is_some_and(|job| job.has_retired(&process.name)),
             incarnation: process.incarnation,
             agent: None,
+            further_agents: Vec::new(),
             standby_agent: None,
             epoch: AssignmentEpoch::default(),
             checkpoint: process.checkpoint.as_deref().copied(),

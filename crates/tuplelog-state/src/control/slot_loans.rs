@@ -1,7 +1,7 @@
 //! The slots that workers lend to those for which the replay barrier of their job waits (R26). Without
 //! loans, a job with more workers than slots could never be resumed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tuplelog_protocol::ids::{JobId, ProcessId};
 
@@ -10,7 +10,7 @@ use super::assignments::AssignmentState;
 use super::workers::WorkerState;
 
 impl ControlState {
-    /// Pairs each awaited worker of `job` with one whose slot it can have. There are no pairs while any
+    /// Pairs each awaited worker of `job` with one of the same shape, whose slots it can have. There are no pairs while any
     /// awaited worker has a slot: a loan costs a second replay, and more agents may be starting.
     pub fn plan_slot_loans(&self, job: JobId) -> Vec<(ProcessId, ProcessId)> {
         if !self.is_job_barrier_closed(job) {
@@ -27,7 +27,11 @@ impl ControlState {
                 && self.tables.assignments[&id].state != AssignmentState::Finishing
                 && self.count_declared_streams(&self.tables.workers[&id]) > 0
         });
-        borrowers.into_iter().flatten().zip(lenders).collect()
+        let Some(borrowers) = borrowers else { return Vec::new() };
+        let mut queues = BTreeMap::<_, VecDeque<_>>::new();
+        lenders.for_each(|id| queues.entry(self.get_shape(id)).or_default().push_back(id));
+        let find_lender = |id| Some((id, queues.get_mut(&self.get_shape(id))?.pop_front()?));
+        borrowers.into_iter().filter_map(find_lender).collect()
     }
 
     pub(super) fn lend_slots(&mut self, job: JobId) {
@@ -52,15 +56,16 @@ impl ControlState {
     }
 
     fn has_usable_slot(&self, id: ProcessId) -> bool {
-        self.tables.assignments.get(&id).is_some_and(|row| self.agents()[&row.agent].is_usable())
+        let record = self.tables.assignments.get(&id);
+        record.is_some_and(|row| row.iter_agents().all(|agent| self.agents()[&agent].is_usable()))
     }
 
     fn transfer_slot(&mut self, source: ProcessId, target: ProcessId) {
         let record = &self.tables.assignments[&source];
-        let (agent, placement_token) = (record.agent, record.placement_token);
-        let assignment_bytes = self.agents()[&agent].processes[&source];
+        let (agents, placement_token) = (self.list_agents(source), record.placement_token);
+        let assignment_bytes = self.agents()[&record.agent].processes[&source];
         self.requeue_worker(source);
         let epoch = self.allocate_epoch(target);
-        self.assign_worker(target, agent, epoch, placement_token, assignment_bytes);
+        self.assign_worker(target, &agents, epoch, placement_token, assignment_bytes);
     }
 }

@@ -18,7 +18,7 @@ use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::peer::CopyQuery;
 
 use super::workers::Worker;
-use super::{Agent, ControlState, ProcessPlacement, SlotKind};
+use super::{ControlState, ProcessPlacement, SlotKind};
 
 /// Where the standby of a worker runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,7 @@ impl ControlState {
         let job_mode = self.tables.jobs.records[&worker.job].standby_mode;
         let min_mode = if self.has_spares(worker) { StandbyMode::Warm } else { StandbyMode::Cold };
         match self.count_declared_streams(worker) {
+            _ if self.get_shape(worker.streams[0]).is_gang() => StandbyMode::Cold,
             // No open would stop the command.
             0 => StandbyMode::Cold,
             1 => job_mode.max(min_mode),
@@ -42,10 +43,11 @@ impl ControlState {
     }
 
     /// Returns the mode of the standby that the worker `id` has or would get. There is none without an
-    /// assignment, or after `finish` or `suspend`.
+    /// assignment, after `finish` or `suspend`, or for a gang.
     pub fn get_standby_mode(&self, id: ProcessId) -> Option<StandbyMode> {
         let (worker, process) = (self.tables.workers.get(&id)?, self.get_process(id)?);
-        if process.agent().is_none() || process.is_finishing() || process.has_suspended() {
+        let has_ended = process.is_finishing() || process.has_suspended();
+        if process.agent().is_none() || has_ended || self.is_gang(id) {
             return None;
         }
         // A promotion replaces an incarnation of the current assignment.
@@ -65,11 +67,12 @@ impl ControlState {
     }
 
     pub(super) fn build_standby_assignment(&self, id: ProcessId) -> Option<Assignment> {
-        let epoch = self.tables.standbys.get(&id)?.epoch;
+        let Standby { agent, epoch } = *self.tables.standbys.get(&id)?;
         let streams = self.tables.workers[&id].streams.iter();
         Some(Assignment {
             epoch,
             standby_mode: self.get_standby_mode(id),
+            devices: self.agents()[&agent].get_devices(id),
             prefetch_queries: streams.filter_map(|&stream| self.build_copy_query(stream)).collect(),
             ..self.build_next_assignment(id)?
         })
@@ -88,20 +91,23 @@ impl ControlState {
                 self.end_standby(standby.process);
             }
         }
-        started.iter().for_each(|&placement| self.start_standby(placement));
+        started.iter().for_each(|placement| self.start_standby(placement));
     }
 
-    fn start_standby(&mut self, placement: ProcessPlacement) {
-        let ProcessPlacement { process: id, epoch, agent, assignment_bytes, .. } = placement;
+    fn start_standby(&mut self, placement: &ProcessPlacement) {
+        let ProcessPlacement { process: id, epoch, agent, assignment_bytes, .. } = *placement;
+        let shape = self.get_shape(id);
         if self.get_standby_mode(id).is_some()
-            && self.agents().get(&agent).is_some_and(Agent::has_free_slot)
+            && self.agents().get(&agent).is_some_and(|row| row.can_take(&shape))
             && !self.tables.standbys.contains_key(&id)
             && self.tables.assignments[&id].agent != agent
             && self.tables.workers[&id].last_epoch.next() == epoch
         {
             let epoch = self.allocate_epoch(id);
             self.tables.standbys.insert(id, Standby { agent, epoch });
+            let reservation = self.agents()[&agent].choose_reservation(id, shape);
             self.tables.agents.add_standby(agent, id, assignment_bytes);
+            self.tables.agents.add_reservation(agent, id, reservation);
         }
     }
 
@@ -118,7 +124,7 @@ impl ControlState {
         let assignment_bytes = self.agents()[&agent].standbys[&id];
         let placement_token = self.tables.assignments[&id].placement_token;
         self.get_worker_mut(id).slot_kind = SlotKind::Spare;
-        self.assign_worker(id, agent, epoch, placement_token, assignment_bytes);
+        self.assign_worker(id, &[agent], epoch, placement_token, assignment_bytes);
     }
 
     /// Describes its process to the hot `standby`, until that is promoted.

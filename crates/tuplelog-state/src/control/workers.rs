@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::{CallHeader, LastCall};
-use tuplelog_protocol::ids::{AssignmentEpoch, CheckpointId, JobId, ProcessId};
+use tuplelog_protocol::format::AddedIn;
+use tuplelog_protocol::gang::WorkerShape;
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, CheckpointId, JobId, ProcessId};
 use tuplelog_protocol::message::Refusal;
 
 use super::failures::FailureCounter;
@@ -29,6 +31,9 @@ pub(super) struct Worker {
     /// See `Opened::complete_checkpoint`.
     pub complete_checkpoint: Option<CheckpointId>,
     pub failures: FailureCounter,
+    /// The agents of the last assignment that has ended, if it is a gang.
+    #[serde(with = "AddedIn::<10>")]
+    pub previous_agents: Vec<AgentId>,
 }
 
 /// Whether a worker has a slot, and if not, why.
@@ -59,6 +64,8 @@ pub(super) enum LaunchSource {
         group_index: Option<usize>,
         command: Arc<Vec<String>>,
         stream_count: u32,
+        #[serde(with = "AddedIn::<10>")]
+        shape: WorkerShape,
     },
 }
 
@@ -83,6 +90,7 @@ impl Worker {
             is_interrupted: false,
             complete_checkpoint: None,
             failures: FailureCounter::default(),
+            previous_agents: Vec::new(),
         }
     }
 }
@@ -133,6 +141,7 @@ impl ControlState {
         name: &str,
         command: Vec<String>,
         stream_count: u32,
+        shape: WorkerShape,
     ) -> Result<(), Refusal> {
         let parent = self.check_opener(header.process, header.incarnation)?;
         if !check_new_call(parent, &header)? {
@@ -151,7 +160,8 @@ impl ControlState {
             LastCall { sequence: header.sequence, call_hash: header.call_hash };
         let job = job.unwrap_or_else(|| self.create_implicit_job(space, header.process));
         let child = self.create_log(space, name, 0, groups);
-        let launch = LaunchSource::Spawned { group_index, command: command.into(), stream_count };
+        let launch =
+            LaunchSource::Spawned { group_index, command: command.into(), stream_count, shape };
         self.add_worker(job, child, launch);
         Ok(())
     }

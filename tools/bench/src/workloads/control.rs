@@ -114,6 +114,7 @@ pub async fn run_control(bench: &Bench, options: &ControlOptions) -> Result<Repo
         spare_count: 0,
         elasticity: None,
         stream_count: 1,
+        shape: Default::default(),
     };
     target.submit_job(vec![group], Default::default()).await?;
     simulation.wait_until("the opens", || get(&seen.opened_count) >= process_count).await?;
@@ -175,6 +176,7 @@ fn start_agents(
                 slot_count: options.processes_per_agent,
                 spare_slot_count: options.processes_per_agent,
                 epoch: Default::default(),
+                resources: Default::default(),
             };
             agents.spawn(run_agent(client.clone(), descriptor, seen.clone()));
         }

@@ -27,6 +27,7 @@ fn event_times_follow_a_step_of_the_wall_clock() {
             spare_count: 0,
             elasticity: None,
             stream_count: 1,
+            shape: Default::default(),
         }],
         output_directory: None,
         max_failure_count: 1,

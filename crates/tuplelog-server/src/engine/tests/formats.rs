@@ -200,6 +200,7 @@ impl TestStore {
             slot_count: 2,
             spare_slot_count: 0,
             epoch: Default::default(),
+            resources: Default::default(),
         };
         self.query_control(ControlRequest::PollAssignments { agent, known_version: None })
     }
@@ -218,6 +219,7 @@ impl TestStore {
                 spare_count: 0,
                 elasticity: None,
                 stream_count: 1,
+                shape: Default::default(),
             }],
             output_directory: None,
             max_failure_count: 3,

@@ -47,6 +47,8 @@ pub(in crate::control) struct Evidence {
     pub worker_reports: SilenceTable<ProcessId>,
     /// The heartbeats of shims and the checkpoints of workers, by assigned process.
     pub workers: SilenceTable<ProcessId>,
+    /// The heartbeats of the shims of gangs, by assignment and machine.
+    pub gang_shims: SilenceTable<(AssignmentId, AgentId)>,
     pub(super) machines: MachineTable,
     /// The last report of any home server. The silence of agents and workers is known only up to then.
     pub(super) machines_observed_at: Option<Uptime>,
@@ -139,6 +141,10 @@ impl Evidence {
                     self.processes.record_message(owner, Duration::ZERO, now);
                 }
             }
+            LeaseHolder::GangShim(process, epoch, agent) => {
+                let machine = (AssignmentId { process, epoch }, agent);
+                self.gang_shims.record_message(machine, Duration::ZERO, now);
+            }
             LeaseHolder::Shim(process, epoch) => {
                 if state.get_process(process).is_some_and(|row| row.epoch() == epoch) {
                     self.processes.record_message(process, Duration::ZERO, now);
@@ -178,6 +184,15 @@ impl Evidence {
                         self.processes.record_message(id, age, now);
                     }
                 }
+                LeaseHolder::GangShim(process, epoch, agent) => {
+                    let assignment = AssignmentId { process, epoch };
+                    if state.is_gang_running_on(assignment, agent) {
+                        self.machines.record_report(agent, age, now);
+                        if is_recent {
+                            self.gang_shims.record_message((assignment, agent), age, now);
+                        }
+                    }
+                }
                 LeaseHolder::Process(..) => {}
             }
         }
@@ -202,6 +217,22 @@ impl Evidence {
         let observed_at = self.machines_observed_at.unwrap_or(now);
         self.workers.is_heard_within(id, config.heartbeat_timeout, observed_at)
             || self.processes.is_heard_within(id, config.heartbeat_timeout, now)
+    }
+
+    /// Like [`Self::is_worker_heard`], for the machine of `agent`. Only its shim speaks for that of a gang.
+    pub fn is_worker_heard_on(
+        &self,
+        config: &HealthConfig,
+        state: &ControlState,
+        (process, agent): (ProcessId, AgentId),
+        now: Uptime,
+    ) -> bool {
+        let Some(row) = state.get_process(process).filter(|_| state.is_gang(process)) else {
+            return self.is_worker_heard(config, process, now);
+        };
+        let machine = (AssignmentId { process, epoch: row.epoch() }, agent);
+        let observed_at = self.machines_observed_at.unwrap_or(now);
+        self.gang_shims.is_heard_within(machine, config.heartbeat_timeout, observed_at)
     }
 
     /// Only servers with replicas and agents that are not lost count: the others have been replaced.
@@ -267,6 +298,7 @@ impl Evidence {
         self.workers.drop_silent_senders(lease, |_| false, now);
         // While servers are silent, a process expires only after a silence of three leases.
         self.processes.drop_silent_senders(3 * lease, |_| false, now);
+        self.gang_shims.drop_silent_senders(3 * lease, |_| false, now);
         self.worker_reports.drop_silent_senders(3 * lease, |_| false, now);
         self.reports.retain(|_, (time, _)| now - *time < config.confirmation_time);
         self.stalls.retain(|_, (_, time)| now - *time < STALL_LIFETIME);
@@ -304,6 +336,8 @@ impl Evidence {
         self.reports.iter().filter_map(|(&reporter, (_, report))| {
             let machine = match reporter {
                 Reporter::Agent(agent) => Machine::Agent(agent),
+                // It does not say on which machine it runs. Each agent reports the same links.
+                Reporter::Worker(id) if state.is_gang(id.process) => return None,
                 Reporter::Worker(id) => Machine::Agent(
                     (state.get_assigned_agent(id.process, id.epoch))
                         .or_else(|| state.get_standby_agent(id))?,

@@ -38,6 +38,8 @@ impl HealthTable {
             descriptor: agent.descriptor.clone(),
             is_up: !agent.is_lost && self.evidence.agents.measure_silence(id, now) < lease,
             process_count: agent.count_processes() as u32,
+            used_slot_count: agent.count_used_slots() as u32,
+            used_resources: agent.measure_usage().resources,
             is_draining: agent.is_draining,
             is_blamed: self.is_agent_blamed(id),
             quarantine_reason: self.describe_penalty(id, now),

@@ -47,6 +47,8 @@ struct AgentEntry {
     reported_at: Uptime,
     quota_bytes: u64,
     copied_processes: Vec<ProcessId>,
+    /// What it has added to `stream_owners`.
+    gang_streams: Vec<ProcessId>,
     /// The workers that are assigned to this agent.
     plans: BTreeMap<ProcessId, Plan>,
     /// Why checkpoints of this machine lack peer copies, and since when some have.
@@ -58,6 +60,8 @@ pub(super) struct Holders {
     config: HolderConfig,
     agents: BTreeMap<AgentId, AgentEntry>,
     copies: BTreeMap<(ProcessId, AgentId), CopyHeader>,
+    /// For the streams of gangs, the agent that has last reported a checkpoint from one of its own workers.
+    stream_owners: BTreeMap<ProcessId, AgentId>,
     loads: BTreeMap<AgentId, Load>,
     /// The candidates for the next choice follow this agent.
     last_candidate: AgentId,
@@ -82,6 +86,12 @@ impl Holders {
                 self.remove_agent(id);
             }
         }
+        let is_in_gang = |stream: &ProcessId| {
+            state.get_process(*stream).is_some_and(|row| agent.has_gang(row.get_stream().worker))
+        };
+        let gang_streams =
+            Vec::from_iter(report.local_processes.iter().copied().filter(is_in_gang));
+        self.stream_owners.extend(gang_streams.iter().map(|&stream| (stream, id)));
         let (copies, obsolete_copies): (Vec<CopyHeader>, Vec<_>) = (report.copies.iter())
             .partition(|header| is_usable(state, header) && !self.is_surplus(state, id, header));
         self.copies.extend(copies.iter().map(|header| ((header.label.process, id), *header)));
@@ -91,6 +101,7 @@ impl Holders {
             reported_at: now,
             quota_bytes: report.quota_bytes,
             copied_processes: copies.iter().map(|header| header.label.process).collect(),
+            gang_streams,
             plans: BTreeMap::new(),
             problem: None,
         };
@@ -112,12 +123,14 @@ impl Holders {
         self.agents.get_mut(&id).expect("it has just been inserted").problem =
             problem.map(|problem| (problem, problem_since.unwrap_or(now)));
         let plans = self.agents[&id].plans.iter().flat_map(|(&worker, plan)| {
-            state.list_streams(worker).into_iter().map(move |stream| (stream, plan))
+            self.list_planned_streams(state, worker, id)
+                .into_iter()
+                .map(move |stream| (stream, plan))
         });
         let orphan_plans = copies.iter().filter_map(|header| {
             let process = header.label.process;
             let row = state.get_process(process)?;
-            let owner = row.agent()?;
+            let owner = self.find_owner(state, process)?;
             let plan = self.agents.get(&owner)?.plans.get(&row.get_stream().worker)?;
             self.faulty_agents.contains(&owner).then_some((process, plan))
         });
@@ -133,6 +146,31 @@ impl Holders {
                 .map(|header| (header.label.process, header.label.id))
                 .collect(),
         })
+    }
+
+    /// Returns the agent on whose machine `stream` runs. For a gang it is the first, until one has reported.
+    fn find_owner(&self, state: &ControlState, stream: ProcessId) -> Option<AgentId> {
+        self.find_reported_owner(state, stream).or_else(|| state.get_process(stream)?.agent())
+    }
+
+    fn find_reported_owner(&self, state: &ControlState, stream: ProcessId) -> Option<AgentId> {
+        let owner = *self.stream_owners.get(&stream)?;
+        let worker = state.get_process(stream)?.get_stream().worker;
+        state.agents().get(&owner)?.has_gang(worker).then_some(owner)
+    }
+
+    /// Lists the streams of `worker` that may run on `agent`, and stream 0, by which that reports the holders.
+    fn list_planned_streams(
+        &self,
+        state: &ControlState,
+        worker: ProcessId,
+        agent: AgentId,
+    ) -> Vec<ProcessId> {
+        let mut streams = state.list_streams(worker);
+        streams.retain(|&stream| {
+            stream == worker || self.find_reported_owner(state, stream).is_none_or(|id| id == agent)
+        });
+        streams
     }
 
     /// Returns the agent with the newest checked copy of a process that recovers. It gets no checkpoint
@@ -176,9 +214,9 @@ impl Holders {
     }
 
     fn get_planned_holders(&self, state: &ControlState, process: ProcessId) -> &[AgentId] {
-        let plan = state
-            .get_process(process)
-            .and_then(|row| self.agents.get(&row.agent()?)?.plans.get(&row.get_stream().worker));
+        let plan = state.get_process(process).and_then(|row| {
+            self.agents.get(&self.find_owner(state, process)?)?.plans.get(&row.get_stream().worker)
+        });
         plan.map_or(&[], |plan| &plan.holders)
     }
 
@@ -210,7 +248,7 @@ impl Holders {
         process: ProcessId,
         id: CheckpointId,
     ) -> bool {
-        let owner = state.get_process(process).and_then(|row| row.agent());
+        let owner = self.find_owner(state, process);
         let holders = self.get_planned_holders(state, process);
         let has_reported = |holder: &AgentId| self.copies.contains_key(&(process, *holder));
         self.find_held_copy(process, owner).is_some_and(|copy| copy.label.id >= id)
@@ -266,8 +304,9 @@ impl Holders {
         now: Uptime,
     ) -> bool {
         let is_flushed = |&id: &ProcessId| {
-            let Some((process, agent)) =
-                state.get_process(id).and_then(|process| Some((process, process.agent()?)))
+            let Some((process, agent)) = state
+                .get_process(id)
+                .and_then(|process| Some((process, self.find_owner(state, id)?)))
             else {
                 return true;
             };
@@ -288,7 +327,8 @@ impl Holders {
     /// Sets `held_checkpoint` in each of `processes`.
     pub fn add_held_checkpoints(&self, processes: &mut [ProcessSummary]) {
         for process in processes {
-            process.held_checkpoint = self.find_held_copy(process.id, process.agent);
+            let owner = self.stream_owners.get(&process.id).copied().or(process.agent);
+            process.held_checkpoint = self.find_held_copy(process.id, owner);
         }
     }
 
@@ -320,6 +360,11 @@ impl Holders {
         let Some(entry) = self.agents.remove(&agent) else { return false };
         for process in entry.copied_processes {
             self.copies.remove(&(process, agent));
+        }
+        for stream in entry.gang_streams {
+            self.stream_owners
+                .extract_if(stream..=stream, |_, owner| *owner == agent)
+                .for_each(drop);
         }
         entry.plans.into_values().for_each(|plan| self.remove_plan(plan, &entry.rack));
         true

@@ -1,5 +1,6 @@
 //! Chooses the holders of a process. All streams of a worker share them, since a checkpoint that was spread
-//! over more machines would be lost with any of those.
+//! over more machines would be lost with any of those. Each machine of a gang has its own, so that none holds the
+//! state of all.
 //!
 //! A displaced process is started on one of its holders if that has a free slot. So the best holder
 //! is the one with the most slots left after taking over all that it holds from the same rack.
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use tuplelog_protocol::ids::{AgentId, ProcessId};
-use tuplelog_state::control::ControlState;
+use tuplelog_state::control::{Agent, ControlState};
 
 use super::{AgentEntry, Holders};
 
@@ -46,11 +47,21 @@ impl Holders {
         let length = state
             .list_streams(process)
             .into_iter()
+            .filter(|&stream| self.find_owner(state, stream) == Some(owner))
             .filter_map(|stream| self.get_newest_length(stream))
             .sum::<u64>();
         // In a single rack, a copy on another machine is the best there is.
         let has_other_rack =
             state.agents().values().any(|agent| !agent.is_lost && agent.descriptor.rack != rack);
+        // The loss of any rack of a gang restarts all its machines, which then need all their copies.
+        let get_rack = |agent| &state.agents()[&agent].descriptor.rack;
+        let mut gang_racks =
+            BTreeSet::from_iter(state.list_agents(process).into_iter().map(get_rack));
+        let is_outside =
+            |agent: &Agent| !agent.is_lost && !gang_racks.contains(&agent.descriptor.rack);
+        if !state.is_gang(process) || !state.agents().values().any(is_outside) {
+            gang_racks.clear();
+        }
         let is_suitable = |entry: &AgentEntry, chosen: &[AgentId], slack_bytes: u64| {
             let is_separate_from = |other: &AgentId| {
                 *other != entry.holder.agent
@@ -60,6 +71,7 @@ impl Holders {
             let other_bytes = if chosen.is_empty() { 0 } else { second_bytes + slack_bytes };
             !self.faulty_agents.contains(&entry.holder.agent)
                 && first_bytes + other_bytes + length.max(1) <= entry.quota_bytes
+                && !gang_racks.contains(&entry.rack)
                 && !excluded_holders.contains(&entry.holder.agent)
                 && chosen.iter().chain([&owner]).all(is_separate_from)
         };
@@ -102,7 +114,7 @@ impl Holders {
     fn rank_candidate(&self, state: &ControlState, agent: AgentId, rack: &str) -> (i64, u32) {
         let free_slot_count = state.agents().get(&agent).map_or(0, |agent| {
             i64::from(agent.descriptor.slot_count) + i64::from(agent.descriptor.spare_slot_count)
-                - agent.count_processes() as i64
+                - (agent.count_used_slots() - agent.standbys().count()) as i64
         });
         let counts = self.loads.get(&agent).map(|load| &load.process_counts);
         let rack_load = counts.and_then(|counts| counts.get(rack)).copied().unwrap_or(0);

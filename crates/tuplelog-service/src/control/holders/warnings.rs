@@ -26,7 +26,7 @@ impl Holders {
     pub fn summarize_recovery_targets(&self, state: &ControlState) -> Vec<RecoveryTargetStatus> {
         let mut forecasts = BTreeMap::<_, Vec<_>>::new();
         for (&(process, agent), CopyHeader { label, .. }) in &self.copies {
-            if state.get_process(process).and_then(|row| row.agent()) == Some(agent) {
+            if self.find_owner(state, process) == Some(agent) {
                 forecasts.entry(label.space).or_default().extend(label.forecast);
             }
         }
@@ -84,7 +84,7 @@ impl Holders {
                     && !report.local_processes.contains(&id)
             })
         };
-        agent.processes().any(bypasses_agent).then(|| {
+        agent.local_processes().any(bypasses_agent).then(|| {
             "a worker saves checkpoints but does not reach the agent; in a container, bind the \
              --data-dir of the agent at the same path, writable"
                 .to_owned()

@@ -13,6 +13,10 @@ pub(super) struct SchedulerConfig {
     pub agent_return_timeout: Duration,
     /// The most placements in one command, which bounds the time to plan and apply it.
     pub max_plan_length: usize,
+    /// The same for gangs, each of which is compared with every agent.
+    pub max_plan_gang_count: usize,
+    /// The most waiting workers of one job that a plan passes over, because only smaller ones would fit.
+    pub max_skipped_count: usize,
     /// An agent gets no further process once its list is this large, so that the list fits a frame.
     pub max_list_bytes: usize,
 }
@@ -24,6 +28,8 @@ impl Default for SchedulerConfig {
             max_suspect_count: 8,
             agent_return_timeout: Duration::from_mins(2),
             max_plan_length: 8192,
+            max_plan_gang_count: 64,
+            max_skipped_count: 4096,
             max_list_bytes: MAX_FRAME_BYTES / 4 * 3,
         }
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
-use tuplelog_protocol::job::{ExitCause, ExitReport};
+use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
 use tuplelog_state::control::{
     ControlCommand, ControlState, FailureAction, FailureCount, FailureHistory,
 };
@@ -31,7 +31,8 @@ impl ControlService {
         state: &ControlState,
         report: &ExitReport,
     ) -> FailureAction {
-        let agent = state.get_assigned_agent(report.process, report.epoch);
+        let agent =
+            state.get_failing_agent(AssignmentId { process: report.process, epoch: report.epoch });
         let Some((agent, history)) = agent.zip(state.predict_failure_history(report)) else {
             return FailureAction::Restart;
         };
@@ -101,11 +102,13 @@ impl ControlService {
         let is_stalled = failing_agents.is_some();
         // A failure on an agent with a penalty proves little, so those are tried last.
         let may_try_any = failing_agents.is_some_and(|all| all.len() < config.max_suspect_count);
+        let (shape, own_agents) = (state.get_shape(id), state.list_agents(id));
         let mut untried_agents = (state.agents().iter())
-            .filter(|(id, _)| **id != agent && !suspects.contains(id))
+            .filter(|(id, _)| !own_agents.contains(id) && !suspects.contains(id))
+            .filter(|(_, other)| other.has_capacity_for(&shape) || other.is_lost)
             .filter(|_| suspects.len() < config.max_suspect_count);
         let has_slot = untried_agents.clone().any(|(&id, other)| {
-            other.has_free_slot()
+            other.can_take(&shape)
                 && !health.is_agent_cut_off(id)
                 && (may_try_any || !health.get_penalty(Machine::Agent(id)).is_active(now))
         });

@@ -2,7 +2,10 @@
 
 mod config;
 mod failures;
+mod gangs;
 mod placement;
+
+use std::collections::BTreeSet;
 
 use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
 use tuplelog_state::control::{
@@ -19,6 +22,8 @@ pub(super) struct Scheduler {
     config: SchedulerConfig,
     /// Planning waits for the last plan, so that it never gives out a slot twice.
     is_plan_unapplied: bool,
+    /// The exited gangs whose exit has been proposed.
+    concluded_gangs: BTreeSet<AssignmentId>,
 }
 
 impl ControlService {
@@ -54,6 +59,18 @@ impl ControlService {
         }
     }
 
+    /// Logs the exit of each gang whose machines have all reported theirs.
+    fn conclude_exited_gangs(&mut self, leader: &mut impl Leader<Self>) {
+        let concluded = std::mem::take(&mut self.scheduler.concluded_gangs);
+        for report in leader.state().list_gang_exits() {
+            let assignment = AssignmentId { process: report.process, epoch: report.epoch };
+            self.scheduler.concluded_gangs.insert(assignment);
+            if !concluded.contains(&assignment) {
+                leader.propose(self.classify_exit(leader.state(), report), None);
+            }
+        }
+    }
+
     pub(super) fn schedule_after_commit(
         &mut self,
         leader: &mut impl Leader<Self>,
@@ -65,6 +82,9 @@ impl ControlService {
         {
             leader.propose(command, None);
         }
+        if output.event == Some(ControlEvent::GangMachineExited) {
+            self.conclude_exited_gangs(leader);
+        }
         let is_plan = output.event == Some(ControlEvent::ProcessesAssigned);
         if is_plan || (output.needs_scheduling && !self.scheduler.is_plan_unapplied) {
             self.propose_plan(
@@ -75,6 +95,7 @@ impl ControlService {
     }
 
     pub(super) fn schedule_on_tick(&mut self, leader: &mut impl Leader<Self>) {
+        self.conclude_exited_gangs(leader);
         if !self.scheduler.is_plan_unapplied {
             let mut placements = self.create_planner(leader.state()).place_all_processes();
             self.defer_handovers(leader, &mut placements);

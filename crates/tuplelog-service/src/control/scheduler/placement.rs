@@ -1,17 +1,26 @@
 //! Chooses agents for the processes that wait for a slot, have expired, are stalled, or are to be handed over.
 //!
-//! Blame and penalties only rank the agents, so no process waits while any has a free slot.
+//! Blame and penalties only rank the agents, so no process waits while any has a free slot. The
+//! exception is a new one of a younger job: it leaves alone the agents that a large waiting worker is closest to
+//! fitting on, which would otherwise never have room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::codec;
+use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
-use tuplelog_state::control::{Agent, ControlState, ProcessPlacement, SlotKind};
+use tuplelog_protocol::job::ExitCause;
+use tuplelog_state::control::{Agent, ControlState, ProcessPlacement, SlotKind, Usage};
 
 use super::failures::list_suspects;
+use super::gangs::{Candidate, MachineRank, choose_machines};
 use crate::control::ControlService;
 use crate::control::health::Machine;
+
+/// The most that a device index and a `GangEndpoint` add to an encoded assignment.
+const DEVICE_INDEX_BYTES: usize = 5;
+const ENDPOINT_BYTES: usize = 160;
 
 /// The next free slot of an agent. The order of the fields is the order of preference.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +39,7 @@ struct FreeSlot {
 /// What a plan adds to one agent.
 #[derive(Clone, Copy, Default)]
 struct Load {
-    process_count: usize,
+    usage: Usage,
     list_bytes: usize,
     /// The size of the contexts in the list before the plan, which `Agent::list_bytes` lacks.
     context_bytes: usize,
@@ -44,12 +53,27 @@ pub(in crate::control) struct Planner<'a> {
     free_slots: BTreeSet<FreeSlot>,
     added_loads: BTreeMap<AgentId, Load>,
     placements: Vec<ProcessPlacement>,
+    gang_count: usize,
+    /// The agents that get no new process, because a worker of an older job waits for room there.
+    reserved_agents: BTreeSet<AgentId>,
+    /// The first worker that has not fitted, and could on idle agents, with the last kind of slot that it may use.
+    oldest_unplaced: Option<(WorkerShape, SlotKind)>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(service: &'a ControlService, state: &'a ControlState) -> Self {
         let (free_slots, added_loads, placements) = Default::default();
-        Self { service, state, free_slots, added_loads, placements }
+        let (gang_count, reserved_agents, oldest_unplaced) = Default::default();
+        Self {
+            service,
+            state,
+            free_slots,
+            added_loads,
+            placements,
+            gang_count,
+            reserved_agents,
+            oldest_unplaced,
+        }
     }
 
     /// Visits no agent unless a process waits.
@@ -74,8 +98,9 @@ impl<'a> Planner<'a> {
             .collect();
         if !processes.is_empty() {
             self.find_free_slots(|agent| !health.is_agent_cut_off(agent));
-            let others =
-                processes.iter().copied().filter(|&id| !self.activate_standby(id)).collect();
+            let mut others = Vec::from_iter(processes.iter().copied());
+            self.place_displaced_gangs(&mut others, |agent| !health.is_agent_cut_off(agent));
+            others.retain(|&id| !self.activate_standby(id));
             self.place_displaced_processes(others, |planner, id| planner.list_suspects(id));
         }
         self.place_slow_processes(&processes);
@@ -89,7 +114,7 @@ impl<'a> Planner<'a> {
         };
         let previous_agent = self.state.get_process(id).and_then(|process| process.agent());
         let placement =
-            ProcessPlacement { process: id, epoch, agent, assignment_bytes: 0, previous_agent };
+            ProcessPlacement { process: id, epoch, agent, previous_agent, ..Default::default() };
         self.placements.push(placement);
         true
     }
@@ -100,11 +125,17 @@ impl<'a> Planner<'a> {
         let (service, state) = (self.service, self.state);
         let agents =
             service.health.iter_uncleared_agents().filter_map(|id| state.agents().get(&id));
-        let processes: Vec<_> = (agents.flat_map(Agent::processes))
+        let processes: BTreeSet<_> = (agents.flat_map(Agent::processes))
             .filter(|&id| !displaced.contains(&id) && service.may_evacuate(state, id))
             .collect();
+        let mut processes = Vec::from_iter(processes);
         if !processes.is_empty() {
             self.find_free_slots(|agent| !service.health.is_agent_cut_off(agent));
+            self.place_displaced_gangs(&mut processes, |agent| {
+                let penalty = service.health.get_penalty(Machine::Agent(agent));
+                !service.health.is_agent_suspected(agent)
+                    && penalty.get_duration(service.clock.now()).is_zero()
+            });
             self.free_slots.retain(|slot| !slot.has_bad_links && slot.penalty.is_zero());
             self.place_displaced_processes(processes, |planner, id| planner.list_suspects(id));
         }
@@ -124,10 +155,11 @@ impl<'a> Planner<'a> {
         self.placements
     }
 
-    /// Processes that have failed go first, so that a broken program is recognized before the rest of
-    /// its queue has run. Then come those that cannot use a spare slot.
+    /// Displaced gangs go first, so that nothing takes their surviving machines. Processes that have failed follow, so
+    /// that a broken program is recognized before the rest of its queue has run. Then come those that cannot use a
+    /// spare slot.
     fn place_waiting_jobs(&mut self) {
-        let state = self.state;
+        let (service, state) = (self.service, self.state);
         let mut expired_processes = self.service.expired_processes.group_by_job(state);
         let jobs =
             BTreeSet::from_iter(state.waiting_jobs().chain(expired_processes.keys().copied()));
@@ -138,17 +170,123 @@ impl<'a> Planner<'a> {
             if self.free_slots.is_empty() {
                 return;
             }
-            let (displaced, failed): (Vec<_>, Vec<_>) = state
-                .waiting_processes(job, SlotKind::Spare)
-                .partition(|&id| self.list_suspects(id).is_empty());
+            let mut displaced = Vec::from_iter(state.waiting_processes(job, SlotKind::Spare));
+            let mut expired = expired_processes.remove(&job).unwrap_or_default();
+            self.place_displaced_gangs(&mut displaced, |_| true);
+            self.place_displaced_gangs(&mut expired, |agent| {
+                service.can_run_successor(state, agent)
+            });
+            let (displaced, failed): (Vec<_>, Vec<_>) =
+                displaced.into_iter().partition(|&id| self.list_suspects(id).is_empty());
             for id in failed {
-                self.occupy_slot(id, self.choose_slot(&self.list_suspects(id)));
+                self.occupy_slot(id, self.choose_slot(id, &self.list_suspects(id)));
             }
             self.place_new_processes(job);
             self.place_displaced_processes(displaced, |_, _| BTreeSet::new());
-            if let Some(processes) = expired_processes.remove(&job) {
-                self.place_expired_processes(processes);
+            if !expired.is_empty() {
+                self.place_expired_processes(expired);
             }
+            self.reserve_agents();
+        }
+    }
+
+    /// Removes the gangs from `processes`, and places each on agents that satisfy `is_candidate`.
+    fn place_displaced_gangs(
+        &mut self,
+        processes: &mut Vec<ProcessId>,
+        is_candidate: impl Fn(AgentId) -> bool,
+    ) {
+        let state = self.state;
+        let mut attempt_count = 0;
+        for id in processes.extract_if(.., |id| state.get_shape(*id).is_gang()) {
+            attempt_count += 1;
+            if attempt_count <= self.service.scheduler.config.max_plan_gang_count {
+                self.place_gang(id, SlotKind::Spare, &is_candidate);
+            }
+        }
+    }
+
+    /// Returns whether the gang `id` fits on agents that satisfy `is_candidate`, in slots up to `last_kind`.
+    fn place_gang(
+        &mut self,
+        id: ProcessId,
+        last_kind: SlotKind,
+        is_candidate: impl Fn(AgentId) -> bool,
+    ) -> bool {
+        let (service, state, shape) = (self.service, self.state, self.state.get_shape(id));
+        let (mut previous_agents, mut suspects) =
+            (state.list_last_agents(id), self.list_suspects(id));
+        // A launcher does not say on which machine a rank has crashed.
+        let has_crashed = state.get_failure_history(id).is_some_and(|history| {
+            let cause = history.last_cause;
+            !cause.is_external() && !matches!(cause, ExitCause::MachineFault(_))
+        });
+        let is_moved_by_crash = has_crashed
+            && !state.is_gang(id)
+            && previous_agents.first().is_some_and(|first| suspects.contains(first));
+        if is_moved_by_crash {
+            suspects.extend(previous_agents.drain(..));
+        }
+        let build_candidate =
+            |(&agent, row): (&AgentId, &'a Agent)| {
+                let (usage, is_member) = (self.measure_usage(row), row.has_gang(id));
+                let usage = if is_member { usage.remove_worker(&shape) } else { usage };
+                let kind = row.find_slot_kind(usage, &shape).filter(|kind| *kind <= last_kind)?;
+                let rank = MachineRank {
+                    is_unreachable: service.health.is_agent_suspected(agent)
+                        || service.standbys.is_suspected(agent),
+                    is_suspect: suspects.contains(&agent),
+                    penalty: service
+                        .health
+                        .get_penalty(Machine::Agent(agent))
+                        .get_duration(service.clock.now()),
+                    is_new: !previous_agents.contains(&agent),
+                    kind,
+                };
+                let (used_slot_count, rack) = (usage.slot_count, &row.descriptor.rack);
+                (is_candidate(agent) && (is_member || self.has_list_room(row)))
+                    .then_some(Candidate { rank, used_slot_count, agent, rack })
+            };
+        let candidates = state.agents().iter().filter_map(build_candidate).collect();
+        match choose_machines(candidates, shape.machine_count as usize, &previous_agents) {
+            Some(agents) => agents != state.list_agents(id) && self.add_placement(id, &agents),
+            None => {
+                self.record_unplaced(shape, last_kind);
+                false
+            }
+        }
+    }
+
+    /// Iterates over the agents that would have room for `shape` if they were idle.
+    fn iter_large_agents(
+        &self,
+        (shape, last_kind): (WorkerShape, SlotKind),
+    ) -> impl Iterator<Item = &'a Agent> + use<'a> {
+        self.state.agents().values().filter(move |agent| {
+            agent.find_slot_kind(Usage::default(), &shape).is_some_and(|kind| kind <= last_kind)
+        })
+    }
+
+    /// A worker that can never fit reserves nothing.
+    fn record_unplaced(&mut self, shape: WorkerShape, last_kind: SlotKind) {
+        if self.oldest_unplaced.is_none()
+            && self.iter_large_agents((shape, last_kind)).count() >= shape.machine_count as usize
+        {
+            self.oldest_unplaced = Some((shape, last_kind));
+        }
+    }
+
+    /// A job does not reserve against itself: its running workers may wait for any other of its workers.
+    fn reserve_agents(&mut self) {
+        if let Some(unplaced) = self.oldest_unplaced.filter(|_| self.reserved_agents.is_empty()) {
+            let mut agents = Vec::from_iter(self.iter_large_agents(unplaced));
+            agents.sort_by_cached_key(|agent| {
+                let usage = self.measure_usage(agent);
+                let kind = agent.find_slot_kind(usage, &unplaced.0);
+                (kind.is_none_or(|kind| kind > unplaced.1), usage.slot_count)
+            });
+            let agents = agents.into_iter().take(unplaced.0.machine_count as usize);
+            self.reserved_agents = agents.map(|agent| agent.descriptor.id).collect();
         }
     }
 
@@ -160,12 +298,64 @@ impl<'a> Planner<'a> {
         self.free_slots.extend(unfit_slots);
     }
 
-    /// If one process finds no slot, neither does the next.
+    /// If one process finds no slot, neither does the next of its shape.
     fn place_new_processes(&mut self, job: JobId) {
-        self.state.waiting_processes(job, SlotKind::Ordinary).all(|id| {
-            let slot = self.free_slots.iter().find(|slot| slot.kind == SlotKind::Ordinary);
-            self.occupy_slot(id, slot.copied())
+        let (state, reserved_agents) = (self.state, self.reserved_agents.clone());
+        let (mut unplaced_shapes, mut skipped_count) = (BTreeSet::new(), 0);
+        let gang_shape = state.find_gang_shape(job);
+        for id in state.waiting_processes(job, SlotKind::Ordinary) {
+            let shape = state.get_shape(id);
+            let is_placed = match shape.is_gang() {
+                _ if unplaced_shapes.contains(&shape) => false,
+                true => self
+                    .place_gang(id, SlotKind::Ordinary, |agent| !reserved_agents.contains(&agent)),
+                false => self.occupy_slot(id, self.choose_new_slot(&shape, gang_shape)),
+            };
+            if is_placed {
+                continue;
+            }
+            skipped_count += 1;
+            if shape == WorkerShape::default()
+                || skipped_count > self.service.scheduler.config.max_skipped_count
+            {
+                return;
+            }
+            if unplaced_shapes.insert(shape) {
+                self.record_unplaced(shape, SlotKind::Ordinary);
+            }
+        }
+    }
+
+    /// In a job with gangs of `gang_shape`, it prefers a slot that none of those could use.
+    fn choose_new_slot(
+        &self,
+        shape: &WorkerShape,
+        gang_shape: Option<WorkerShape>,
+    ) -> Option<FreeSlot> {
+        let mut slots = self.iter_slots(shape).filter(|slot| {
+            slot.kind == SlotKind::Ordinary && !self.reserved_agents.contains(&slot.agent)
         });
+        let first = slots.clone().next()?;
+        let is_remainder = |slot: &FreeSlot, gang_shape: WorkerShape| {
+            let slot_count = self.state.agents()[&slot.agent].descriptor.slot_count;
+            (slot.has_bad_links, slot.penalty) == (first.has_bad_links, first.penalty)
+                && !(slot_count - slot.process_count as u32)
+                    .is_multiple_of(gang_shape.slots_per_machine)
+        };
+        let remainder = gang_shape.and_then(|gang| slots.find(|slot| is_remainder(slot, gang)));
+        Some(*remainder.unwrap_or(first))
+    }
+
+    /// Iterates over the free slots whose agents have the resources of `shape`.
+    fn iter_slots(&self, shape: &WorkerShape) -> impl Iterator<Item = &FreeSlot> + Clone {
+        self.free_slots.iter().filter(move |slot| self.has_resources(slot, shape))
+    }
+
+    fn has_resources(&self, slot: &FreeSlot, shape: &WorkerShape) -> bool {
+        *shape == WorkerShape::default() || {
+            let agent = &self.state.agents()[&slot.agent];
+            agent.find_slot_kind(self.measure_usage(agent), shape).is_some()
+        }
     }
 
     /// The holders are given out first, so that no other process takes their slots.
@@ -176,9 +366,9 @@ impl<'a> Planner<'a> {
     ) {
         let max_process_count = self.find_even_process_count(processes.len());
         processes.retain(|&id| !self.occupy_slot(id, self.choose_holder(id, max_process_count)));
-        processes
-            .into_iter()
-            .all(|id| self.occupy_slot(id, self.choose_slot(&list_suspects(self, id))));
+        for id in processes {
+            self.occupy_slot(id, self.choose_slot(id, &list_suspects(self, id)));
+        }
     }
 
     /// Returns the most processes that an agent would run if `added_count` were spread evenly.
@@ -205,19 +395,21 @@ impl<'a> Planner<'a> {
             .filter(|slot| {
                 slot.kind == SlotKind::Ordinary || slot.process_count < max_process_count
             })
+            .filter(|slot| self.has_resources(slot, &self.state.get_shape(id)))
             .find(|slot| get_rank(slot) == best_rank && self.free_slots.contains(slot))
     }
 
     /// Prefers an agent that is not among `suspects`, and then one outside of their racks.
-    fn choose_slot(&self, suspects: &BTreeSet<AgentId>) -> Option<FreeSlot> {
+    fn choose_slot(&self, id: ProcessId, suspects: &BTreeSet<AgentId>) -> Option<FreeSlot> {
         let get_rack = |id: &AgentId| Some(&self.state.agents().get(id)?.descriptor.rack);
         let suspect_racks: Vec<_> = suspects.iter().map(get_rack).collect();
         let get_rank = |slot: &&FreeSlot| {
             let is_in_suspect_rack = suspect_racks.contains(&get_rack(&slot.agent));
             (slot.has_bad_links, suspects.contains(&slot.agent), slot.penalty, is_in_suspect_rack)
         };
-        let ideal_slot = self.free_slots.iter().find(|slot| get_rank(slot) == Default::default());
-        ideal_slot.or_else(|| self.free_slots.iter().min_by_key(get_rank)).copied()
+        let shape = self.state.get_shape(id);
+        let ideal_slot = self.iter_slots(&shape).find(|slot| get_rank(slot) == Default::default());
+        ideal_slot.or_else(|| self.iter_slots(&shape).min_by_key(get_rank)).copied()
     }
 
     fn list_suspects(&self, id: ProcessId) -> BTreeSet<AgentId> {
@@ -239,47 +431,73 @@ impl<'a> Planner<'a> {
             agents.into_iter().filter_map(|(_, agent)| self.get_free_slot(agent)).collect();
     }
 
+    /// Returns what `agent` has after the plan so far.
+    fn measure_usage(&self, agent: &Agent) -> Usage {
+        let added = self.added_loads.get(&agent.descriptor.id).map(|load| load.usage);
+        agent.measure_usage().add_usage(added.unwrap_or_default())
+    }
+
+    fn has_list_room(&self, agent: &Agent) -> bool {
+        let added = self.added_loads.get(&agent.descriptor.id).copied().unwrap_or_default();
+        let list_bytes = agent.list_bytes() + added.context_bytes + added.list_bytes;
+        list_bytes < self.service.scheduler.config.max_list_bytes
+    }
+
     fn get_free_slot(&self, agent: &Agent) -> Option<FreeSlot> {
-        let ControlService { health, scheduler, clock, .. } = self.service;
-        let (id, now) = (agent.descriptor.id, clock.now());
-        let added = self.added_loads.get(&id).copied().unwrap_or_default();
-        let process_count = agent.count_used_slots() + added.process_count;
-        let kind = agent.get_slot_kind(process_count)?;
+        let ControlService { health, clock, .. } = self.service;
+        let (id, process_count) = (agent.descriptor.id, self.measure_usage(agent).slot_count);
         let slot = FreeSlot {
+            kind: agent.get_slot_kind(process_count)?,
             has_bad_links: health.is_agent_suspected(id),
-            penalty: health.get_penalty(Machine::Agent(id)).get_duration(now),
-            kind,
+            penalty: health.get_penalty(Machine::Agent(id)).get_duration(clock.now()),
             process_count,
             index_in_rack: agent.index_in_rack(),
             agent: id,
         };
-        let list_bytes = agent.list_bytes() + added.context_bytes + added.list_bytes;
-        (list_bytes < scheduler.config.max_list_bytes).then_some(slot)
+        self.has_list_room(agent).then_some(slot)
     }
 
     /// Returns `false` if there is no `slot`, or the plan is full.
     fn occupy_slot(&mut self, id: ProcessId, slot: Option<FreeSlot>) -> bool {
-        let has_room = self.placements.len() < self.service.scheduler.config.max_plan_length;
-        let Some(slot @ FreeSlot { agent, .. }) = slot.filter(|_| has_room) else { return false };
-        let assignment =
-            self.state.build_next_assignment(id).expect("agents can start the process");
-        let assignment_bytes = codec::measure_encoded_length(&assignment);
+        slot.is_some_and(|slot| self.add_placement(id, &[slot.agent]))
+    }
+
+    /// Returns `false` if the plan is full.
+    fn add_placement(&mut self, id: ProcessId, agents: &[AgentId]) -> bool {
+        let (state, config) = (self.state, &self.service.scheduler.config);
+        if self.placements.len() >= config.max_plan_length
+            || self.gang_count >= config.max_plan_gang_count
+        {
+            return false;
+        }
+        let shape = state.get_shape(id);
+        let assignment = state.build_next_assignment(id).expect("agents can start the process");
+        let device_count = (shape.resources.core_count + shape.resources.gpu_count) as usize;
+        let endpoint_count = if shape.is_gang() { agents.len() } else { 0 };
+        let assignment_bytes = codec::measure_encoded_length(&assignment)
+            + device_count * DEVICE_INDEX_BYTES
+            + endpoint_count * ENDPOINT_BYTES;
+        self.gang_count += usize::from(shape.is_gang());
         self.placements.push(ProcessPlacement {
             process: id,
             epoch: assignment.epoch,
-            agent,
+            agent: agents[0],
+            further_agents: agents[1..].to_vec(),
             assignment_bytes,
-            previous_agent: self.state.get_process(id).and_then(|process| process.agent()),
+            previous_agent: state.get_process(id).and_then(|process| process.agent()),
         });
-        let added = self.added_loads.entry(agent).or_default();
-        added.process_count += 1;
-        added.list_bytes += assignment_bytes;
-        if added.last_job.replace(assignment.job) != Some(assignment.job) {
-            added.list_bytes +=
-                codec::measure_encoded_length(self.state.get_context(assignment.job));
+        for agent in agents.iter().map(|id| &state.agents()[id]).filter(|row| !row.has_gang(id)) {
+            let was_free =
+                self.get_free_slot(agent).is_some_and(|slot| self.free_slots.remove(&slot));
+            let added = self.added_loads.entry(agent.descriptor.id).or_default();
+            added.usage = added.usage.add_worker(&shape);
+            added.list_bytes += assignment_bytes;
+            if added.last_job.replace(assignment.job) != Some(assignment.job) {
+                added.list_bytes +=
+                    codec::measure_encoded_length(state.get_context(assignment.job));
+            }
+            self.free_slots.extend(self.get_free_slot(agent).filter(|_| was_free));
         }
-        self.free_slots.remove(&slot);
-        self.free_slots.extend(self.get_free_slot(&self.state.agents()[&agent]));
         true
     }
 }

@@ -85,7 +85,7 @@ impl Harness {
             LeaseHolder::Agent(agent) => {
                 Some((Reporter::Agent(agent), self.build_link_report(Machine::Agent(agent))))
             }
-            LeaseHolder::Process(..) | LeaseHolder::Shim(..) => None,
+            LeaseHolder::Process(..) | LeaseHolder::Shim(..) | LeaseHolder::GangShim(..) => None,
         });
         let reports = agents.chain(self.network.client_reports.iter().cloned());
         let (eviction, penalty_duration) =

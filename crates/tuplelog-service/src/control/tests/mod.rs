@@ -117,6 +117,7 @@ fn build_agent(id: u64) -> AgentDescriptor {
         slot_count: 8,
         spare_slot_count: 1,
         epoch: Default::default(),
+        resources: Default::default(),
     }
 }
 
@@ -133,6 +134,7 @@ fn build_job(count: u32) -> JobSpec {
             spare_count: 0,
             elasticity: None,
             stream_count: 1,
+            shape: Default::default(),
         }],
         output_directory: None,
         max_failure_count: 3,

@@ -105,6 +105,7 @@ fn convert_job(tables: &old::Tables, job: &old::jobs::Job) -> Job {
         program_files: Vec::new(),
         spare_count: 0,
         elasticity: None,
+        shape: Default::default(),
     });
     let state = transcode(&job.state);
     Job {

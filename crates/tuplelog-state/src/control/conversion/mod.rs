@@ -108,6 +108,7 @@ fn convert_agents(agents: &old::agents::Agents) -> Agents {
             slot_count: agent.descriptor.slot_count,
             spare_slot_count: agent.descriptor.spare_slot_count,
             epoch: AgentEpoch::default(),
+            resources: Default::default(),
         },
         is_lost: agent.is_lost,
         list_version,
@@ -116,6 +117,7 @@ fn convert_agents(agents: &old::agents::Agents) -> Agents {
         list_bytes: 0,
         index_in_rack: agent.index_in_rack,
         is_draining: agent.is_draining,
+        reservations: Table::new(),
     };
     Agents {
         records: agents.records.iter().map(|(&id, agent)| (id, convert_agent(agent))).collect(),

@@ -154,7 +154,7 @@ impl ControlState {
         match (row.agent, row.state, job_state) {
             (Some(agent), state, _) => {
                 let assignment_bytes = tables.agents.records[&agent].processes[&id];
-                self.assign_worker(id, agent, row.epoch, row.placement_token, assignment_bytes);
+                self.assign_worker(id, &[agent], row.epoch, row.placement_token, assignment_bytes);
                 self.get_assignment_mut(id).restarted_epoch = row.restarted_epoch;
                 if state != OldState::Starting {
                     self.set_assignment_state(id, AssignmentState::Open);
@@ -187,6 +187,7 @@ fn convert_launch(launch: &OldLaunchSource, spawned_stream_count: u32) -> Launch
             group_index,
             command: Arc::new(command.to_vec()),
             stream_count: spawned_stream_count,
+            shape: Default::default(),
         },
     }
 }

@@ -32,6 +32,7 @@ fn build_command(
         agent,
         assignment_bytes: 1,
         previous_agent: None,
+        further_agents: Vec::new(),
     };
     let mut spec = build_job(["worker", "other"][second as usize % 2], 2);
     (spec.groups[0].stream_count, spec.standby_mode) =

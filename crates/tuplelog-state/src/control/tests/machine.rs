@@ -117,8 +117,14 @@ fn measure_worker_entries(count: u32) -> Vec<usize> {
     let mut leader = Leader::new(&machine, 100);
     let (process, epoch, agent) = (ProcessId(1), 1.into(), AgentId(1));
     let (assignment, incarnation) = (AssignmentId { process, epoch }, Incarnation(1));
-    let placement =
-        ProcessPlacement { process, epoch, agent, assignment_bytes: 1, previous_agent: None };
+    let placement = ProcessPlacement {
+        process,
+        epoch,
+        agent,
+        assignment_bytes: 1,
+        previous_agent: None,
+        further_agents: Vec::new(),
+    };
     let open =
         OpenStream { assignment, stream_index: 0, expected_incarnation: Incarnation(0), token: 1 };
     let (manifests, kind) = (vec![build_manifest(1, 1, 1)], CommitKind::Current);

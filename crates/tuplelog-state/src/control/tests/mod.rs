@@ -59,6 +59,7 @@ fn build_agent(id: u64, rack: u64, slot_count: u32) -> AgentDescriptor {
         slot_count,
         spare_slot_count: 1,
         epoch: Default::default(),
+        resources: Default::default(),
     }
 }
 
@@ -106,6 +107,7 @@ fn build_job(group: &str, count: u32) -> JobSpec {
             spare_count: 0,
             elasticity: None,
             stream_count: 1,
+            shape: Default::default(),
         }],
         output_directory: None,
         max_failure_count: 3,
@@ -135,6 +137,7 @@ fn build_spawn(process: ProcessId, incarnation: u64, sequence: u64, name: &str) 
         name: name.into(),
         command: vec!["child".into()],
         stream_count: 1,
+        shape: Default::default(),
     }
 }
 
@@ -207,6 +210,7 @@ impl ControlState {
                 agent,
                 assignment_bytes: 1,
                 previous_agent: None,
+                further_agents: Vec::new(),
             })
         });
         let job = || self.waiting_jobs().find(|&job| !self.plan_slot_loans(job).is_empty());

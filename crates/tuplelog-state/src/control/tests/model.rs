@@ -273,6 +273,7 @@ impl Model {
                     agent: AgentId(agent),
                     assignment_bytes: 1,
                     previous_agent: None,
+                    further_agents: Vec::new(),
                 };
                 match kind {
                     9 => ControlCommand::AssignProcesses(vec![placement], 0),

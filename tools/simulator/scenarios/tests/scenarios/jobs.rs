@@ -29,6 +29,7 @@ pub fn poll_agent(cluster: &mut Cluster, id: AgentId, slot_count: u32) -> Vec<As
         slot_count,
         spare_slot_count: 1,
         epoch: Default::default(),
+        resources: Default::default(),
     };
     match cluster
         .send_control_request(ControlRequest::PollAssignments { agent, known_version: None })
@@ -52,6 +53,7 @@ pub fn build_job_spec(count: u32) -> JobSpec {
             spare_count: 0,
             elasticity: None,
             stream_count: 1,
+            shape: Default::default(),
         }],
         output_directory: None,
         max_failure_count: 1,
