@@ -1,23 +1,36 @@
 //! The last known address of each store. An address is only a hint: the handshake checks it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use tuplelog_protocol::ids::StoreId;
 
-#[derive(Debug)]
-struct Entry {
-    address: SocketAddr,
-    has_failed: bool,
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry {
+    pub address: SocketAddr,
+    pub has_failed: bool,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct AddressBook(Mutex<BTreeMap<StoreId, Entry>>);
+pub(crate) struct AddressBook {
+    entries: Mutex<BTreeMap<StoreId, Entry>>,
+    has_leader: AtomicBool,
+}
 
 impl AddressBook {
     fn lock_entries(&self) -> MutexGuard<'_, BTreeMap<StoreId, Entry>> {
-        self.0.lock().expect("nothing panics while it holds the entries")
+        self.entries.lock().expect("nothing panics while it holds the entries")
+    }
+
+    /// Returns whether this is the book of a server that the control leader keeps complete.
+    pub fn has_leader(&self) -> bool {
+        self.has_leader.load(Ordering::Relaxed)
+    }
+
+    pub fn set_has_leader(&self, has_leader: bool) {
+        self.has_leader.store(has_leader, Ordering::Relaxed);
     }
 
     /// Records an address that `store` itself published, or at which it answered.
@@ -32,6 +45,19 @@ impl AddressBook {
         if entries.get(&store).is_none_or(|entry| entry.has_failed && entry.address != address) {
             entries.insert(store, Entry { address, has_failed: false });
         }
+    }
+
+    pub fn retain_stores(&self, is_kept: impl Fn(StoreId) -> bool) {
+        self.lock_entries().retain(|&store, _| is_kept(store));
+    }
+
+    /// Drops the stores whose address has failed, and that a complete list of the servers lacks.
+    pub fn drop_unlisted_stores(&self, listed: &BTreeSet<StoreId>) {
+        self.lock_entries().retain(|store, entry| !entry.has_failed || listed.contains(store));
+    }
+
+    pub fn clone_entries(&self) -> BTreeMap<StoreId, Entry> {
+        self.lock_entries().clone()
     }
 
     pub fn mark_failed(&self, store: StoreId, address: SocketAddr) {

@@ -1,6 +1,6 @@
 //! Finding stores and connecting to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -21,7 +21,7 @@ use crate::blocking_lookup::BlockingLookups;
 use crate::cluster_file::ClusterFile;
 use crate::connection::Connection;
 use crate::error::{ConnectError, ConnectionError};
-use crate::handshake::{self, Hello, HelloReply, NodeId, Purpose};
+use crate::handshake::{self, AddressList, Hello, HelloReply, NodeId, Purpose};
 use crate::tls::Tls;
 use crate::{credentials, rendezvous, socket};
 
@@ -32,6 +32,9 @@ const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A resolution that ended less than this long ago is not repeated.
 const MIN_RESOLUTION_INTERVAL: Duration = Duration::from_millis(50);
+/// The same for a server that gets the addresses from the control leader. It resolves one only for the sake
+/// of a peer that has moved and does not reach that leader.
+const INFORMED_RESOLUTION_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a resolution waits for the seeds once the rendezvous directory has named a store, and
 /// the reverse.
 const SECOND_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,7 +58,7 @@ struct Shared {
     /// When the last resolution ended. It is locked during one, so that callers share it.
     resolved_at: tokio::sync::Mutex<Option<Instant>>,
     host_lookups: BlockingLookups<String, SocketAddr>,
-    directory_reads: BlockingLookups<PathBuf, rendezvous::Entry>,
+    directory_reads: BlockingLookups<PathBuf, (StoreId, Option<rendezvous::Entry>)>,
 }
 
 impl Dialer {
@@ -129,7 +132,7 @@ impl Dialer {
     /// Reads the rendezvous directory, asks the seeds, and returns every store that is known. Some
     /// may be down. Fails only with a permanent error.
     pub async fn discover_stores(&self) -> Result<Vec<StoreId>, ConnectError> {
-        self.resolve_addresses().await?;
+        self.resolve_addresses(MIN_RESOLUTION_INTERVAL).await?;
         Ok(self.book().list_stores())
     }
 
@@ -156,8 +159,12 @@ impl Dialer {
         purpose: Purpose,
     ) -> Result<Connection, ConnectError> {
         if self.book().needs_resolution(store) {
+            let resolution = self.resolve_addresses(match self.book().has_leader() {
+                true => INFORMED_RESOLUTION_INTERVAL,
+                false => MIN_RESOLUTION_INTERVAL,
+            });
             // An unresponsive seed or file system must not keep a known address from being tried.
-            timeout(TCP_CONNECT_TIMEOUT, self.resolve_addresses()).await.unwrap_or(Ok(()))?;
+            timeout(TCP_CONNECT_TIMEOUT, resolution).await.unwrap_or(Ok(()))?;
         }
         let address = self.get_address(store).ok_or(ConnectError::UnknownAddress(store))?;
         let result =
@@ -201,12 +208,13 @@ impl Dialer {
         &self.0.book
     }
 
-    /// Sends `Hello::Discover` to the server at `host_and_port`, and merges its address book.
+    /// Sends `Hello::Discover` to the server at `host_and_port`, and merges its address book. Returns whether
+    /// that is complete.
     pub(crate) async fn exchange_addresses(
         &self,
         host_and_port: &str,
         announcement: Option<(StoreId, SocketAddr)>,
-    ) -> Result<(), ConnectError> {
+    ) -> Result<bool, ConnectError> {
         let mut result = Err(ConnectError::Timeout);
         for address in self.look_up_host(host_and_port).await? {
             result = self.exchange_hello(address, &Hello::Discover { announcement }).await;
@@ -214,10 +222,17 @@ impl Dialer {
                 break;
             }
         }
-        for (store, address) in result?.1 {
-            self.book().merge_address(store, address);
+        let (AddressList { addresses, is_complete }, book) = (result?.1, self.book());
+        for &(store, address) in &addresses {
+            // The other server may still know a store that has been removed.
+            if is_complete || !book.has_leader() || book.get_address(store).is_some() {
+                book.merge_address(store, address);
+            }
         }
-        Ok(())
+        if is_complete && !book.has_leader() {
+            book.drop_unlisted_stores(&addresses.iter().map(|(store, _)| *store).collect());
+        }
+        Ok(is_complete)
     }
 
     async fn look_up_host(&self, host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
@@ -228,9 +243,9 @@ impl Dialer {
         self.0.host_lookups.run_lookup(&host_and_port.to_owned(), look_up).await
     }
 
-    async fn resolve_addresses(&self) -> Result<(), ConnectError> {
+    async fn resolve_addresses(&self, min_interval: Duration) -> Result<(), ConnectError> {
         let mut resolved_at = self.0.resolved_at.lock().await;
-        if resolved_at.is_none_or(|time| time.elapsed() >= MIN_RESOLUTION_INTERVAL) {
+        if resolved_at.is_none_or(|time| time.elapsed() >= min_interval) {
             let (from_directory, from_seeds) = (self.read_rendezvous(), self.query_seeds());
             tokio::pin!(from_directory, from_seeds);
             let result = tokio::select! {
@@ -260,14 +275,16 @@ impl Dialer {
     /// Returns whether the directory names a store. Fails if it has entries of another cluster.
     async fn read_rendezvous(&self) -> Result<bool, ConnectError> {
         let Some(directory) = self.cluster().get_rendezvous_directory() else { return Ok(false) };
-        let read_entries = |path: PathBuf| rendezvous::read_entries(&path);
+        let known = self.book().clone_entries();
+        let read_entries = move |path: PathBuf| rendezvous::read_needed_entries(&path, &known);
         let entries = self.0.directory_reads.run_lookup(&directory, read_entries).await;
         let entries = entries.unwrap_or_else(|cause| {
             tracing::debug!(?directory, %cause, "cannot read the rendezvous directory");
             Vec::new()
         });
         let mut result = Ok(!entries.is_empty());
-        for entry in entries {
+        let listed = BTreeSet::from_iter(entries.iter().map(|(store, _)| *store));
+        for entry in entries.into_iter().filter_map(|(_, entry)| entry) {
             if entry.cluster_id == self.cluster().credentials.authority_id {
                 self.book().set_address(entry.store, entry.address);
             } else {
@@ -275,11 +292,21 @@ impl Dialer {
                 result = Err(ConnectError::Authentication(cause));
             }
         }
+        // A driver keeps looking for servers only while it has one to fail at.
+        if matches!(result, Ok(true))
+            && self.cluster().seeds().is_empty()
+            && !self.book().has_leader()
+        {
+            self.book().drop_unlisted_stores(&listed);
+        }
         result
     }
 
     /// Asks the seeds, and then the known servers, until one answers. Returns whether one did. Fails
     /// if a server rejects the credential, or if most seeds belong to another cluster.
+    ///
+    /// The loss of a server makes every client ask, which would overload the seeds. So any working server is
+    /// asked first, and its answer suffices if it is complete.
     async fn query_seeds(&self) -> Result<bool, ConnectError> {
         let mut targets = self.cluster().seeds().to_vec();
         let seed_count = targets.len();
@@ -287,19 +314,24 @@ impl Dialer {
             return Ok(false);
         }
         fastrand::shuffle(&mut targets);
-        targets.extend(self.book().list_addresses().iter().map(|(_, address)| address.to_string()));
-        let mut queries: FuturesUnordered<_> = (targets.into_iter().zip(0..))
+        let entries = self.book().clone_entries();
+        let working = Vec::from_iter(entries.values().filter(|entry| !entry.has_failed));
+        let first_target = fastrand::choice(working).map(|entry| entry.address.to_string());
+        let first_seed_index = u32::from(first_target.is_some());
+        targets.extend(entries.values().map(|entry| entry.address.to_string()));
+        let mut queries: FuturesUnordered<_> = (first_target.into_iter().chain(targets).zip(0..))
             .map(|(target, index)| async move {
                 sleep(SEED_STAGGER * index).await;
-                self.exchange_addresses(&target, None).await
+                (index < first_seed_index, self.exchange_addresses(&target, None).await)
             })
             .collect();
         let mut foreign_count = 0;
-        while let Some(result) = queries.next().await {
+        while let Some((precedes_seeds, result)) = queries.next().await {
             match result {
+                Ok(false) | Err(ConnectError::OtherCluster) if precedes_seeds => {}
                 Err(ConnectError::OtherCluster) => foreign_count += 1,
                 Err(cause) if !cause.is_permanent() => tracing::debug!(%cause, "a seed failed"),
-                result => return result.map(|()| true),
+                result => return result.map(|_| true),
             }
         }
         if 2 * foreign_count > seed_count {
@@ -314,7 +346,7 @@ impl Dialer {
         &self,
         address: SocketAddr,
         hello: &Hello,
-    ) -> Result<(Connection, Vec<(StoreId, SocketAddr)>), ConnectError> {
+    ) -> Result<(Connection, AddressList), ConnectError> {
         let user_timeout = match hello {
             Hello::Open {
                 purpose: Purpose::Requests(Channel::Bulk) | Purpose::PeerCheckpoints,
@@ -337,7 +369,7 @@ impl Dialer {
         handshake::queue_message(&mut connection, hello)?;
         let reply = timeout(HANDSHAKE_TIMEOUT, handshake::receive_message(&mut connection)).await?;
         match reply.map_err(|error| classify_tls_error(error, &connection))? {
-            HelloReply::Accepted { addresses } => Ok((connection, addresses)),
+            HelloReply::Accepted(list) => Ok((connection, list)),
             HelloReply::OtherNode(node) => Err(node.describe_mismatch()),
             HelloReply::Forbidden(role) => Err(describe_forbidden(role)),
             HelloReply::TooManyConnections { descriptor_limit } => {

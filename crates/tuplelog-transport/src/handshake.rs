@@ -81,11 +81,19 @@ impl Hello {
     }
 }
 
+/// The address book of a server.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AddressList {
+    pub addresses: Vec<(StoreId, SocketAddr)>,
+    /// Whether the server has it from the control leader.
+    pub is_complete: bool,
+}
+
 /// The first frame of the listener.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum HelloReply {
-    /// The connection is open, or the question answered. `addresses` is empty for `Open`.
-    Accepted { addresses: Vec<(StoreId, SocketAddr)> },
+    /// The connection is open, or the question answered. The list is empty for `Open`.
+    Accepted(AddressList),
     /// The listener is this node, not the requested one.
     OtherNode(NodeId),
     /// The role of the dialer does not allow its `Hello`.

@@ -17,7 +17,7 @@ use crate::connection::Connection;
 use crate::descriptors::{DescriptorShortage, SocketUse, check_descriptor, reserve_descriptors};
 use crate::dialer::{Dialer, describe_forbidden};
 use crate::error::{ConnectError, ConnectionError};
-use crate::handshake::{self, Hello, HelloReply, NodeId, Purpose};
+use crate::handshake::{self, AddressList, Hello, HelloReply, NodeId, Purpose};
 use crate::socket;
 use crate::tls::Tls;
 
@@ -226,13 +226,15 @@ fn decide_reply(
             (HelloReply::OtherNode(own_node), Err(own_node.describe_mismatch()))
         }
         Hello::Open { purpose, .. } => {
-            (HelloReply::Accepted { addresses: Vec::new() }, Ok(Some((role, purpose))))
+            (HelloReply::Accepted(AddressList::default()), Ok(Some((role, purpose))))
         }
         Hello::Discover { announcement } => {
             if let Some((store, address)) = announcement {
                 dialer.book().set_address(store, address);
             }
-            (HelloReply::Accepted { addresses: dialer.book().list_addresses() }, Ok(None))
+            let (addresses, is_complete) =
+                (dialer.book().list_addresses(), dialer.book().has_leader());
+            (HelloReply::Accepted(AddressList { addresses, is_complete }), Ok(None))
         }
     }
 }

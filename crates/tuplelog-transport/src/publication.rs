@@ -1,5 +1,6 @@
 //! Making the address of a server known.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::DirBuilder;
 use std::io;
 use std::net::SocketAddr;
@@ -9,11 +10,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::task::JoinHandle;
+use tuplelog_protocol::directory::ServerContact;
 use tuplelog_protocol::ids::StoreId;
 
 use crate::cluster_file::DIRECTORY_MODE;
 use crate::dialer::Dialer;
-use crate::rendezvous::Entry;
+use crate::rendezvous::{Entry, remove_entry};
 
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest pause between two announcements of a server to the seeds.
@@ -21,6 +23,9 @@ const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 /// Besides the seeds, each announcement goes to this many random servers, so that addresses spread
 /// while the seeds are down.
 const ANNOUNCEMENT_FANOUT: usize = 2;
+/// While the control leader spreads the addresses, the seeds get announcements only for the sake of one that has
+/// restarted. About this many servers then announce to them in an interval.
+const SEED_ANNOUNCER_COUNT: usize = 16;
 
 /// How often the rendezvous entry is compared with the address. An old copy of the same store, or a
 /// purge of a scratch file system, may have replaced or removed it.
@@ -34,6 +39,9 @@ type PublishedEntry = Arc<Mutex<Option<Entry>>>;
 #[must_use = "dropping a publication withdraws the address"]
 pub struct Publication {
     dialer: Dialer,
+    store: StoreId,
+    /// As of the last call of [`Self::set_contacts`].
+    registered_stores: BTreeSet<StoreId>,
     entry: PublishedEntry,
     announcer: JoinHandle<()>,
     repairer: JoinHandle<()>,
@@ -63,7 +71,38 @@ impl Publication {
         let announcer = tokio::spawn(announce_address(dialer.clone(), store, address));
         let entry = Arc::new(Mutex::new(Some(entry)));
         let repairer = tokio::spawn(repair_entry(dialer.clone(), entry.clone()));
-        Ok(Self { dialer: dialer.clone(), entry, announcer, repairer })
+        let registered_stores = BTreeSet::new();
+        Ok(Self { dialer: dialer.clone(), store, registered_stores, entry, announcer, repairer })
+    }
+
+    /// Learns whether the control leader keeps this server informed through [`Self::set_contacts`].
+    pub fn set_has_leader(&self, has_leader: bool) {
+        self.dialer.book().set_has_leader(has_leader);
+    }
+
+    /// Adopts the addresses of the registered servers, and forgets all others. The servers that have left
+    /// since the last call also lose their rendezvous entries.
+    pub fn set_contacts(&mut self, contacts: &BTreeMap<StoreId, ServerContact>) {
+        let book = self.dialer.book();
+        book.retain_stores(|store| store == self.store || contacts.contains_key(&store));
+        for (&store, contact) in contacts.iter().filter(|(store, _)| **store != self.store) {
+            // A silent server may have moved, and have told only this one.
+            if let Some(address) = contact.address
+                && (!contact.is_silent || book.get_address(store).is_none())
+            {
+                book.set_address(store, address);
+            }
+        }
+        let mut removed =
+            std::mem::replace(&mut self.registered_stores, contacts.keys().copied().collect());
+        removed.retain(|store| *store != self.store && !contacts.contains_key(store));
+        if let Some(directory) = self.dialer.cluster().get_rendezvous_directory()
+            && !removed.is_empty()
+        {
+            // Every server tries that, so most find no entry.
+            let remove_store = move |store| _ = remove_entry(&directory, store);
+            tokio::task::spawn_blocking(move || removed.into_iter().for_each(remove_store));
+        }
     }
 }
 
@@ -99,7 +138,10 @@ async fn announce_address(dialer: Dialer, store: StoreId, address: SocketAddr) {
     let mut interval = MIN_ANNOUNCEMENT_INTERVAL;
     while !dialer.cluster().seeds().is_empty() {
         let peers = dialer.book().list_addresses().into_iter().filter(|&(peer, _)| peer != store);
-        let mut targets = dialer.cluster().seeds().to_vec();
+        let includes_seeds = !dialer.book().has_leader()
+            || fastrand::usize(..=dialer.count_known_stores()) < SEED_ANNOUNCER_COUNT;
+        let mut targets =
+            if includes_seeds { dialer.cluster().seeds().to_vec() } else { Vec::new() };
         let peers = fastrand::choose_multiple(peers, ANNOUNCEMENT_FANOUT);
         targets.extend(peers.iter().map(|(_, peer_address)| peer_address.to_string()));
         let announcement = Some((store, address));

@@ -1,5 +1,6 @@
 //! The rendezvous directory: one file per store, named by its id, with the line `CLUSTER ADDRESS`.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::net::SocketAddr;
@@ -8,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use tuplelog_protocol::ids::StoreId;
 
+use crate::address_book;
 use crate::cluster_file::DIRECTORY_MODE;
 use crate::short_record::{create_short_record, read_short_record};
 
@@ -48,11 +50,20 @@ impl Entry {
     }
 
     fn read(path: &Path) -> Option<Self> {
-        let store = StoreId(u64::from_str_radix(path.file_name()?.to_str()?, 16).ok()?);
+        let store = parse_store(path)?;
         let text = String::from_utf8(read_short_record(path).ok()?).ok()?;
         let (cluster_id, address) = text.trim().split_once(' ')?;
         Some(Self { store, cluster_id: cluster_id.to_owned(), address: address.parse().ok()? })
     }
+}
+
+fn parse_store(path: &Path) -> Option<StoreId> {
+    u64::from_str_radix(path.file_name()?.to_str()?, 16).ok().map(StoreId)
+}
+
+/// Removes the entry of a `store` that has left the cluster.
+pub(crate) fn remove_entry(directory: &Path, store: StoreId) -> io::Result<()> {
+    fs::remove_file(directory.join(store.to_string()))
 }
 
 /// Removes every entry in `directory`, if that exists. A running server would write its own again.
@@ -66,4 +77,25 @@ pub(crate) fn remove_entries(directory: &Path) -> io::Result<()> {
 /// Returns the entries in `directory`, skipping any other file.
 pub(crate) fn read_entries(directory: &Path) -> io::Result<Vec<Entry>> {
     Ok(fs::read_dir(directory)?.filter_map(|file| Entry::read(&file.ok()?.path())).collect())
+}
+
+/// Lists the stores in `directory`, each with its entry unless `known` has a working address for it. So the
+/// failure of a few servers does not make every client read all files. If one has moved, all may have.
+pub(crate) fn read_needed_entries(
+    directory: &Path,
+    known: &BTreeMap<StoreId, address_book::Entry>,
+) -> io::Result<Vec<(StoreId, Option<Entry>)>> {
+    let mut rows = Vec::new();
+    for path in fs::read_dir(directory)?.filter_map(|file| Some(file.ok()?.path())) {
+        let Some(store) = parse_store(&path) else { continue };
+        if known.get(&store).is_some_and(|old| !old.has_failed) {
+            rows.push((store, None));
+        } else if let Some(entry) = Entry::read(&path) {
+            if known.get(&store).is_some_and(|old| old.address != entry.address) {
+                return read_needed_entries(directory, &BTreeMap::new());
+            }
+            rows.push((store, Some(entry)));
+        }
+    }
+    Ok(rows)
 }

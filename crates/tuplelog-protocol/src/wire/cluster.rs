@@ -1,11 +1,13 @@
 //! Servers, and the placement of replicas on them.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::admission::{Available, CapacityPlan, Reservation};
+use crate::directory::{DirectoryDigests, DirectoryUpdate};
 use crate::handover::HandoverSteps;
 use crate::health::{EvictionCause, HealthReport};
 use crate::ids::{
@@ -192,6 +194,11 @@ pub struct ServerHeartbeat {
     pub settings: ClusterSettings,
     /// The version of the map that the sender has.
     pub map_version: MapVersion,
+    /// The tables that the sender has. It is `None` while the update for an earlier heartbeat may still
+    /// arrive, so that a late leader does not send that again.
+    pub directory: Option<Box<DirectoryDigests>>,
+    /// Where the sender accepts connections.
+    pub address: Option<SocketAddr>,
     /// For each shard of the sender, the version of a placement that has it among its members.
     pub placement_versions: BTreeMap<ShardId, PlacementVersion>,
     /// The history to which the replicas of the sender belong.
@@ -266,18 +273,15 @@ pub struct HeartbeatReply {
     pub process_count: u64,
     /// The lowest reservation of any server that is not bypassed.
     pub reservation: Reservation,
-    /// The current map, if it is newer than the sender's.
-    pub map: Option<ClusterMap>,
+    /// The answer to [`ServerHeartbeat::directory`].
+    pub directory: Option<Box<DirectoryUpdate>>,
     /// Present while the receiver should lead no shard.
     pub eviction: Option<EvictionCause>,
     /// For how long the eviction outlasts its cause.
     pub penalty_duration: Duration,
-    /// The best known route of every shard.
-    pub routes: Vec<ShardRoute>,
-    /// The stores whose heartbeats have stopped.
-    pub silent_stores: Vec<StoreId>,
     /// The workers that are about to be moved.
     pub handover_steps: HandoverSteps,
     /// The silent agents and their silent processes, each with the part of its lease that has passed.
-    pub lease_usage: Vec<(LeaseHolder, Duration)>,
+    /// Only a server with a replica of the control shard gets it.
+    pub lease_usage: Option<Vec<(LeaseHolder, Duration)>>,
 }

@@ -156,7 +156,7 @@ pub struct HealthReport {
     pub penalty_duration: Duration,
     /// The lease usage in that reply, so that a new control leader continues the leases.
     pub lease_usage: Vec<(LeaseHolder, Duration)>,
-    /// The time since that reply, if there was one.
+    /// The time since that reply, if there was one and it had a lease usage.
     pub reply_age: Option<Duration>,
 }
 

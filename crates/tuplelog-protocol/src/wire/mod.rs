@@ -8,6 +8,7 @@ pub mod chunk;
 pub mod cluster;
 pub mod control;
 pub mod datagram;
+pub mod directory;
 pub mod ensemble;
 pub mod flush;
 pub mod gang;

@@ -1,10 +1,12 @@
 //! The routes that a server gives to clients.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{ReplicaStatus, ShardRoute};
-use tuplelog_protocol::ids::{ShardId, StoreId};
+use tuplelog_protocol::cluster::{ClusterMap, ReplicaStatus, ShardRoute};
+use tuplelog_protocol::directory::{ServerContact, TableCopy, TableUpdate};
+use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 
 /// How long a leader that the control shard reported is passed on. Clients take a named leader as a
 /// sign that the shard is available.
@@ -15,10 +17,11 @@ const REMOTE_LEADER_DURATION: Duration = Duration::from_secs(3);
 pub(super) struct RouteDirectory {
     store: StoreId,
     local_routes: BTreeMap<ShardId, ShardRoute>,
-    remote_routes: BTreeMap<ShardId, ShardRoute>,
+    map: Arc<ClusterMap>,
+    pub remote_routes: TableCopy<ShardId, ShardRoute>,
     remote_routes_expire_at: Option<Instant>,
     /// What the control shard reported together with `remote_routes`.
-    silent_stores: Vec<StoreId>,
+    pub contacts: TableCopy<StoreId, ServerContact>,
 }
 
 impl RouteDirectory {
@@ -26,9 +29,10 @@ impl RouteDirectory {
         Self {
             store,
             local_routes: BTreeMap::new(),
-            remote_routes: BTreeMap::new(),
+            map: Arc::default(),
+            remote_routes: TableCopy::default(),
             remote_routes_expire_at: None,
-            silent_stores: Vec::new(),
+            contacts: TableCopy::default(),
         }
     }
 
@@ -60,21 +64,34 @@ impl RouteDirectory {
         announcements
     }
 
-    pub fn replace_remote_routes(
-        &mut self,
-        now: Instant,
-        routes: Vec<ShardRoute>,
-        silent_stores: Vec<StoreId>,
-    ) {
-        self.silent_stores = silent_stores;
-        self.remote_routes = routes.into_iter().map(|route| (route.shard, route)).collect();
-        self.remote_routes_expire_at = Some(now + REMOTE_LEADER_DURATION);
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        self.map = map;
+    }
+
+    pub fn update_remote_routes(&mut self, now: Instant, update: TableUpdate<ShardId, ShardRoute>) {
+        if self.remote_routes.apply_update(update) {
+            self.remote_routes_expire_at = Some(now + REMOTE_LEADER_DURATION);
+        }
+    }
+
+    pub fn is_silent(&self, store: StoreId) -> bool {
+        self.contacts.get_rows().get(&store).is_some_and(|contact| contact.is_silent)
+    }
+
+    /// Returns the route that the control shard has reported, or else the members in the map.
+    fn get_remote_route(&self, shard: ShardId) -> Option<ShardRoute> {
+        self.remote_routes.get_rows().get(&shard).cloned().or_else(|| {
+            let index = self.map.placements.binary_search_by_key(&shard, |own| own.shard).ok()?;
+            let replicas = self.map.placements[index].members.iter().map(|own| own.store).collect();
+            Some(ShardRoute { shard, term: Term(0), leader: None, replicas })
+        })
     }
 
     /// Returns the known routes among `shards`, or all known routes if `shards` is empty.
     pub fn get_routes(&self, now: Instant, mut shards: Vec<ShardId>) -> Vec<ShardRoute> {
         if shards.is_empty() {
-            shards.extend(self.local_routes.keys().chain(self.remote_routes.keys()));
+            shards.extend(self.map.placements.iter().map(|placement| placement.shard));
+            shards.extend(self.local_routes.keys());
         }
         shards.sort_unstable();
         shards.dedup();
@@ -83,7 +100,7 @@ impl RouteDirectory {
 
     fn get_route(&self, now: Instant, shard: ShardId) -> Option<ShardRoute> {
         let is_expired = self.remote_routes_expire_at.is_none_or(|expiry| expiry <= now);
-        let mut remote = self.remote_routes.get(&shard).cloned();
+        let mut remote = self.get_remote_route(shard);
         if let Some(route) = &mut remote {
             route.leader.take_if(|leader| is_expired || *leader == self.store);
         }
@@ -94,7 +111,7 @@ impl RouteDirectory {
         // A worker that lost its rack would otherwise wait for its checkpoint at that rack's server.
         // Without a leader, a client has to keep asking every replica.
         if let Some(leader) = route.leader.filter(|_| !is_expired) {
-            route.replicas.retain(|store| *store == leader || !self.silent_stores.contains(store));
+            route.replicas.retain(|store| *store == leader || !self.is_silent(*store));
         }
         Some(route)
     }
@@ -102,7 +119,7 @@ impl RouteDirectory {
 
 #[cfg(test)]
 mod tests {
-    use tuplelog_protocol::ids::Term;
+    use tuplelog_protocol::directory::SourceTable;
 
     use super::*;
 
@@ -116,8 +133,14 @@ mod tests {
             leader,
             replicas: stores.to_vec(),
         };
-        let routes = vec![create_route(0, Some(stores[0])), create_route(1, None)];
-        directory.replace_remote_routes(now, routes, vec![stores[0], stores[2]]);
+        let (mut routes, mut contacts) = (SourceTable::default(), SourceTable::default());
+        for route in [create_route(0, Some(stores[0])), create_route(1, None)] {
+            routes.set_row(route.shard, Some(&route));
+        }
+        let silent = ServerContact { address: None, is_silent: true };
+        contacts.set_rows([(stores[0], &silent), (stores[2], &silent)]);
+        directory.update_remote_routes(now, routes.build_update(Default::default()));
+        directory.contacts.apply_update(contacts.build_update(Default::default()));
         let list_replicas =
             |now, number| directory.get_route(now, ShardId::chunk(number)).unwrap().replicas;
         assert_eq!(list_replicas(now, 0), stores[..2]);

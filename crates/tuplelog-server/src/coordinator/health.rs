@@ -74,8 +74,9 @@ impl LocalHealth {
         self.eviction_expires_at = now + EVICTION_LIFETIME;
     }
 
-    pub fn set_lease_usage(&mut self, now: Instant, usage: Vec<(LeaseHolder, Duration)>) {
-        (self.lease_usage, self.replied_at) = (usage, Some(now));
+    pub fn set_lease_usage(&mut self, now: Instant, usage: Option<Vec<(LeaseHolder, Duration)>>) {
+        self.replied_at = usage.as_ref().map(|_| now);
+        self.lease_usage = usage.unwrap_or_default();
     }
 
     /// All handles of a worker have one reporter, so an idle one must not replace the stall of another.

@@ -118,10 +118,10 @@ impl LivenessReporter {
 pub(super) fn build_server_list(
     map: &ClusterMap,
     stores: &BTreeSet<StoreId>,
-    silent_stores: &[StoreId],
+    is_silent: impl Fn(StoreId) -> bool,
 ) -> ServerList {
     let (silent_stores, stores): (Vec<_>, Vec<_>) =
-        stores.iter().copied().partition(|store| silent_stores.contains(store));
+        stores.iter().copied().partition(|store| is_silent(*store));
     let racks = Vec::from_iter(BTreeSet::from_iter(map.racks.values()));
     let control = map.placements.iter().find(|placement| placement.shard == ShardId::CONTROL);
     let members = control.map_or(&[][..], |placement| &placement.members);

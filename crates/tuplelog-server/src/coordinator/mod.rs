@@ -12,6 +12,7 @@ mod liveness;
 mod releases;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,7 @@ use tuplelog_protocol::cluster::{
     ReplicaStatus, ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::directory::{DirectoryDigests, DirectoryUpdate, MapCopy, ServerContact};
 use tuplelog_protocol::handover::HandoverSteps;
 use tuplelog_protocol::health::{EvictionCause, LinkReport, Reporter};
 use tuplelog_protocol::heartbeat::{Heartbeat, HeartbeatKind, HomeStatus, ServerList};
@@ -40,8 +42,11 @@ use self::releases::ReleaseRelay;
 use crate::engine::{EngineId, EngineReport};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval while the cluster is changing, so that each step of a change is not delayed.
-const FAST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+/// The shortest interval while the cluster is changing, so that each step of a change is not delayed.
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+/// The most heartbeats a second that all servers together send for that reason. The loss of one rack
+/// changes a shard of most servers.
+const MAX_FAST_HEARTBEAT_RATE: u32 = 2000;
 const FAST_HEARTBEAT_DURATION: Duration = Duration::from_secs(1);
 /// An unanswered heartbeat is replaced by a fresh one after this long.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -88,6 +93,8 @@ pub struct Coordinator {
     pub placement_versions: BTreeMap<ShardId, PlacementVersion>,
     /// See [`ServerHeartbeat::history`].
     pub history: HistoryReport,
+    /// See [`ServerHeartbeat::address`].
+    pub address: Option<SocketAddr>,
     /// The first refusal, and the time at which the server exits.
     refusal: Option<(StoreRefusal, Instant)>,
     /// See [`VerificationReport::unrecorded_losses`].
@@ -97,6 +104,9 @@ pub struct Coordinator {
     settings: ClusterSettings,
     router: Router,
     map: Arc<ClusterMap>,
+    map_copy: MapCopy,
+    /// Whether [`Self::take_contacts`] has a result.
+    has_new_contacts: bool,
     /// The stores that have a replica in `map`.
     stores: BTreeSet<StoreId>,
     /// Those among them that run.
@@ -111,6 +121,9 @@ pub struct Coordinator {
     cluster_reservation: (Reservation, bool),
     handover_steps: HandoverSteps,
     pending_heartbeat: Option<RequestId>,
+    /// The heartbeat that has asked for a [`DirectoryUpdate`], until it or a later one is answered.
+    update_request: Option<RequestId>,
+    is_update_lost: bool,
     last_heartbeat_at: Option<Instant>,
     /// The first heartbeat or liveness report since the control leader last answered one.
     unanswered_since: Option<Instant>,
@@ -138,6 +151,9 @@ impl Coordinator {
             settings,
             router: Router::new(seed),
             map: Arc::default(),
+            map_copy: MapCopy::default(),
+            has_new_contacts: false,
+            address: None,
             stores: BTreeSet::new(),
             server_list: ServerList::default(),
             reports: BTreeMap::new(),
@@ -153,6 +169,8 @@ impl Coordinator {
             cluster_reservation: Default::default(),
             handover_steps: HandoverSteps::new(),
             pending_heartbeat: None,
+            update_request: None,
+            is_update_lost: false,
             last_heartbeat_at: None,
             unanswered_since: None,
             fast_heartbeats_until: now + FAST_HEARTBEAT_DURATION,
@@ -249,6 +267,20 @@ impl Coordinator {
     /// Returns whether `engine` has reported its replicas.
     pub fn has_report(&self, engine: EngineId) -> bool {
         self.reports.contains_key(&engine)
+    }
+
+    /// Returns the registered servers, if they or their contacts have changed since the last call.
+    pub fn take_contacts(&mut self) -> Option<BTreeMap<StoreId, ServerContact>> {
+        let contacts = self.directory.contacts.get_rows();
+        let get_contact =
+            |store: &StoreId| (*store, contacts.get(store).copied().unwrap_or_default());
+        std::mem::take(&mut self.has_new_contacts)
+            .then(|| self.map.racks.keys().map(get_contact).collect())
+    }
+
+    /// Returns whether the control leader keeps this server informed of the addresses of the others.
+    pub fn has_control_leader(&self, now: Instant) -> bool {
+        self.map.racks.contains_key(&self.server.store) && self.is_forwarding(now)
     }
 
     /// An election alone does not end that.
@@ -388,9 +420,16 @@ impl Coordinator {
         sent_at
             + match self.pending_heartbeat {
                 Some(_) => HEARTBEAT_TIMEOUT,
-                None if sent_at < self.fast_heartbeats_until => FAST_HEARTBEAT_INTERVAL,
+                None if self.is_update_lost => MIN_HEARTBEAT_INTERVAL,
+                None if sent_at < self.fast_heartbeats_until => self.get_fast_heartbeat_interval(),
                 None => HEARTBEAT_INTERVAL,
             }
+    }
+
+    fn get_fast_heartbeat_interval(&self) -> Duration {
+        let server_count = self.settings.initial_server_count.max(self.map.racks.len() as u32);
+        (Duration::from_secs(server_count.into()) / MAX_FAST_HEARTBEAT_RATE)
+            .clamp(MIN_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL)
     }
 
     fn send_heartbeat(&mut self, now: Instant) {
@@ -406,6 +445,14 @@ impl Coordinator {
             server: self.server.clone(),
             settings: self.settings.clone(),
             map_version: self.map.version,
+            directory: self.update_request.is_none().then(|| {
+                Box::new(DirectoryDigests {
+                    map: self.map_copy.get_digests(),
+                    routes: self.directory.remote_routes.get_digest(),
+                    contacts: self.directory.contacts.get_digest(),
+                })
+            }),
+            address: self.address,
             placement_versions: self.placement_versions.clone(),
             history: self.history.clone().into(),
             replicas: reports.clone().flat_map(|report| report.replicas.clone()).collect(),
@@ -428,7 +475,10 @@ impl Coordinator {
             pressure: self.get_pressure(),
         };
         let request = ControlRequest::ServerHeartbeat(heartbeat).into();
-        self.pending_heartbeat = Some(self.router.send(now, ShardId::CONTROL, request));
+        let id = self.router.send(now, ShardId::CONTROL, request);
+        self.pending_heartbeat = Some(id);
+        self.update_request.get_or_insert(id);
+        self.is_update_lost = false;
         self.last_heartbeat_at = Some(now);
     }
 
@@ -451,30 +501,49 @@ impl Coordinator {
         self.health.set_eviction(now, &reply);
         self.health.set_lease_usage(now, reply.lease_usage);
         self.unanswered_since = None;
-        if let Some(map) = reply.map.filter(|map| map.version > self.map.version) {
-            self.releases.handle_map(&map);
-            let members = map.placements.iter().flat_map(|placement| &placement.members);
-            self.stores = members.map(|member| member.store).collect();
-            let peers = self.stores.iter().copied().filter(|&store| store != self.server.store);
-            self.router.probe_servers(now, peers.collect());
-            self.placement_versions = (map.placements.iter())
-                .filter(|own| own.members.iter().any(|member| member.store == self.server.store))
-                .map(|own| (own.shard, own.version))
-                .collect();
-            self.history.start_token.take_if(|token| map.history.contains_token(*token));
-            self.history.newest.clone_from(&map.history);
-            self.map = Arc::new(map);
-            self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
-            self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));
-        }
         if std::mem::replace(&mut self.capacity_plan, reply.capacity_plan) != reply.capacity_plan {
             self.events.push_back(CoordinatorEvent::CapacityPlanChanged(reply.capacity_plan));
         }
         self.process_count = reply.process_count;
         self.cluster_reservation = (reply.reservation, reply.eviction == Some(EvictionCause::Full));
         self.handover_steps = reply.handover_steps;
-        self.server_list = build_server_list(&self.map, &self.stores, &reply.silent_stores);
-        self.directory.replace_remote_routes(now, reply.routes, reply.silent_stores);
+    }
+
+    /// Applies the update in the reply to any heartbeat, even to one that has been replaced. Otherwise a
+    /// server would never get an update that takes longer than `HEARTBEAT_TIMEOUT`.
+    fn handle_directory_update(&mut self, now: Instant, update: DirectoryUpdate) {
+        let old_versions = (self.map.version, self.directory.contacts.get_digest());
+        if let Some(map) = update.map.and_then(|update| self.map_copy.apply_update(update)) {
+            self.handle_map(now, map);
+        }
+        self.directory.update_remote_routes(now, update.routes);
+        self.directory.contacts.apply_update(update.contacts);
+        if old_versions != (self.map.version, self.directory.contacts.get_digest()) {
+            self.server_list =
+                build_server_list(&self.map, &self.stores, |store| self.directory.is_silent(store));
+            self.has_new_contacts = !self.map.racks.is_empty();
+        }
+    }
+
+    fn handle_map(&mut self, now: Instant, map: ClusterMap) {
+        self.releases.handle_map(&map);
+        let members = map.placements.iter().flat_map(|placement| &placement.members);
+        let stores = BTreeSet::from_iter(members.map(|member| member.store));
+        if stores != self.stores {
+            let peers = stores.iter().copied().filter(|&store| store != self.server.store);
+            self.router.probe_servers(now, peers.collect());
+            self.stores = stores;
+        }
+        self.placement_versions = (map.placements.iter())
+            .filter(|own| own.members.iter().any(|member| member.store == self.server.store))
+            .map(|own| (own.shard, own.version))
+            .collect();
+        self.history.start_token.take_if(|token| map.history.contains_token(*token));
+        self.history.newest.clone_from(&map.history);
+        self.map = Arc::new(map);
+        self.directory.set_map(Arc::clone(&self.map));
+        self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
+        self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));
     }
 
     fn collect_backlogs(&self) -> BTreeMap<ShardId, Backlog> {
@@ -508,7 +577,19 @@ impl Endpoint for Coordinator {
         self.router.handle_servers(now, servers);
     }
 
-    fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
+    fn handle_message(&mut self, now: Instant, from: StoreId, mut message: ServerMessage) {
+        if let ServerMessage::Reply { id, result: Ok(Response::Control(response)), .. } =
+            &mut message
+            && let ControlResponse::Heartbeat(reply) = &mut **response
+            && self.update_request.take_if(|request| request.0 <= id.0).is_some()
+            && self.refusal.is_none()
+        {
+            match reply.directory.take() {
+                Some(update) => self.handle_directory_update(now, *update),
+                // The update was lost, as with its leader, so the next heartbeat asks again early.
+                None => self.is_update_lost = true,
+            }
+        }
         self.router.handle_message(now, from, message);
         while let Some(completion) = self.router.poll_completion() {
             self.handle_completion(now, completion);
@@ -558,22 +639,110 @@ impl Endpoint for Coordinator {
 
 #[cfg(test)]
 mod tests {
-    use tuplelog_protocol::ids::AgentId;
+    use tuplelog_protocol::directory::{SourceMap, SourceTable};
+    use tuplelog_protocol::ids::{AgentId, MapVersion, Term};
+    use tuplelog_protocol::message::{ClientMessageBody, Request};
 
     use super::*;
+
+    const LEADER: StoreId = StoreId(2);
+
+    /// Returns the coordinator of one of `server_count` servers, which knows the control leader.
+    fn start_coordinator(now: Instant, server_count: u32) -> Coordinator {
+        let server = ServerDescriptor { store: StoreId(1), name: "a".into(), rack: "a".into() };
+        let mut coordinator = Coordinator::new(now, server, ClusterSettings::new(server_count), 0);
+        let (shard, term, replicas) = (ShardId::CONTROL, Term(1), vec![LEADER]);
+        let route = ShardRoute { shard, term, leader: Some(LEADER), replicas };
+        coordinator.handle_message(now, LEADER, ServerMessage::LeadersChanged(vec![route]));
+        coordinator
+    }
+
+    fn poll_heartbeat(
+        coordinator: &mut Coordinator,
+        now: Instant,
+    ) -> Option<(RequestId, ServerHeartbeat)> {
+        coordinator.handle_timeout(now);
+        let heartbeats = std::iter::from_fn(|| coordinator.poll_transmit()).filter_map(|own| {
+            match &own.message.body {
+                ClientMessageBody::Shard(_, Request::Control(request)) => match &**request {
+                    ControlRequest::ServerHeartbeat(heartbeat) => {
+                        Some((own.message.id, heartbeat.clone()))
+                    }
+                    _ => None,
+                },
+                _ => None,
+            }
+        });
+        heartbeats.last()
+    }
+
+    /// Answers as a leader with an empty map of `version`.
+    fn answer_heartbeat(
+        coordinator: &mut Coordinator,
+        now: Instant,
+        (id, heartbeat): (RequestId, ServerHeartbeat),
+        version: u64,
+    ) {
+        let mut map = SourceMap::default();
+        map.set_map(ClusterMap { version: MapVersion(version), ..ClusterMap::default() });
+        let directory = heartbeat.directory.map(|known| {
+            Box::new(DirectoryUpdate {
+                map: Some(map.build_update(known.map)),
+                routes: SourceTable::default().build_update(known.routes),
+                contacts: SourceTable::default().build_update(known.contacts),
+            })
+        });
+        let reply = HeartbeatReply { directory, ..Default::default() };
+        let (reservation, result) =
+            (Default::default(), Ok(ControlResponse::Heartbeat(reply).into()));
+        coordinator.handle_message(now, LEADER, ServerMessage::Reply { id, reservation, result });
+    }
+
+    #[test]
+    fn late_update_is_applied_and_not_requested_again_meanwhile() {
+        let start = Instant::now();
+        let mut coordinator = start_coordinator(start, 3);
+        let first = poll_heartbeat(&mut coordinator, start).unwrap();
+        let now = start + HEARTBEAT_TIMEOUT;
+        assert_eq!(poll_heartbeat(&mut coordinator, now).unwrap().1.directory, None);
+        answer_heartbeat(&mut coordinator, now, first, 7);
+        let (_, third) = poll_heartbeat(&mut coordinator, now + HEARTBEAT_TIMEOUT).unwrap();
+        assert_eq!((third.map_version, third.directory.is_some()), (MapVersion(7), true));
+    }
+
+    #[test]
+    fn lost_update_is_requested_again_soon_after_the_next_reply() {
+        let start = Instant::now();
+        let mut coordinator = start_coordinator(start, 3);
+        poll_heartbeat(&mut coordinator, start).unwrap();
+        let now = start + HEARTBEAT_TIMEOUT;
+        let second = poll_heartbeat(&mut coordinator, now).unwrap();
+        answer_heartbeat(&mut coordinator, now, second, 7);
+        let (_, third) = poll_heartbeat(&mut coordinator, now + MIN_HEARTBEAT_INTERVAL).unwrap();
+        assert!(third.directory.is_some());
+    }
+
+    #[test]
+    fn changing_map_does_not_raise_the_heartbeat_rate_of_the_cluster_above_the_limit() {
+        for (server_count, expected) in [(5, 25), (200, 10), (1000, 2)] {
+            let start = Instant::now();
+            let (mut coordinator, mut count) = (start_coordinator(start, server_count), 0);
+            for now in (0..1000).map(|offset_ms| start + Duration::from_millis(offset_ms)) {
+                if let Some(heartbeat) = poll_heartbeat(&mut coordinator, now) {
+                    count += 1;
+                    answer_heartbeat(&mut coordinator, now, heartbeat, count);
+                }
+            }
+            assert_eq!(count, expected);
+        }
+    }
 
     #[test]
     fn refused_server_gives_no_routes() {
         let server = ServerDescriptor { store: StoreId(1), name: "a".into(), rack: "a".into() };
         let now = Instant::now();
         let mut coordinator = Coordinator::new(now, server, ClusterSettings::new(3), 0);
-        let route = ShardRoute {
-            shard: ShardId::CONTROL,
-            term: Default::default(),
-            leader: None,
-            replicas: vec![StoreId(1)],
-        };
-        coordinator.directory.replace_remote_routes(now, vec![route], Vec::new());
+        coordinator.directory.set_map(crate::engine::create_bootstrap_map(StoreId(1)));
         let request = ServerRequest::GetRoutes(vec![ShardId::CONTROL]);
         assert_ne!(
             coordinator.handle_request(now, request.clone()),

@@ -17,7 +17,7 @@ use tuplelog_bulk::Share;
 use tuplelog_protocol::admission::{Available, CapacityPlan};
 use tuplelog_protocol::call::Call;
 use tuplelog_protocol::cluster::{
-    ClusterMap, DiskRoom, Member, Pressure, ReplicaStatus, ShardPlacement,
+    ClusterMap, DiskRoom, LeadershipStatus, Member, Pressure, ReplicaStatus, ShardPlacement,
 };
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
@@ -138,8 +138,13 @@ pub struct EngineReport {
 impl EngineReport {
     /// Returns whether the two reports agree on the replicas, leaders and configurations.
     pub(crate) fn has_same_roles_as(&self, other: &Self) -> bool {
-        let get_role =
-            |status: &'_ ReplicaStatus| (status.route.clone(), status.leadership.clone());
+        let get_role = |status: &'_ ReplicaStatus| {
+            let leadership = status.leadership.clone();
+            (
+                status.route.clone(),
+                leadership.map(|own| LeadershipStatus { command_count: 0, ..own }),
+            )
+        };
         self.replicas.iter().map(get_role).eq(other.replicas.iter().map(get_role))
     }
 }

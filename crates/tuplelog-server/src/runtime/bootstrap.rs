@@ -21,6 +21,9 @@ use super::record_file::write_record_file;
 pub(super) const CLAIM_FILE_NAME: &str = "founder";
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
+/// Each query opens a connection to every server, and one founder is enough. So before each, a server that
+/// sees the token waits this long for every known store with a lower id.
+const RANK_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns whether `store`, whose directory is `store_path`, holds the claim. Renaming is atomic, so
 /// exactly one store gets the token, and keeps the claim across its own crashes.
@@ -92,13 +95,21 @@ fn list_claim_paths(cluster: &ClusterFile, store: StoreId, store_path: &Path) ->
     [store_path.join(CLAIM_FILE_NAME), renamed_token_path]
 }
 
-/// Returns whether a server knows of a control shard other than that of `own_store` alone. It
-/// returns false only when all initial servers have answered: any fewer may all have new disks.
+/// Returns whether a server knows of a control shard other than that of `own_store` alone, or another
+/// has taken the token. It returns false only when all initial servers have answered: any fewer may all have new disks.
 async fn is_founded_by_others(dialer: &Dialer, own_store: StoreId, has_claim: bool) -> bool {
     let cluster = dialer.cluster();
     let server_count = cluster.settings().map_or(1, |settings| settings.initial_server_count);
     let mut reported_count = None;
     loop {
+        if !has_claim {
+            let stores = dialer.discover_stores().await.unwrap_or_default();
+            let rank = stores.iter().filter(|store| **store < own_store).count();
+            tokio::time::sleep(RANK_DELAY * rank as u32).await;
+            if matches!(cluster.get_bootstrap_token_path().try_exists(), Ok(false)) {
+                return true;
+            }
+        }
         let answers = query_servers(dialer, own_store, has_claim).await;
         if answers.values().any(|is_founded| *is_founded) {
             return true;

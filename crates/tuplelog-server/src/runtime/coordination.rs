@@ -31,7 +31,7 @@ use crate::coordinator::{Coordinator, StoreRefusal};
 use crate::dispatch::{Delivery, Dispatcher};
 use crate::engine::{EngineInput, create_bootstrap_map};
 
-/// How often the list of servers is refreshed, so that a server that started first finds the others.
+/// How often a server without a control leader looks for the others.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 /// The handshakes of this many new connections in that interval can form a queue, as when a job starts.
 const MIN_BUSY_CONNECTION_COUNT: u32 = 100;
@@ -61,7 +61,7 @@ impl Coordination<'_> {
         let listener = Listener::bind(&self.dialer, store, *listen_address)
             .map_err(ServerError::from_io(format!("listen on {listen_address}")))?;
         let address = listener.local_address();
-        let _publication = Publication::publish(&self.dialer, store, address)
+        let mut publication = Publication::publish(&self.dialer, store, address)
             .map_err(ServerError::from_io("publish the address"))?;
         self.stop_record.record_start(self.directory)?;
         tracing::info!(name, rack, %store, %address, %memory_limit, "serving");
@@ -84,6 +84,7 @@ impl Coordination<'_> {
         let server = self.config.describe_server(store);
         let mut coordinator =
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
+        coordinator.address = Some(address);
         coordinator.placement_versions = self.creation_versions.clone();
         coordinator.history.is_unknown =
             self.creation_versions.is_empty() || self.history_file.is_damaged;
@@ -100,12 +101,22 @@ impl Coordination<'_> {
             driver.endpoint_mut().set_saturation(Instant::now(), is_saturated);
             let last_count = std::mem::replace(&mut refusal_count, refusal_counter.load(Relaxed));
             driver.endpoint_mut().set_refusing(refusal_count > last_count);
+            let has_leader = Cell::new(false);
             let discovery = async {
                 tokio::time::sleep(DISCOVERY_INTERVAL).await;
-                self.dialer.discover_stores().await
+                match has_leader.get() {
+                    true => Ok(self.dialer.list_known_stores()),
+                    false => self.dialer.discover_stores().await,
+                }
             };
             let coordination = poll_fn(|context| {
-                self.poll_coordinator(context, &mut driver, &mut dispatcher, &mut inbox)
+                let poll = self.poll_coordinator(context, &mut driver, &mut dispatcher, &mut inbox);
+                if let Some(contacts) = driver.endpoint_mut().take_contacts() {
+                    publication.set_contacts(&contacts);
+                }
+                has_leader.set(driver.endpoint().has_control_leader(Instant::now()));
+                publication.set_has_leader(has_leader.get());
+                poll
             });
             let discovered = tokio::select! {
                 discovered = discovery => discovered,

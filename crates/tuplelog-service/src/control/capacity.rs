@@ -10,13 +10,15 @@ use tuplelog_protocol::admission::{
     Available, CapacityPlan, PROGRESS_REPORT_INTERVAL, Priority, Reservation, STALL_TIMEOUT,
     Shortfall, StallReport,
 };
+use tuplelog_protocol::cluster::ServerHeartbeat;
 use tuplelog_protocol::control::JobChange;
-use tuplelog_protocol::ids::{ProcessId, ShardKind, StoreId};
+use tuplelog_protocol::ids::{ProcessId, StoreId};
 use tuplelog_protocol::message::{Refusal, Response};
-use tuplelog_state::control::{Cluster, ControlCommand, ControlState};
+use tuplelog_state::control::{ControlCommand, ControlState};
 
 use super::ControlService;
 use super::clock::Uptime;
+use super::flush::ChunkShares;
 use crate::{Leader, Origin};
 
 /// A process that has made progress within this time may yet free capacity.
@@ -29,18 +31,18 @@ const SIBLING_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(10);
 pub(super) struct CapacityMonitor {
     /// What each server has last reported.
     servers: BTreeMap<StoreId, (Available, Reservation)>,
+    has_new_report: bool,
+    /// The least that a server has, apart from those without which the shards continue.
+    least: (Available, Reservation),
+    shares: ChunkShares,
     /// When each external consumer has last reported progress.
     consumers: BTreeMap<ProcessId, Uptime>,
 }
 
 impl CapacityMonitor {
-    pub fn record_server(
-        &mut self,
-        store: StoreId,
-        available: Available,
-        reservation: Reservation,
-    ) {
-        self.servers.insert(store, (available, reservation));
+    /// Returns the lowest reservation of any server that is not bypassed.
+    pub fn get_reservation(&self) -> Reservation {
+        self.least.1
     }
 
     pub fn record_progress(&mut self, process: ProcessId, now: Uptime) {
@@ -48,36 +50,41 @@ impl CapacityMonitor {
     }
 }
 
-/// Returns the thousandths of the data shards of one kind of which `store` has a replica, for the kind with most.
-fn measure_stored_share(cluster: &Cluster, store: StoreId) -> u64 {
-    let measure = |kind| {
-        let records = cluster.placements().iter().filter(|(shard, _)| shard.kind == kind);
-        let own = records.clone().filter(|(_, record)| record.stores().any(|other| other == store));
-        (1000 * own.count()).div_ceil(records.count().max(1)) as u64
-    };
-    measure(ShardKind::Tuple).max(measure(ShardKind::Chunk)).max(measure(ShardKind::Checkpoint))
-}
-
 impl ControlService {
-    /// Returns the least that a server has, apart from those without which the shards continue.
-    pub(super) fn combine_capacities(&self) -> (Available, Reservation) {
-        let is_limiting =
-            |store| self.health.is_up(store, self.clock.now()) && !self.servers.is_bypassed(store);
-        let reports = self.capacity.servers.iter().filter(|(store, _)| is_limiting(**store));
-        reports.fold(Default::default(), |(available, reservation), (_, other)| {
-            (other.0.intersect(available), other.1.intersect(reservation))
-        })
+    pub(super) fn record_capacity(&mut self, state: &ControlState, heartbeat: &ServerHeartbeat) {
+        let is_first_report = self.capacity.servers.is_empty();
+        let report = (*heartbeat.available, heartbeat.reservation);
+        self.capacity.servers.insert(heartbeat.server.store, report);
+        self.capacity.has_new_report = true;
+        if is_first_report {
+            self.refresh_capacity(state);
+        }
     }
 
-    pub(super) fn plan_capacity(
-        &self,
-        cluster: &Cluster,
-        store: StoreId,
-        checkpoint_reserve_bytes: u64,
-    ) -> CapacityPlan {
+    /// Combines the reports of the servers, if any has arrived since the last call.
+    pub(super) fn refresh_capacity(&mut self, state: &ControlState) {
+        if !std::mem::take(&mut self.capacity.has_new_report) {
+            return;
+        }
+        let (monitor, now) = (&mut self.capacity, self.clock.now());
+        self.flush_monitor.scan_if_due(state, &self.holders, now);
+        monitor.shares = ChunkShares::new(state.cluster());
+        let max_length = self.flush_monitor.get_max_length();
+        let capacity =
+            self.servers.measure_capacity(&self.health, &monitor.shares, max_length, now);
+        self.flushes.set_capacity(capacity);
+        let is_limiting = |store| self.health.is_up(store, now) && !self.servers.is_bypassed(store);
+        let reports = monitor.servers.iter().filter(|(store, _)| is_limiting(**store));
+        monitor.least = reports.fold(Default::default(), |(available, reservation), (_, other)| {
+            (other.0.intersect(available), other.1.intersect(reservation))
+        });
+    }
+
+    pub(super) fn plan_capacity(&self, store: StoreId) -> CapacityPlan {
+        let (shares, max_length) = (&self.capacity.shares, self.flush_monitor.get_max_length());
         CapacityPlan {
-            checkpoint_reserve_bytes,
-            stored_per_mille: measure_stored_share(cluster, store),
+            checkpoint_reserve_bytes: shares.compute_max_share_bytes(store, max_length),
+            stored_per_mille: self.servers.index.measure_stored_share(store),
             max_put_bytes: self.flushes.get_capacity().get_max_put_bytes(),
         }
     }
@@ -151,7 +158,7 @@ impl ControlService {
             Priority::Checkpoint => {
                 needed_bytes <= self.flushes.get_capacity().room.checkpoint_bytes
             }
-            _ => needed_bytes <= self.combine_capacities().0[resource][priority].max(0) as u64,
+            _ => needed_bytes <= self.capacity.least.0[resource][priority].max(0) as u64,
         };
         let jobs = leader.state().stalled_jobs().filter(|&(_, _, shortfall)| is_met(shortfall));
         for (job, revision, _) in Vec::from_iter(jobs) {

@@ -14,6 +14,7 @@ use tuplelog_state::control::Cluster;
 use super::clock::Uptime;
 use super::health::HealthConfig;
 use super::penalty::Penalty;
+use super::placement_index::PlacementIndex;
 
 /// A loaded disk can take seconds for one sync. This is also when a server whose reads hang goes silent.
 const MIN_STALL: Duration = Duration::from_secs(5);
@@ -49,6 +50,7 @@ impl DiskFaults {
         &mut self,
         config: &HealthConfig,
         cluster: &Cluster,
+        index: &PlacementIndex,
         store: StoreId,
         report: &HealthReport,
         now: Uptime,
@@ -81,8 +83,10 @@ impl DiskFaults {
         if latency < MIN_SLOW_LATENCY {
             return;
         }
-        let reference_latency = self.compute_reference_latency(cluster, store, stall.is_some());
-        if latency / config.slowness_ratio >= reference_latency {
+        let limit = latency / config.slowness_ratio;
+        if let Some(reference_latency) =
+            self.find_reference_latency(cluster, index, store, stall.is_some(), limit)
+        {
             let disk = self.disks.entry(store).or_default();
             if !disk.penalty.is_active(now) {
                 tracing::warn!(%store, ?latency, ?reference_latency, "the disk of a server is slow");
@@ -92,18 +96,20 @@ impl DiskFaults {
         }
     }
 
-    /// Returns the latency with which that of `store` is compared. It is at least the median of the
+    /// Returns the latency with which that of `store` is compared, unless it exceeds `limit`. It is at least the median of the
     /// servers, so only a minority is ever slow. It is also at least that of the fastest other replica
     /// of each of its shards: if all replicas of a shard are slow, its load is the cause.
     ///
     /// The others count with their peak, which rises before and falls after a lasting latency. So
     /// heartbeats of different ages make no server slow when the load changes.
-    fn compute_reference_latency(
+    fn find_reference_latency(
         &self,
         cluster: &Cluster,
+        index: &PlacementIndex,
         store: StoreId,
         is_stalled: bool,
-    ) -> Duration {
+        limit: Duration,
+    ) -> Option<Duration> {
         let get_peak = |other: StoreId| {
             let latency = self.disks.get(&other)?.latency?;
             // The stall of a healthy server is up to one heartbeat interval.
@@ -113,23 +119,17 @@ impl DiskFaults {
                 latency.peak
             })
         };
-        let records = cluster.placements().values();
-        let members = BTreeMap::from_iter(
-            records
-                .clone()
-                .flat_map(|record| record.stores())
-                .map(|member| (member, get_peak(member))),
-        );
-        let mut peaks =
-            Vec::from_iter(members.into_values().map(|peak| peak.unwrap_or(Duration::MAX)));
+        let peer_peaks = index.get_memberships(store).iter().filter_map(|shard| {
+            let stores = cluster.placements()[shard].stores();
+            stores.filter(|other| *other != store).filter_map(get_peak).min()
+        });
+        // Under load this spares most heartbeats the pass over all servers.
+        let peer_peak = Some(peer_peaks.max().unwrap_or_default()).filter(|peak| *peak <= limit)?;
+        let peaks = index.iter_stores().map(|member| get_peak(member).unwrap_or(Duration::MAX));
+        let mut peaks = Vec::from_iter(peaks);
         peaks.sort_unstable();
-        let median = peaks.get(peaks.len() / 2).copied().unwrap_or(Duration::MAX);
-        records
-            .filter(|record| record.stores().any(|member| member == store))
-            .filter_map(|record| {
-                record.stores().filter(|other| *other != store).filter_map(get_peak).min()
-            })
-            .fold(median, Duration::max)
+        let median = *peaks.get(peaks.len() / 2)?;
+        (median <= limit).then_some(median.max(peer_peak))
     }
 
     /// Forgets the latency of each store that `is_up` rejects, and the stores that have left `cluster`.

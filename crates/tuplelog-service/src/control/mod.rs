@@ -22,6 +22,7 @@ mod leases;
 mod long_strings;
 mod parts;
 mod penalty;
+mod placement_index;
 mod planner;
 mod polls;
 mod programs;
@@ -31,6 +32,7 @@ mod replacements;
 mod requests;
 mod scheduler;
 mod server_changes;
+mod server_heartbeats;
 mod servers;
 mod spares;
 mod standbys;
@@ -41,7 +43,7 @@ mod validation;
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerHeartbeat};
+use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::health::REPORT_INTERVAL;
@@ -58,11 +60,11 @@ use self::capacity::CapacityMonitor;
 pub use self::clock::Clock;
 use self::clock::Uptime;
 use self::ensembles::EnsembleWatches;
-use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
+use self::flush::{FlushAdmission, FlushMonitor};
 use self::formations::Formations;
 use self::handovers::Handovers;
 pub use self::health::HealthConfig;
-use self::health::{HealthTable, Machine};
+use self::health::HealthTable;
 use self::holders::Holders;
 use self::lease_usage::LeaseUsage;
 use self::leases::ExpiredProcesses;
@@ -74,6 +76,7 @@ use self::programs::ProgramLists;
 use self::progress::ProgressMonitor;
 pub use self::proposals::ControlLeader;
 use self::scheduler::Scheduler;
+use self::server_heartbeats::Directory;
 use self::servers::ServerMonitor;
 use self::spares::SpareReports;
 use self::standbys::Standbys;
@@ -100,6 +103,7 @@ struct ControlService {
     next_planning: Uptime,
     next_verdict: Uptime,
     servers: ServerMonitor,
+    directory: Directory,
     health: HealthTable,
     lease_usage: LeaseUsage,
     expired_processes: ExpiredProcesses,
@@ -134,6 +138,7 @@ impl ControlService {
             next_planning: Uptime::ZERO,
             next_verdict: Uptime::ZERO,
             servers: ServerMonitor::default(),
+            directory: Directory::default(),
             health: HealthTable::default(),
             lease_usage: LeaseUsage::default(),
             expired_processes: ExpiredProcesses::default(),
@@ -250,6 +255,8 @@ impl ControlService {
         self.next_tick = leader.now() + TICK_INTERVAL;
         self.polls.answer_expired(leader, now);
         self.program_lists.handle_tick(now);
+        self.refresh_contacts(leader.state());
+        self.refresh_capacity(leader.state());
         self.flushes.handle_tick(now);
         self.admit_flushes(leader);
         self.health.take_censuses(leader.state(), now);
@@ -277,73 +284,6 @@ impl ControlService {
 }
 
 impl ControlService {
-    /// Only the first map needs a confirmation: a later one has a higher version, and routes are hints.
-    fn handle_heartbeat(
-        &mut self,
-        leader: &mut impl Leader<Self>,
-        origin: Origin,
-        heartbeat: ServerHeartbeat,
-    ) {
-        if let Some(reply) = servers::find_refusal(leader.state().cluster(), &heartbeat) {
-            return leader.reply(origin, Ok(ControlResponse::Heartbeat(reply).into()));
-        }
-        let now = self.clock.now();
-        for &(holder, ref activity) in &heartbeat.renewals {
-            if let Some(activity) = activity {
-                self.progress.record_activity(leader.state(), holder, activity, now);
-            }
-            self.health.evidence.record_renewal(leader.state(), holder, now);
-        }
-        let cluster = leader.state().cluster();
-        let was_up = self.health.is_up(heartbeat.server.store, now);
-        if self.health.evidence.servers.get_silence(heartbeat.server.store, now).is_none() {
-            self.lease_usage.inherit_usage(&heartbeat.health, now);
-        }
-        self.health.handle_heartbeat(heartbeat.server.store, &heartbeat.health, now);
-        for command in self.servers.handle_heartbeat(
-            &self.health.config,
-            cluster,
-            leader.store_id(),
-            &heartbeat,
-            now,
-        ) {
-            self.propose_cluster_command(leader, command, None);
-        }
-        self.flush_monitor.scan_if_due(leader.state(), &self.holders, now);
-        let shares = ChunkShares::new(leader.state().cluster());
-        let max_length = self.flush_monitor.get_max_length();
-        let capacity = self.servers.measure_capacity(&self.health, &shares, max_length, now);
-        self.flushes.set_capacity(capacity);
-        let store = heartbeat.server.store;
-        self.capacity.record_server(store, *heartbeat.available, heartbeat.reservation);
-        if !was_up && !leader.state().cluster().is_initialized() {
-            self.plan_placement(leader);
-        }
-        let state = leader.state();
-        let is_outdated = heartbeat.map_version < state.cluster().map_version();
-        let has_map = !state.cluster().placements().is_empty();
-        let reply = HeartbeatReply {
-            abandoned_replica: None,
-            has_history_conflict: false,
-            capacity_plan: self.plan_capacity(
-                state.cluster(),
-                store,
-                shares.compute_max_share_bytes(store, max_length),
-            ),
-            process_count: state.count_unfinished_processes(),
-            reservation: self.combine_capacities().1,
-            map: (is_outdated && has_map).then(|| state.build_map()),
-            eviction: self.servers.get_eviction(&self.health, heartbeat.server.store, now),
-            penalty_duration: (self.health.get_penalty(Machine::Server(heartbeat.server.store)))
-                .get_duration(now),
-            routes: self.servers.list_routes(state.cluster()),
-            silent_stores: self.health.list_silent_stores(state.cluster(), now),
-            handover_steps: self.handovers.list_steps(),
-            lease_usage: self.lease_usage.current.clone(),
-        };
-        leader.reply(origin, Ok(ControlResponse::Heartbeat(reply).into()));
-    }
-
     fn handle_poll(
         &mut self,
         leader: &mut impl Leader<Self>,

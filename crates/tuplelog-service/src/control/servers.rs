@@ -7,8 +7,9 @@ use tuplelog_protocol::cluster::{
     ClusterSettings, DiskRoom, HeartbeatReply, LeadershipStatus, Member, Pressure, ReplicaStatus,
     ServerDescriptor, ServerHeartbeat, ShardRoute, find_abandoned_replica,
 };
+use tuplelog_protocol::directory::SourceTable;
 use tuplelog_protocol::health::EvictionCause;
-use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId, Term};
+use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId};
 use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
@@ -17,6 +18,7 @@ use super::disk_faults::DiskFaults;
 use super::flush::{Capacity, ChunkShares};
 use super::full_servers::FullServers;
 use super::health::{HealthConfig, HealthTable};
+use super::placement_index::PlacementIndex;
 use super::planner::{self, Health, LoadMonitor, MovementConfig, ServerView, ShardView};
 use super::replacements::ReplacementLimiter;
 
@@ -57,6 +59,10 @@ pub(super) struct ServerMonitor {
     config: MovementConfig,
     servers: BTreeMap<StoreId, ServerReport>,
     shards: BTreeMap<ShardId, ShardReport>,
+    /// The routes in `shards`, for the servers to copy.
+    pub routes: SourceTable<ShardId, ShardRoute>,
+    /// As of the last heartbeat or plan.
+    pub index: PlacementIndex,
     /// The live bytes of each shard, as its leader or else any replica has reported them.
     shard_bytes: BTreeMap<ShardId, u64>,
     /// Since when each server has had more than its share of the bytes.
@@ -114,7 +120,9 @@ impl ServerMonitor {
             failed_replicas,
         };
         self.servers.insert(store, report);
-        self.disk_faults.record_heartbeat(health_config, cluster, store, &heartbeat.health, now);
+        self.index.refresh_index(cluster);
+        let (index, report) = (&self.index, &heartbeat.health);
+        self.disk_faults.record_heartbeat(health_config, cluster, index, store, report, now);
         let mut converged = Vec::new();
         for status in &heartbeat.replicas {
             let shard = status.route.shard;
@@ -127,7 +135,7 @@ impl ServerMonitor {
         }
         let majority_pressure = match pressure {
             Pressure::Normal | Pressure::High => None,
-            _ => self.find_majority_pressure(cluster, store, now),
+            _ => self.find_majority_pressure(store, now),
         };
         let mut config = self.config.clone();
         if self.disk_faults.is_slow(store, now) {
@@ -186,6 +194,7 @@ impl ServerMonitor {
             self.shard_bytes.insert(route.shard, status.payload_bytes);
             self.loads.record_report(route.shard, route.term, *command_count, now);
             let route = ShardRoute { leader: Some(store), ..route.clone() };
+            self.routes.set_row(route.shard, Some(&route));
             let current_voters = current_voters.clone();
             let complete_stores = [&route.replicas[..], current_learners].concat();
             self.shards.insert(
@@ -202,6 +211,7 @@ impl ServerMonitor {
         } else if known.is_some_and(|known| known.leader == Some(store) && known.term < route.term)
         {
             self.shards.remove(&route.shard);
+            self.routes.set_row(route.shard, None);
         }
     }
 
@@ -211,14 +221,9 @@ impl ServerMonitor {
 
     /// Returns the highest pressure that a shard of `store` would have with a majority of its other
     /// voters, or `None` if one has no such majority. A sole replica is not bypassed but moved.
-    fn find_majority_pressure(
-        &self,
-        cluster: &Cluster,
-        store: StoreId,
-        now: Uptime,
-    ) -> Option<Pressure> {
-        let find_pressure = |record: &PlacementRecord| {
-            let report = self.get_current_report(record.placement.shard, now)?;
+    fn find_majority_pressure(&self, store: StoreId, now: Uptime) -> Option<Pressure> {
+        let find_pressure = |shard| {
+            let report = self.get_current_report(shard, now)?;
             let others = report.current_voters.iter().filter(|voter| **voter != store);
             let mut pressures: Vec<_> =
                 others.filter_map(|voter| Some(self.servers.get(voter)?.pressure)).collect();
@@ -232,11 +237,8 @@ impl ServerMonitor {
             };
             pressures.get(index).copied()
         };
-        let records = cluster.placements().values();
         // A retiring member votes until its replacement has been copied.
-        let own = records.filter(|PlacementRecord { placement, .. }| {
-            placement.members.iter().chain(&placement.retiring).any(|member| member.store == store)
-        });
+        let own = self.index.iter_replicas(store);
         own.map(find_pressure).collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
@@ -258,20 +260,6 @@ impl ServerMonitor {
         self.full_servers.is_bypassed(store)
     }
 
-    pub fn list_routes(&self, cluster: &Cluster) -> Vec<ShardRoute> {
-        let build_route = |(&shard, record): (&ShardId, &PlacementRecord)| {
-            self.shards.get(&shard).map(|report| report.route.clone()).unwrap_or_else(|| {
-                ShardRoute {
-                    shard,
-                    term: Term(0),
-                    leader: None,
-                    replicas: record.stores().collect(),
-                }
-            })
-        };
-        cluster.placements().iter().map(build_route).collect()
-    }
-
     /// Returns the next change of servers or placements, if one is needed.
     pub fn plan_command(
         &mut self,
@@ -279,6 +267,7 @@ impl ServerMonitor {
         health: &HealthTable,
         now: Uptime,
     ) -> Option<ClusterCommand> {
+        self.index.refresh_index(cluster);
         self.disk_faults.drop_stale_reports(cluster, |store| health.is_up(store, now));
         let is_obsolete = |server: &&Server| {
             is_replaced(cluster, health, &server.descriptor, now)
@@ -445,9 +434,8 @@ impl ServerMonitor {
         settings: &ClusterSettings,
         store: StoreId,
     ) -> Duration {
-        let records = cluster.placements().values();
-        let own = records.filter(|record| record.stores().any(|member| member == store));
-        let bytes: u64 = own.map(|record| self.get_shard_bytes(record.placement.shard)).sum();
+        let shards = self.index.get_memberships(store).iter();
+        let bytes: u64 = shards.map(|&shard| self.get_shard_bytes(shard)).sum();
         let target_count = cluster.servers().len().saturating_sub(1).max(1);
         let rate = self.config.repair_bytes_per_second * target_count as f64;
         settings.repair_delay.max(HEARTBEAT_TIMEOUT) + Duration::from_secs_f64(bytes as f64 / rate)
@@ -590,6 +578,7 @@ mod tests {
             let change = PlacementChange { shard, base_version, stores, preferred_leader: None };
             cluster.apply(ClusterCommand::Place(vec![change])).unwrap();
         }
+        monitor.index.refresh_index(&cluster);
         (cluster, monitor)
     }
 
@@ -610,26 +599,20 @@ mod tests {
 
     #[test]
     fn retiring_voter_is_not_bypassed_while_its_shard_needs_it() {
-        let (cluster, mut monitor) = start_move([2, 3, 4]);
+        let (_, mut monitor) = start_move([2, 3, 4]);
         for (current_count, expected) in [(3, Some(Pressure::Normal)), (2, None)] {
             report_voters(&mut monitor, 3, current_count);
-            assert_eq!(
-                monitor.find_majority_pressure(&cluster, StoreId(1), Uptime::ZERO),
-                expected
-            );
+            assert_eq!(monitor.find_majority_pressure(StoreId(1), Uptime::ZERO), expected);
         }
     }
 
     #[test]
     fn two_old_voters_of_a_joint_change_are_not_both_bypassed() {
-        let (cluster, mut monitor) = start_move([2, 4, 5]);
+        let (_, mut monitor) = start_move([2, 4, 5]);
         report_voters(&mut monitor, 5, 5);
         for pressure in [Pressure::Normal, Pressure::Depleted] {
             monitor.servers.get_mut(&StoreId(3)).unwrap().pressure = pressure;
-            assert_eq!(
-                monitor.find_majority_pressure(&cluster, StoreId(1), Uptime::ZERO),
-                Some(pressure)
-            );
+            assert_eq!(monitor.find_majority_pressure(StoreId(1), Uptime::ZERO), Some(pressure));
         }
     }
 

@@ -3,6 +3,7 @@ use std::net::SocketAddr;
 use std::process::Command;
 use std::time::Duration;
 
+use tuplelog_protocol::directory::ServerContact;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_transport::{Backoff, ConnectError, Dialer};
 
@@ -146,4 +147,62 @@ async fn seeds_are_used_while_a_read_of_the_rendezvous_directory_blocks() {
     assert!(status.unwrap().success());
     let dialer = cluster.create_dialer("client");
     assert_eq!(await_bounded(dialer.discover_stores()).await.unwrap(), [STORE]);
+}
+
+#[tokio::test]
+async fn removed_server_leaves_the_directory_and_the_books_of_clients() {
+    let cluster = Cluster::create();
+    let (listener, mut publication) = cluster.listen(OTHER_STORE);
+    leave_stale_entry(&cluster, listener.local_address());
+    let dialer = cluster.create_dialer("client");
+    assert_eq!(dialer.discover_stores().await.unwrap(), [STORE, OTHER_STORE]);
+    drop(listener);
+
+    publication.set_contacts(&[STORE, OTHER_STORE].map(|own| (own, Default::default())).into());
+    publication.set_contacts(&[(OTHER_STORE, Default::default())].into());
+
+    await_bounded(async {
+        while dialer.list_known_stores() != [OTHER_STORE] {
+            dialer.connect(STORE, REQUESTS).await.unwrap_err();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    assert!(!cluster.get_path(&format!("rendezvous/{STORE}")).exists());
+}
+
+#[tokio::test]
+async fn client_drops_a_failed_server_only_if_a_complete_list_lacks_it() {
+    let cluster = Cluster::create();
+    let (seed, mut publication) = cluster.listen(OTHER_STORE);
+    cluster.use_only_seeds(&[seed.local_address()]);
+    // The seed answers that it is another store.
+    let contact = ServerContact { address: Some(seed.local_address()), is_silent: false };
+    publication.set_contacts(&[(STORE, contact)].into());
+    tokio::spawn(async move {
+        loop {
+            let _ = seed.accept().await.handshake().await;
+        }
+    });
+    let dialer = cluster.create_dialer("client");
+    connect_until(&dialer, |error| matches!(error, ConnectError::OtherStore(_))).await;
+
+    publication.set_contacts(&Default::default());
+    // Each pause exceeds the least time between two resolutions.
+    for _ in 0..2 {
+        tokio::time::sleep(Duration::from_millis(60)).await;
+        assert_eq!(dialer.discover_stores().await.unwrap(), [STORE, OTHER_STORE]);
+    }
+    publication.set_has_leader(true);
+    connect_until(&dialer, |error| matches!(error, ConnectError::UnknownAddress(_))).await;
+}
+
+/// Dials `STORE` until that fails with an error for which `is_expected` holds.
+async fn connect_until(dialer: &Dialer, is_expected: impl Fn(ConnectError) -> bool) {
+    await_bounded(async {
+        while !is_expected(dialer.connect(STORE, REQUESTS).await.unwrap_err()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
 }

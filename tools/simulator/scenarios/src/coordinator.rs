@@ -8,6 +8,7 @@ use tuplelog_protocol::cluster::{
     ServerDescriptor, ServerHeartbeat,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, SpaceTableVersion};
+use tuplelog_protocol::directory::MapCopy;
 use tuplelog_protocol::ids::{LogIndex, MapVersion, ShardId};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardStatistics};
 use tuplelog_protocol::message::{Request, Response};
@@ -110,8 +111,9 @@ impl Cluster {
     /// Tells the control leader of the server, as that does twice a second.
     pub fn send_heartbeat(&mut self) {
         let request = ControlRequest::ServerHeartbeat(self.build_heartbeat());
-        if let ControlResponse::Heartbeat(HeartbeatReply { map: Some(map), .. }) =
+        if let ControlResponse::Heartbeat(HeartbeatReply { directory: Some(update), .. }) =
             self.send_control_request(request)
+            && let Some(map) = update.map.and_then(|map| MapCopy::default().apply_update(map))
         {
             self.map = map;
         }
@@ -147,6 +149,8 @@ impl Cluster {
                 ..ClusterSettings::new(1)
             },
             map_version: MapVersion(0),
+            directory: Some(Default::default()),
+            address: None,
             history: Default::default(),
             placement_versions: Default::default(),
             replicas: replicas.collect(),

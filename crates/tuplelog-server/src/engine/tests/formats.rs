@@ -13,6 +13,7 @@ use tuplelog_protocol::chunk::*;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor, ServerHeartbeat};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, OpenStream};
+use tuplelog_protocol::directory::MapCopy;
 use tuplelog_protocol::ids::*;
 use tuplelog_protocol::inspect::{Inspection, ProcessFilter, ProcessState, Report};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, JobSpec, Launch, ProcessGroup};
@@ -166,6 +167,8 @@ impl TestStore {
                 },
                 settings: settings.clone(),
                 map_version: MapVersion(0),
+                directory: Some(Default::default()),
+                address: None,
                 history: Default::default(),
                 placement_versions: Default::default(),
                 replicas: self
@@ -187,7 +190,9 @@ impl TestStore {
             };
             let response = self.query_control(ControlRequest::ServerHeartbeat(heartbeat));
             let ControlResponse::Heartbeat(reply) = response else { panic!("{response:?}") };
-            reply.map.into_iter().for_each(|map| self.deliver_map(&Arc::new(map)));
+            let map =
+                reply.directory.unwrap().map.and_then(|map| MapCopy::default().apply_update(map));
+            map.into_iter().for_each(|map| self.deliver_map(&Arc::new(map)));
         }
     }
 

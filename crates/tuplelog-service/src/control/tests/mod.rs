@@ -19,8 +19,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{
-    ClusterSettings, LeadershipStatus, Pressure, ReplicaStatus, ServerDescriptor, ShardRoute,
-    WorkerActivity,
+    ClusterSettings, HeartbeatReply, LeadershipStatus, Pressure, ReplicaStatus, ServerDescriptor,
+    ServerHeartbeat, ShardRoute, WorkerActivity,
 };
 use tuplelog_protocol::control::{
     JobChange, Open, OpenGuard, OpenStream, Opened, SpaceTableVersion, SuspensionRequester,
@@ -361,6 +361,8 @@ impl Harness {
             server,
             settings: self.settings.clone(),
             map_version: MapVersion(u64::MAX),
+            directory: None,
+            address: None,
             history: Default::default(),
             placement_versions: Default::default(),
             renewals: Vec::new(),
@@ -382,7 +384,7 @@ impl Harness {
         let response = self.call_control(ControlRequest::ServerHeartbeat(heartbeat));
         if let ControlResponse::Heartbeat(reply) = response {
             self.network.evictions.insert(store, (reply.eviction, reply.penalty_duration));
-            self.lease_usage = reply.lease_usage;
+            reply.lease_usage.into_iter().for_each(|usage| self.lease_usage = usage);
         }
     }
 

@@ -268,13 +268,14 @@ fn replica_that_fails_after_every_replacement_is_replaced_ever_more_rarely() {
 fn server_gets_its_first_map_only_from_a_confirmed_leader() {
     let mut harness = Harness::start(3);
     let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(1)].clone());
-    let heartbeat = ServerHeartbeat { map_version: MapVersion(0), ..heartbeat };
+    let directory = Some(Default::default());
+    let heartbeat = ServerHeartbeat { map_version: MapVersion(0), directory, ..heartbeat };
     let request = ControlRequest::ServerHeartbeat(heartbeat);
     let origin = Origin { connection: ConnectionId(0), request: RequestId(0) };
     harness.service.handle_request(&mut harness.leader, origin, request.clone().into());
     assert!(!harness.leader.replies.contains_key(&origin));
-    let response = harness.call_control(request);
-    assert!(matches!(response, ControlResponse::Heartbeat(HeartbeatReply { map: Some(_), .. })));
+    let ControlResponse::Heartbeat(reply) = harness.call_control(request) else { panic!() };
+    assert!(reply.directory.unwrap().map.is_some());
 }
 
 #[test]
