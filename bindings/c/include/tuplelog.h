@@ -345,8 +345,8 @@ tuplelog_status tuplelog_restore_variable(tuplelog_process *process,
 // Like `tuplelog_checkpoint`, with the contents of the file `path`, which the program has closed.
 tuplelog_status tuplelog_checkpoint_file(tuplelog_process *process, const char *path, bool wait);
 
-// Sets `path` to a path for a restart file that no other handle uses. It and its directory are valid
-// until `tuplelog_close`. Calls must not depend on it.
+// Sets `path` to a path for a restart file or directory that no other handle uses. It and its parent are
+// valid until `tuplelog_close`. Calls must not depend on it.
 tuplelog_status tuplelog_restart_path(tuplelog_process *process,
                                       const char **path);
 
@@ -355,6 +355,18 @@ tuplelog_status tuplelog_restart_path(tuplelog_process *process,
 tuplelog_status tuplelog_restore_file(tuplelog_process *process,
                                       const char *path,
                                       bool *is_restored);
+
+// Like `tuplelog_checkpoint`, with the tree below the directory `path`, which may have any size. The
+// program has closed its files.
+tuplelog_status tuplelog_checkpoint_directory(tuplelog_process *process,
+                                              const char *path,
+                                              bool wait);
+
+// Replaces the directory `path` with the tree of the restored checkpoint, and sets `is_restored` to
+// whether there is one. Files that the tree lacks are moved to `PATH.displaced-N`.
+tuplelog_status tuplelog_restore_directory(tuplelog_process *process,
+                                           const char *path,
+                                           bool *is_restored);
 
 // Returns the index of the process in `group`, or -1 if it is no member or `group` is invalid. It makes
 // no call.
@@ -561,6 +573,9 @@ tuplelog_status tuplelog_suspend_variables(tuplelog_process *process);
 
 // Like `tuplelog_suspend`, with the contents of the file `path`, which the program has closed.
 tuplelog_status tuplelog_suspend_file(tuplelog_process *process, const char *path);
+
+// Like `tuplelog_suspend`, with the tree below the directory `path`.
+tuplelog_status tuplelog_suspend_directory(tuplelog_process *process, const char *path);
 
 #ifdef __cplusplus
 }  // extern "C"

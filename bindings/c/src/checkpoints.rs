@@ -1,4 +1,4 @@
-//! Checkpoints of named variables and of files.
+//! Checkpoints of named variables, of files and of directories.
 
 use std::ffi::{CString, OsStr, c_char};
 use std::mem::MaybeUninit;
@@ -206,8 +206,8 @@ pub unsafe extern "C" fn tuplelog_checkpoint_file(
     })
 }
 
-/// Sets `path` to a path for a restart file that no other handle uses. It and its directory are valid
-/// until `tuplelog_close`. Calls must not depend on it.
+/// Sets `path` to a path for a restart file or directory that no other handle uses. It and its parent are
+/// valid until `tuplelog_close`. Calls must not depend on it.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_restart_path(
     process: Option<&mut Handle>,
@@ -235,6 +235,43 @@ pub unsafe extern "C" fn tuplelog_restore_file(
         let output = require_pointer(output, "is_restored")?;
         // SAFETY: the contract is the same.
         *output = process.restore_file(unsafe { borrow_path(path) }?)?;
+        Ok(())
+    })
+}
+
+/// Like `tuplelog_checkpoint`, with the tree below the directory `path`, which may have any size. The
+/// program has closed its files.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_checkpoint_directory(
+    process: Option<&mut Handle>,
+    path: *const c_char,
+    wait: bool,
+) -> Status {
+    run_call(process, |process| {
+        // SAFETY: the contract is the same.
+        let path = unsafe { borrow_path(path) }?;
+        flush_stdout();
+        if wait {
+            process.checkpoint_directory_and_wait(path)
+        } else {
+            process.checkpoint_directory(path)
+        }
+    })
+}
+
+/// Replaces the directory `path` with the tree of the restored checkpoint, and sets `is_restored` to
+/// whether there is one. Files that the tree lacks are moved to `PATH.displaced-N`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_restore_directory(
+    process: Option<&mut Handle>,
+    path: *const c_char,
+    is_restored: Option<&mut MaybeUninit<bool>>,
+) -> Status {
+    let output = is_restored.map(|output| output.write(false));
+    run_call(process, |process| {
+        let output = require_pointer(output, "is_restored")?;
+        // SAFETY: the contract is the same.
+        *output = process.restore_directory(unsafe { borrow_path(path) }?)?;
         Ok(())
     })
 }

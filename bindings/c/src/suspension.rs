@@ -62,6 +62,19 @@ pub unsafe extern "C" fn tuplelog_suspend_file(
     })
 }
 
+/// Like `tuplelog_suspend`, with the tree below the directory `path`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_suspend_directory(
+    process: Option<&mut Handle>,
+    path: *const c_char,
+) -> Status {
+    flush_stdout();
+    suspend_and_exit(process, |handle| {
+        // SAFETY: the contract is the same.
+        handle.process.suspend_directory(unsafe { borrow_path(path) }?)
+    })
+}
+
 /// The handle stays allocated, because an exit handler may close it.
 fn suspend_and_exit(
     handle: Option<&mut Handle>,

@@ -3,6 +3,8 @@
 //! The tests need CMake, pkg-config, gfortran, MPI, a C++ compiler and the Python client, so plain
 //! `cargo test` skips them. `FC` selects another Fortran compiler.
 
+#[path = "installed/directories.rs"]
+mod directories;
 #[path = "installed/fortran_arguments.rs"]
 mod fortran_arguments;
 #[path = "installed/host_program.rs"]

@@ -28,6 +28,7 @@ module tuplelog
   public :: tuplelog_checkpoint_file, tuplelog_restore_file, tuplelog_restart_path
   public :: tuplelog_is_suspend_requested, tuplelog_suspend, tuplelog_suspend_variables
   public :: tuplelog_suspend_file
+  public :: tuplelog_checkpoint_directory, tuplelog_restore_directory, tuplelog_suspend_directory
   public :: tuplelog_create_staging_path, tuplelog_publish
   public :: tuplelog_start_exchange, tuplelog_wait_exchange
 

@@ -429,6 +429,26 @@ module tuplelog_c_api
       type(c_ptr), value :: process, path
     end function
 
+    integer(c_int) function c_checkpoint_directory(process, path, wait) &
+        bind(c, name="tuplelog_checkpoint_directory")
+      import
+      type(c_ptr), value :: process, path
+      logical(c_bool), value :: wait
+    end function
+
+    integer(c_int) function c_restore_directory(process, path, is_restored) &
+        bind(c, name="tuplelog_restore_directory")
+      import
+      type(c_ptr), value :: process, path
+      logical(c_bool), intent(out) :: is_restored
+    end function
+
+    integer(c_int) function c_suspend_directory(process, path) &
+        bind(c, name="tuplelog_suspend_directory")
+      import
+      type(c_ptr), value :: process, path
+    end function
+
     logical(c_bool) function c_is_checkpoint_due(process) bind(c, name="tuplelog_is_checkpoint_due")
       import
       type(c_ptr), value :: process

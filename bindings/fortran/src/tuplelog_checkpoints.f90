@@ -1,4 +1,4 @@
-!> Checkpoints of named variables, of files and of bytes.
+!> Checkpoints of named variables, of files, of directories and of bytes.
 module tuplelog_checkpoints
   use, intrinsic :: iso_fortran_env, only: int8, real32
   use tuplelog_bounds
@@ -16,6 +16,7 @@ module tuplelog_checkpoints
   public :: tuplelog_checkpoint, tuplelog_restored_checkpoint
   public :: tuplelog_is_suspend_requested, tuplelog_suspend, tuplelog_suspend_variables
   public :: tuplelog_suspend_file
+  public :: tuplelog_checkpoint_directory, tuplelog_restore_directory, tuplelog_suspend_directory
   public :: add_array_field, restore_variable_field, restore_bounds, checkpoint_bytes, suspend_with_bytes
 
   !> Copies a scalar, an array or the one field of a tuple into the next checkpoint of variables.
@@ -135,7 +136,7 @@ contains
     if (c_associated(address)) length = int(c_strlen(address))
   end function
 
-  !> Returns a path for a restart file that no other handle uses. Calls must not depend on it.
+  !> Returns a path for a restart file or directory that no other handle uses. Calls must not depend on it.
   function tuplelog_restart_path(process) result(path)
     type(tuplelog_process), intent(in) :: process
     ! The length is not deferred, for the reason in `tuplelog_last_error`.
@@ -220,6 +221,40 @@ contains
     type(c_string), target :: storage
     call flush_output_unit()
     call report_status(c_suspend_file(get_handle(process), convert_string(path, storage)), stat)
+  end subroutine
+
+  !> Like `tuplelog_checkpoint`, with the tree below the directory `path`, whose files must be closed.
+  subroutine tuplelog_checkpoint_directory(process, path, wait, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: path
+    logical, intent(in), optional :: wait
+    integer, intent(out), optional :: stat
+    type(c_string), target :: storage
+    call flush_output_unit()
+    call report_status(c_checkpoint_directory(get_handle(process), convert_string(path, storage), &
+                                              convert_flag(wait)), stat)
+  end subroutine
+
+  !> Replaces the directory `path` with the tree of the restored checkpoint, if there is one.
+  subroutine tuplelog_restore_directory(process, path, is_restored, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: path
+    logical, intent(out) :: is_restored
+    integer, intent(out), optional :: stat
+    type(c_string), target :: storage
+    logical(c_bool) :: flag
+    call report_status(c_restore_directory(get_handle(process), convert_string(path, storage), flag), stat)
+    is_restored = flag
+  end subroutine
+
+  !> Like `tuplelog_suspend`, with the tree below the directory `path`, whose files must be closed.
+  subroutine tuplelog_suspend_directory(process, path, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: path
+    integer, intent(out), optional :: stat
+    type(c_string), target :: storage
+    call flush_output_unit()
+    call report_status(c_suspend_directory(get_handle(process), convert_string(path, storage)), stat)
   end subroutine
 
   subroutine add_array_field(process, name, field, bounds, stat)

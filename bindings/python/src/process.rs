@@ -592,6 +592,24 @@ impl Process {
         })
     }
 
+    /// Like `checkpoint`, with the tree below the directory `path`, which may have any size. The program has
+    /// closed its files.
+    #[pyo3(signature = (path, wait=false))]
+    fn checkpoint_directory(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+        wait: bool,
+    ) -> PyResult<()> {
+        self.store_checkpoint_file(py, |process| {
+            if wait {
+                process.checkpoint_directory_and_wait(path)
+            } else {
+                process.checkpoint_directory(path)
+            }
+        })
+    }
+
     /// The newest surviving checkpoint of an earlier incarnation, or None.
     #[getter]
     fn restored_checkpoint(&self, py: Python<'_>) -> Option<&Py<PyBytes>> {
@@ -604,7 +622,7 @@ impl Process {
         self.checkpoint.as_ref().map(|data| convert_variables(py, data)).transpose()
     }
 
-    /// A path for a restart file that no other handle uses. Calls must not depend on it.
+    /// A path for a restart file or directory that no other handle uses. Calls must not depend on it.
     #[getter]
     fn restart_path(&self, py: Python<'_>) -> PyResult<PathBuf> {
         self.run_call(py, |process| process.restart_path())
@@ -620,6 +638,17 @@ impl Process {
             process.wait_for_restart_path(&path)?;
             process.restore_file(path)
         })
+    }
+
+    /// Replace the directory `path` with the tree of the restored checkpoint, and return whether there is one.
+    ///
+    /// Files that the tree lacks are moved to `PATH.displaced-N`.
+    fn restore_directory(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+    ) -> PyResult<bool> {
+        self.run_call(py, |process| process.restore_directory(path))
     }
 
     /// Return the path at which to write the file for `publish(path)`. Calls must not depend on it.
@@ -665,6 +694,16 @@ impl Process {
         #[pyo3(from_py_with = extract_path)] path: PathBuf,
     ) -> PyResult<()> {
         self.store_checkpoint_file(py, |process| process.suspend_file(path))?;
+        Err(PySystemExit::new_err(tuplelog::SUSPENDED_EXIT_CODE))
+    }
+
+    /// Like `suspend`, with the tree below the directory `path`.
+    fn suspend_directory(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+    ) -> PyResult<()> {
+        self.store_checkpoint_file(py, |process| process.suspend_directory(path))?;
         Err(PySystemExit::new_err(tuplelog::SUSPENDED_EXIT_CODE))
     }
 

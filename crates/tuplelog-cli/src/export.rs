@@ -98,6 +98,11 @@ pub async fn export_checkpoint(
         options.stream(stream.index).read_only(true).deadline(DEFAULT_TIMEOUT).open_async().await?;
     let data = (process.share_restored_checkpoint())
         .with_context(|| format!("process {name:?} has no durable checkpoint"))?;
+    if process.has_restored_directory() {
+        process.export_restored_directory(path).await?;
+        rustix::fs::syncfs(output.file.as_file())?;
+        return Ok(process.recovery_statistics().checkpoint_sequence.0);
+    }
     match format {
         CheckpointFormat::Raw => output.file.write_all(&data)?,
         CheckpointFormat::Npz => {

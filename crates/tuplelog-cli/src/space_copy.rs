@@ -125,10 +125,7 @@ impl SpaceCopy<'_> {
              `finish` or a checkpoint that it waits for"
         );
         let mut copy = self.open_copy(name, process.stream.index, last_call).await?;
-        if let Some(data) = original.share_restored_checkpoint() {
-            copy.checkpoint_and_wait(data).await?;
-        }
-        Ok(())
+        Ok(copy.copy_restored_checkpoint(&original).await?)
     }
 
     /// The tuples of one routing key are on one shard, and keep their order.

@@ -8,8 +8,10 @@ pub const TUPLE_OVERHEAD_BYTES: usize = 16 << 10;
 pub const MAX_FIELD_COUNT: usize = 64;
 /// The most dimensions of an array.
 pub const MAX_ARRAY_RANK: usize = 16;
-/// The largest checkpoint.
+/// The largest checkpoint in memory.
 pub const MAX_CHECKPOINT_BYTES: u64 = 4 << 30;
+/// The largest streamed checkpoint. It only keeps the sums of the servers from overflowing.
+pub const MAX_STREAMED_CHECKPOINT_BYTES: u64 = 1 << 48;
 /// A checkpoint of at most this size never waits for admission.
 pub const SMALL_CHECKPOINT_BYTES: u64 = 64 << 10;
 /// The largest encoded value of `record`.

@@ -10,9 +10,9 @@ use tuplelog_protocol::call::{
 use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue, DiscardChunks, StoreChunk};
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::limits::{
-    CHUNK_BYTES, MAX_CALL_PART_COUNT, MAX_CHECKPOINT_BYTES, MAX_INLINE_BYTES,
-    MAX_LONG_PUT_TUPLE_COUNT, MAX_PAGE_LENGTH, MAX_RECORD_BYTES, MAX_TUPLE_BYTES,
-    TUPLE_OVERHEAD_BYTES, WATCH_SLOT_COUNT,
+    CHUNK_BYTES, MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_LONG_PUT_TUPLE_COUNT, MAX_PAGE_LENGTH,
+    MAX_RECORD_BYTES, MAX_STREAMED_CHECKPOINT_BYTES, MAX_TUPLE_BYTES, TUPLE_OVERHEAD_BYTES,
+    WATCH_SLOT_COUNT,
 };
 use tuplelog_protocol::message::Refusal;
 
@@ -59,7 +59,9 @@ pub(crate) fn validate_store(request: &StoreChunk) -> Result<(), Refusal> {
     let StoreChunk { header, chunk, payload } = request;
     require_range("the length of a chunk", payload.0.len(), 1..=CHUNK_BYTES)?;
     let (is_own_chunk, max_length) = match chunk.owner {
-        ChunkOwner::Checkpoint(id) => (id.incarnation == header.incarnation, MAX_CHECKPOINT_BYTES),
+        ChunkOwner::Checkpoint(id) => {
+            (id.incarnation == header.incarnation, MAX_STREAMED_CHECKPOINT_BYTES)
+        }
         owner => (is_own_put(header, owner), MAX_ENCODED_TUPLE_BYTES),
     };
     if !is_own_chunk || chunk.process != header.process {

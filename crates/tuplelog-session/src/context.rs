@@ -87,7 +87,8 @@ pub(crate) enum StepRequest {
 #[derive(Clone, Copy)]
 pub(crate) enum CheckpointRequest {
     Admission,
-    Chunk,
+    /// With the index of the chunk.
+    Chunk(u32),
     Commit,
 }
 
@@ -368,7 +369,7 @@ impl Context {
             purpose,
             Purpose::Gather
                 | Purpose::Step(StepRequest::Chunk { .. } | StepRequest::Part)
-                | Purpose::Checkpoint(CheckpointRequest::Chunk)
+                | Purpose::Checkpoint(CheckpointRequest::Chunk(_))
         ) {
             self.last_progress_at = self.now;
         }

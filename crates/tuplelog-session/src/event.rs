@@ -11,9 +11,12 @@ use crate::error::Error;
 pub enum Event {
     /// The process is open, and calls may start.
     Opened {
-        /// The newest usable checkpoint of an earlier incarnation.
+        /// The newest usable checkpoint of an earlier incarnation. A streamed one is empty here; see
+        /// [`Session::get_streamed_length`](crate::Session::get_streamed_length).
         restored_checkpoint: Option<Bytes>,
     },
+    /// The answer to [`Session::request_checkpoint_chunk`](crate::Session::request_checkpoint_chunk).
+    CheckpointChunk(Bytes),
     /// The worker, which was started as a standby, has replaced the original.
     Promoted,
     /// The outstanding call has completed.

@@ -25,6 +25,7 @@ mod supervision;
 pub use agent::{AgentEvent, AgentRequest, PeerCheckpointConfig};
 pub use call::{COLLECTIVE_TAG, Call, CallOutput};
 pub use checkpoint::Durability;
+pub use checkpoint::data::{CheckpointData, ChunkSource};
 pub use error::{DivergenceCause, Error};
 pub use event::{Event, RecoveryStatistics};
 pub use options::{CopyTarget, OpenMode, SessionOptions};

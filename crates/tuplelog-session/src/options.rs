@@ -54,6 +54,8 @@ pub struct SessionOptions {
     pub program: Option<Arc<Program>>,
     /// Whether the driver answers [`Event::SyncOutput`](crate::Event::SyncOutput).
     pub syncs_output: bool,
+    /// Whether the program saves checkpoints at intervals of its own, and not when they are due.
+    pub has_fixed_intervals: bool,
     /// Present if the session writes a branch.
     pub copy_target: Option<CopyTarget>,
     /// Whether the driver can reach an agent, which finds peer checkpoints.
@@ -93,6 +95,7 @@ impl SessionOptions {
             standby: None,
             program: None,
             syncs_output: false,
+            has_fixed_intervals: false,
             copy_target: None,
             has_agent: false,
             is_reopened: false,

@@ -12,6 +12,7 @@ use tuplelog_protocol::value::Value;
 
 use crate::agent::AgentEvent;
 use crate::call::{Call, CallOutput};
+use crate::checkpoint::data::CheckpointData;
 use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::{Context, Purpose, Reply, expect_control, expect_done, reject_response};
 use crate::error::Error;
@@ -20,6 +21,7 @@ use crate::execution::executor::CallExecutor;
 use crate::execution::long_strings::LongStringReporter;
 use crate::options::{OpenMode, SessionOptions};
 use crate::output_sync::SyncNumber;
+use crate::recovery::download::Download;
 use crate::recovery::gather::GatheredLog;
 use crate::recovery::promotion::{PendingPromotion, PromotionCause};
 use crate::recovery::restore::{Restore, Source};
@@ -263,11 +265,18 @@ impl Process {
     pub fn start_checkpoint(
         &mut self,
         context: &mut Context,
-        data: Bytes,
+        data: CheckpointData,
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
         self.checkpointer.check_part(context, durability)?;
         self.supervision.handle_call_end(context);
+        // A commit frees the chunks of the restored checkpoint.
+        if self.executor.download.take().is_some() {
+            Download::cancel_requests(context);
+        }
+        if data.is_streamed() {
+            self.checkpointer.record_streamed_checkpoint(context);
+        }
         // No checkpoint may precede the report of the frontier (R19). The next one is due after it.
         if self.is_promoting_in_background() {
             self.checkpointer.schedule.record_answer(false);
@@ -292,7 +301,8 @@ impl Process {
     }
 
     /// Returns whether an earlier incarnation has made such a checkpoint durable.
-    pub fn is_repeated_checkpoint(&self, data: &[u8], durability: Durability) -> bool {
+    pub fn is_repeated_checkpoint(&self, data: &CheckpointData, durability: Durability) -> bool {
+        let CheckpointData::Memory(data) = data else { return false };
         let is_durable = || {
             let mut digest = DigestBuilder::default();
             digest.update(data);
@@ -307,6 +317,24 @@ impl Process {
                     && is_durable()
             }
         }
+    }
+
+    pub fn request_checkpoint_chunk(
+        &mut self,
+        context: &mut Context,
+        offset: u64,
+    ) -> Result<(), ArgumentError> {
+        let Some(download) = &mut self.executor.download else {
+            return Err(ArgumentError::Other("there is no streamed checkpoint to restore".into()));
+        };
+        download.request_chunk(context, offset);
+        self.supervision.handle_call_end(context);
+        self.checkpointer.schedule.record_download_step(context.now, offset);
+        Ok(())
+    }
+
+    pub fn is_streaming_checkpoint(&self) -> bool {
+        self.checkpointer.is_streaming()
     }
 
     pub fn release_checkpoint(&mut self, context: &Context) {
@@ -412,9 +440,14 @@ impl Process {
             | Purpose::RenewFlush
             | Purpose::ReportSlowRecovery => {}
             Purpose::HealthCheck => context.router.confirm_leader(context.now, shard),
-            Purpose::Fetch(fetch) => {
-                self.executor.fetcher.handle_response(context, shard, fetch, response)?;
-            }
+            Purpose::Fetch(fetch) => match &mut self.executor.download {
+                Some(download) if fetch.is_checkpoint_chunk() => {
+                    download.fetcher.handle_response(context, shard, fetch, response)?;
+                    let received_at = &mut self.executor.fetcher.received_at;
+                    *received_at = download.fetcher.received_at.max(*received_at);
+                }
+                _ => self.executor.fetcher.handle_response(context, shard, fetch, response)?,
+            },
             Purpose::RollbackCheck => context.handle_rollback_check(shard, response)?,
             Purpose::TrimCheck => self.check_untrimmed(context, response)?,
             Purpose::Checkpoint(request) => {
@@ -490,6 +523,7 @@ impl Process {
         self.long_strings.handle_timeout(context);
         self.supervision.handle_timeout(context);
         self.executor.fetcher.handle_timeout(context);
+        self.executor.download.iter_mut().for_each(|it| it.fetcher.handle_timeout(context));
         if self.get_promotion_time(context).is_some_and(|time| time <= context.now) {
             self.start_promotion(context, PromotionCause::Timeout);
         }
@@ -500,6 +534,7 @@ impl Process {
         let timeouts = [
             executor.poll_timeout(),
             executor.fetcher.poll_timeout(),
+            executor.download.as_ref().and_then(|download| download.fetcher.poll_timeout()),
             supervision.poll_timeout(),
             self.restore.as_ref().and_then(|restore| restore.poll_timeout()),
             self.checkpointer
@@ -514,6 +549,7 @@ impl Process {
     /// Does whatever the last input has made possible.
     pub fn advance(&mut self, context: &mut Context) -> Result<(), Error> {
         self.poll_promotion(context)?;
+        self.executor.download.iter_mut().try_for_each(|download| download.advance(context))?;
         let event = match self.stage {
             Stage::Restoring => self.poll_restore(context)?,
             Stage::Calling if self.checkpointer.is_paused(context.now) => None,
@@ -558,6 +594,8 @@ impl Process {
             && !context.is_standby()
             && self.stage != Stage::Restoring
             && self.executor.has_reached_frontier()
+            // The download of a streamed checkpoint is part of the recovery.
+            && (self.is_restore_complete || self.executor.download.as_ref().is_none_or(|it| it.is_complete))
         {
             self.has_reported_live = true;
             report_progress(context, RecoveryProgress::Live, Purpose::LiveReport);
@@ -640,6 +678,11 @@ impl Process {
         (self.restore, self.saved_sequence) = (None, log.restore_point.sequence);
         let restored_checkpoint = match source {
             Source::Durable(data) => data,
+            Source::Streamed(download) => {
+                self.checkpointer.record_streamed_checkpoint(context);
+                self.executor.download = Some(download);
+                Some(Bytes::new())
+            }
             Source::Peer(copy) => {
                 let (restored, data) =
                     ((copy.header.label.id, copy.header.digest), copy.data.clone());
@@ -650,8 +693,10 @@ impl Process {
                 Some(data)
             }
         };
-        let length = restored_checkpoint.as_ref().map_or(0, Bytes::len);
-        self.executor.statistics.checkpoint_bytes = length as u64;
+        self.executor.statistics.checkpoint_bytes = match &self.executor.download {
+            Some(download) => download.manifest.length,
+            None => restored_checkpoint.as_ref().map_or(0, |data| data.len() as u64),
+        };
         self.report_frontier(context, &log);
         self.executor.start_replay(context, log);
         self.opened_event = Some(Event::Opened { restored_checkpoint });

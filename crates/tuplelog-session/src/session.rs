@@ -9,7 +9,7 @@ use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{
     CheckpointId, Incarnation, JobId, ProcessId, Sequence, SpaceId, StoreId,
 };
-use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
+use tuplelog_protocol::limits::{MAX_CHECKPOINT_BYTES, MAX_STREAMED_CHECKPOINT_BYTES};
 use tuplelog_protocol::message::{Channel, Refusal, ServerMessage};
 use tuplelog_protocol::space::SpaceVersion;
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
@@ -18,6 +18,7 @@ use tuplelog_router::{Endpoint, Transmit};
 use crate::agent::{AgentEvent, AgentRequest};
 use crate::call::{Call, CallOutput};
 use crate::checkpoint::Durability;
+use crate::checkpoint::data::CheckpointData;
 use crate::context::{Context, Purpose};
 use crate::error::Error;
 use crate::event::{Event, RecoveryStatistics};
@@ -86,7 +87,7 @@ impl Session {
     }
 
     /// Returns whether a checkpoint of `data` with `durability` must follow a promotion.
-    pub fn needs_promotion_for(&self, data: &[u8], durability: Durability) -> bool {
+    pub fn needs_promotion_for(&self, data: &CheckpointData, durability: Durability) -> bool {
         durability != Durability::Eventual
             && self.needs_promotion()
             && self.process.as_ref().is_some_and(|it| !it.is_repeated_checkpoint(data, durability))
@@ -113,9 +114,21 @@ impl Session {
         data: Bytes,
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
+        self.start_checkpoint_from(now, data.into(), durability)
+    }
+
+    /// Like [`Self::start_checkpoint`], for data that may be streamed.
+    pub fn start_checkpoint_from(
+        &mut self,
+        now: Instant,
+        data: CheckpointData,
+        durability: Durability,
+    ) -> Result<Option<CheckpointId>, Error> {
         assert!(!self.needs_promotion_for(&data, durability), "R24 is violated");
         let (process, context) = self.get_idle_process(now)?;
-        check_length("checkpoint", data.len(), MAX_CHECKPOINT_BYTES)?;
+        let limit =
+            if data.is_streamed() { MAX_STREAMED_CHECKPOINT_BYTES } else { MAX_CHECKPOINT_BYTES };
+        check_length("checkpoint", data.get_length() as usize, limit)?;
         process.begin_operation(context, "checkpoint")?;
         let result = process.start_checkpoint(context, data, durability);
         self.stall_monitor.start_checking(now);
@@ -126,6 +139,27 @@ impl Session {
         })?;
         self.advance(now, |_| {});
         Ok(id)
+    }
+
+    /// Continues an upload whose [`ChunkSource`](crate::ChunkSource) has read another chunk.
+    pub fn handle_source_progress(&mut self, now: Instant) {
+        self.advance(now, |_| {});
+        self.stall_monitor.start_checking(now);
+    }
+
+    /// Returns the length of the restored checkpoint if it is streamed, until the program saves another.
+    pub fn get_streamed_length(&self) -> Option<u64> {
+        Some(self.process.as_ref()?.executor.download.as_ref()?.manifest.length)
+    }
+
+    /// Requests the chunk of that checkpoint at `offset`, which is 0 or the end of the previous chunk.
+    /// [`Event::CheckpointChunk`] or [`Event::Failed`] follows.
+    pub fn request_checkpoint_chunk(&mut self, now: Instant, offset: u64) -> Result<(), Error> {
+        let (process, context) = self.get_idle_process(now)?;
+        process.request_checkpoint_chunk(context, offset)?;
+        self.stall_monitor.start_checking(now);
+        self.advance(now, |_| {});
+        Ok(())
     }
 
     /// Returns whether checkpoints currently go to the agent.
@@ -349,7 +383,9 @@ impl Session {
     /// which are due at [`Endpoint::poll_timeout`], need one too.
     pub fn has_background_work(&self) -> bool {
         let is_waiting = |process: &Process| {
-            process.executor.fetcher.poll_timeout().is_some() || process.is_awaiting_agent()
+            process.executor.fetcher.poll_timeout().is_some()
+                || process.is_awaiting_agent()
+                || process.is_streaming_checkpoint()
         };
         self.is_withdrawing()
             || self.is_active()
@@ -400,7 +436,10 @@ impl Session {
         match self.dispatch_replies() {
             Ok(()) => {}
             // A newer checkpoint has replaced the one that was downloading.
-            Err(Error::LogTrimmed { .. }) if self.context.options.mode == OpenMode::ReadOnly => {
+            Err(Error::LogTrimmed { .. })
+                if self.context.options.mode == OpenMode::ReadOnly
+                    && self.get_stage() == Stage::Restoring =>
+            {
                 self.context.cancel(|_| true);
                 (self.process, self.opening) = (None, Opening::start(&mut self.context));
             }

@@ -316,7 +316,9 @@ fn find_longest_stall(
         };
         (since, stall.shard, stall.cause.map_or(cause, StallCause::Busy))
     });
-    let miss = executor.and_then(|executor| executor.fetcher.get_oldest_miss());
+    let miss = executor.and_then(|CallExecutor { fetcher, download, .. }| {
+        fetcher.get_oldest_miss().or_else(|| download.as_ref()?.fetcher.get_oldest_miss())
+    });
     let miss = miss.map(|(shard, since)| (since, shard, StallCause::MissingPayload));
     stalls.chain(miss).min_by_key(|(since, shard, _)| (*since, *shard))
 }

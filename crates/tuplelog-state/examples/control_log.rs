@@ -140,8 +140,13 @@ fn build_open(process: ProcessId, epoch: u64) -> ControlCommand {
 fn build_commit(process: ProcessId) -> ControlCommand {
     let id = CheckpointId { incarnation: Incarnation(1), counter: 1 };
     let (mark, digest) = (CheckpointMark { id, sequence: Sequence(10_000) }, Digest([1; 16]));
-    let manifest =
-        CheckpointManifest { mark, call_hash: Default::default(), length: 1 << 28, digest };
+    let manifest = CheckpointManifest {
+        mark,
+        call_hash: Default::default(),
+        length: 1 << 28,
+        digest,
+        is_streamed: false,
+    };
     ControlCommand::CommitCheckpoint {
         process,
         manifests: vec![manifest],

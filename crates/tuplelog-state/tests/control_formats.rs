@@ -11,6 +11,7 @@ use tuplelog_migration::control as old;
 use tuplelog_migration::types::job::{JobState as OldJobState, ProcessState as OldProcessState};
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::format::with_format;
 use tuplelog_protocol::ids::{FeedVersion, Incarnation};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::Refusal;
@@ -95,8 +96,13 @@ fn assert_processes_are_kept(tables: &old::Tables, state: &ControlState) {
         unfinished_count += 1;
         let opened = description.unwrap();
         assert_eq!((opened.process, opened.incarnation), (id, row.incarnation));
+        assert!(opened.checkpoint.is_none_or(|manifest| !manifest.is_streamed));
         assert_eq!(
-            codec::encode(&(opened.checkpoint, opened.last_call, &opened.lineage)),
+            with_format(9, || codec::encode(&(
+                opened.checkpoint,
+                opened.last_call,
+                &opened.lineage
+            ))),
             codec::encode(&(row.checkpoint, row.last_call, &row.lineage)),
         );
         assert_eq!(

@@ -1,7 +1,7 @@
 //! The async handle. Its calls are in `calls.rs`.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -10,7 +10,9 @@ use bytes::Bytes;
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
 use tuplelog_protocol::tuple::{Template, Tuple};
-use tuplelog_session::{Call, CallOutput, Durability, OpenMode, Session, SessionOptions};
+use tuplelog_session::{
+    Call, CallOutput, CheckpointData, Durability, OpenMode, Session, SessionOptions,
+};
 use tuplelog_transport::Dialer;
 
 use crate::agent_directory::get_agent_directory;
@@ -26,7 +28,7 @@ use crate::restart_file::{
 use crate::session_driver::{Progress, SessionDriver};
 use crate::shim_connection::ShimConnection;
 use crate::stop_signals::{find_stop_signal, wrap_signal_handlers};
-use crate::{ArgumentError, CheckpointBuffer, Error, Result};
+use crate::{ArgumentError, CheckpointBuffer, Error, Result, restart_directory};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
 ///
@@ -50,6 +52,7 @@ pub struct AsyncProcess {
     restart_files: ProcessLocal<Mutex<RestartFiles>>,
     pub(crate) staged_files: ProcessLocal<StagedFiles>,
     is_read_only: bool,
+    pub(crate) has_saved_checkpoint: bool,
     pub(crate) group_cache: std::sync::Mutex<GroupCache>,
 }
 
@@ -106,6 +109,11 @@ impl AsyncProcess {
         );
         let restored_checkpoint =
             driver.run(|_| Ok(()), |_, progress| progress.opened.take()).await?;
+        // Only directories are streamed.
+        let streamed_length = driver.lock().session().get_streamed_length();
+        let restored_checkpoint = streamed_length
+            .map(|_| Bytes::from_static(restart_directory::MAGIC))
+            .or(restored_checkpoint);
         HAS_OPENED.fetch_or(is_stream && stream_index == 0, Ordering::Relaxed);
         let (id, incarnation, stream_count) = {
             let state = driver.lock();
@@ -138,6 +146,7 @@ impl AsyncProcess {
             driver: ProcessLocal::new(driver),
             identity,
             exchange_start: None,
+            has_saved_checkpoint: false,
             is_read_only,
             group_cache: Default::default(),
             staged_files: ProcessLocal::new(StagedFiles::new(
@@ -340,15 +349,34 @@ impl AsyncProcess {
         Ok(())
     }
 
-    /// Reads `path` on another thread, so that the session renews its lease meanwhile.
-    pub(crate) async fn read_restart_file(&mut self, path: PathBuf) -> Result<CheckpointBuffer> {
+    pub(crate) async fn claim_checkpoint_path(&self, path: &Path) -> Result<()> {
         self.check_no_exchange()?;
-        let claim_result = self.lock_restart_files()?.claim_path(&path);
+        let claim_result = self.lock_restart_files()?.claim_path(path);
         if let Err(error) = claim_result {
             // A predecessor may have written the file, so the refusal stands. But every successor
             // would be refused too while it has the lock.
-            return PredecessorWait::new(self, &path).run().await.and(Err(error));
+            return PredecessorWait::new(self, path).run().await.and(Err(error));
         }
+        Ok(())
+    }
+
+    pub(crate) fn create_streamed_checkpoint(
+        &self,
+        length: u64,
+        read_chunk: impl Fn(u64, usize) -> Result<Bytes, String> + Send + Sync + 'static,
+    ) -> Result<CheckpointData> {
+        Ok(self.driver.get()?.lock().read_notifier.clone().create_checkpoint(length, read_chunk))
+    }
+
+    pub(crate) async fn download_checkpoint_chunk(&self, offset: u64) -> Result<Bytes> {
+        let start =
+            |session: &mut Session| session.request_checkpoint_chunk(Instant::now(), offset);
+        self.driver.get()?.run(start, |(), progress| progress.checkpoint_chunk.take()).await
+    }
+
+    /// Reads `path` on another thread, so that the session renews its lease meanwhile.
+    pub(crate) async fn read_restart_file(&mut self, path: PathBuf) -> Result<CheckpointBuffer> {
+        self.claim_checkpoint_path(&path).await?;
         let open_file = move || RestartFileReader::open(path);
         let reader = run_blocking(open_file).await?;
         // This may drop the previous checkpoint, so the file has been checked first.
@@ -366,7 +394,7 @@ impl AsyncProcess {
     /// Starts a checkpoint, and waits for its commit if `durability` says so.
     pub(crate) async fn run_checkpoint(
         &mut self,
-        data: Bytes,
+        data: CheckpointData,
         durability: Durability,
     ) -> Result<()> {
         self.check_no_exchange()?;
@@ -379,12 +407,14 @@ impl AsyncProcess {
             self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         }
         let start =
-            |session: &mut Session| session.start_checkpoint(Instant::now(), data, durability);
+            |session: &mut Session| session.start_checkpoint_from(Instant::now(), data, durability);
         let get_result = |id: &Option<CheckpointId>, progress: &mut Progress| {
             let is_committed = id.is_none_or(|id| id <= progress.committed_checkpoint);
             (is_committed || durability == Durability::Eventual).then_some(())
         };
-        self.driver.get()?.run(start, get_result).await
+        self.driver.get()?.run(start, get_result).await?;
+        self.has_saved_checkpoint = true;
+        Ok(())
     }
 
     /// After a fork or during an exchange the buffer is a default one, since a checkpoint is refused.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::Value;
-use tuplelog_session::{Call, CallOutput, Durability, RecoveryStatistics, Session};
+use tuplelog_session::{Call, CallOutput, CheckpointData, Durability, RecoveryStatistics, Session};
 
 use crate::restart_file::PredecessorWait;
 use crate::{AsyncProcess, CheckpointBuilder, Error, Group, Process, Reduction, Result, Variables};
@@ -154,12 +154,12 @@ define_calls! {
     /// Starts to store `data` as the state after the last call, and returns without waiting for the
     /// upload. A replay stores nothing until it ends.
     fn checkpoint(data: impl Into<Bytes>) -> () {
-        process.run_checkpoint(data.into(), Durability::Eventual)
+        process.run_checkpoint(CheckpointData::Memory(data.into()), Durability::Eventual)
     }
 
     /// Like [`checkpoint`](Self::checkpoint), but returns once the checkpoint is committed.
     fn checkpoint_and_wait(data: impl Into<Bytes>) -> () {
-        process.run_checkpoint(data.into(), Durability::Immediate)
+        process.run_checkpoint(CheckpointData::Memory(data.into()), Durability::Immediate)
     }
 
     /// Like [`checkpoint`](Self::checkpoint), with the contents of the file `path`. It is refused if
@@ -177,6 +177,26 @@ define_calls! {
             let data = process.read_restart_file(path.into()).await?;
             process.checkpoint_and_wait(data).await
         }
+    }
+
+    /// Like [`checkpoint`](Self::checkpoint), with the tree below the directory `path`, which may have any
+    /// size. It is refused if a file is open for writing, if anything changes meanwhile, or if another handle
+    /// uses `path`. A tree above 64 MiB is copied to a temporary file beside `path`, and uploaded from there.
+    fn checkpoint_directory(path: impl Into<PathBuf>) -> () {
+        process.run_directory_checkpoint(path.into(), Durability::Eventual)
+    }
+
+    /// Like [`checkpoint_directory`](Self::checkpoint_directory), but returns once it is committed. It needs
+    /// no temporary file, so a change of a large tree during the upload fails the handle.
+    fn checkpoint_directory_and_wait(path: impl Into<PathBuf>) -> () {
+        process.run_directory_checkpoint(path.into(), Durability::Immediate)
+    }
+
+    /// Replaces the directory `path` with the tree of the restored checkpoint, and returns whether there is
+    /// one. Files that the tree lacks are moved to `PATH.displaced-N`. It must precede the first checkpoint,
+    /// and waits for `path` as [`restore_file`](Self::restore_file) does.
+    fn restore_directory(path: impl AsRef<Path>) -> bool {
+        process.run_directory_restore(path.as_ref())
     }
 
     /// Returns the path at which to write the file that [`publish`](Self::publish) then renames to
@@ -210,7 +230,7 @@ define_calls! {
     /// [`Error::Suspended`](crate::Error::Suspended). In a running job, it is started again.
     fn suspend(data: impl Into<Bytes>) -> () {
         async {
-            process.run_checkpoint(data.into(), Durability::Final).await?;
+            process.run_checkpoint(CheckpointData::Memory(data.into()), Durability::Final).await?;
             process.confirm_restores()
         }
     }
@@ -220,6 +240,14 @@ define_calls! {
         async {
             let data = process.read_restart_file(path.into()).await?;
             process.suspend(data).await
+        }
+    }
+
+    /// Like [`suspend`](Self::suspend), with the tree below the directory `path`.
+    fn suspend_directory(path: impl Into<PathBuf>) -> () {
+        async {
+            process.run_directory_checkpoint(path.into(), Durability::Final).await?;
+            process.confirm_restores()
         }
     }
 
@@ -314,7 +342,7 @@ macro_rules! define_accessors {
                 self.share_restored_checkpoint().as_ref().map(Variables::decode).transpose()
             }
 
-            /// Returns a path for a restart file that no other handle uses. Its directory is in
+            /// Returns a path for a restart file or directory that no other handle uses. Its parent is in
             /// `TMPDIR`, and is deleted with the handle. Calls must not depend on the path.
             pub fn restart_path(&self) -> Result<PathBuf> {
                 self.as_async().lock_restart_files()?.create_private_path()
@@ -329,7 +357,7 @@ macro_rules! define_accessors {
                 let mut files = self.as_async().lock_restart_files()?;
                 match self.restored_checkpoint() {
                     Some(data) => files.write_file(path.as_ref(), data).map(|()| true),
-                    None => files.claim_restore_path(path.as_ref()).map(|()| false),
+                    None => files.claim_restore_file(path.as_ref()).map(|()| false),
                 }
             }
 

@@ -41,6 +41,7 @@ mod async_process;
 mod background_thread;
 mod calls;
 mod checkpoint_buffer;
+mod chunk_reader;
 #[doc(hidden)]
 pub mod collectives;
 mod exit_hooks;
@@ -52,6 +53,7 @@ mod process;
 mod program;
 mod publish;
 mod replay_result;
+mod restart_directory;
 #[doc(hidden)]
 pub mod restart_file;
 mod session_driver;

@@ -19,6 +19,7 @@ use tuplelog_transport::{ConnectError, Dialer, Driver};
 
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
+use crate::chunk_reader::ReadNotifier;
 use crate::output_sync::OutputSync;
 use crate::replay_result::ReplayReporter;
 use crate::shim_connection::ShimConnection;
@@ -34,6 +35,7 @@ pub(crate) struct Progress {
     /// Present from the open until it is taken, with the restored checkpoint if there is one.
     pub opened: Option<Option<Bytes>>,
     pub output: Option<CallOutput>,
+    pub checkpoint_chunk: Option<Bytes>,
     pub committed_checkpoint: CheckpointId,
     failure: Option<Error>,
 }
@@ -43,6 +45,7 @@ pub(crate) struct State {
     agent_link: Option<AgentLink>,
     shim: Option<ShimConnection>,
     output_sync: OutputSync,
+    pub read_notifier: ReadNotifier,
     progress: Progress,
     replay_reporter: Option<ReplayReporter>,
     is_caller_polling: bool,
@@ -91,6 +94,7 @@ impl State {
                 link.deliver_events(session, waker);
             }
             self.output_sync.deliver_completion(session);
+            self.read_notifier.deliver_progress(session);
         });
         let session = self.driver.endpoint_mut();
         if let Some(link) = &mut self.agent_link {
@@ -126,6 +130,7 @@ impl State {
                 Event::SyncOutput => self.output_sync.start(session),
                 Event::Promoted => self.shim.iter().for_each(ShimConnection::report_promotion),
                 Event::CallCompleted(output) => self.progress.output = Some(output),
+                Event::CheckpointChunk(chunk) => self.progress.checkpoint_chunk = Some(chunk),
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
                 Event::Failed(error) => self.progress.failure = Some(error),
             }
@@ -208,6 +213,7 @@ impl SessionDriver {
         let driver = Driver::new(dialer, session);
         let state = Arc::new(Mutex::new(State {
             output_sync: OutputSync::new(driver.waker().clone()),
+            read_notifier: ReadNotifier::new(driver.waker().clone()),
             driver,
             agent_link: agent_socket.map(|path| AgentLink::start(path, pool.clone())),
             shim,

@@ -15,7 +15,7 @@ use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::key::{FieldKey, StringTable, TemplateKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 
-use super::flushes::SlowRecoveryRow;
+use super::flushes::{RestartFileRecoveryRow, SlowRecoveryRow};
 use super::report::StatusReport;
 use super::stragglers::{StragglerRow, list_stragglers};
 use super::time_usage::{TimeUsageRow, list_time_usage};
@@ -55,6 +55,8 @@ pub struct ActivityReport {
     pub retention_bytes_per_second: u64,
     /// The processes whose recovery would exceed its budget, the slowest first.
     pub slow_recoveries: Vec<SlowRecoveryRow>,
+    /// For each space, the slowest process that recovers from restart files.
+    pub restart_file_recoveries: Vec<RestartFileRecoveryRow>,
     /// The busiest routing keys.
     pub hot_keys: Vec<KeyRow>,
     /// The busiest templates that do not bind their routing key.
@@ -153,11 +155,19 @@ pub async fn get_activity(admin: &Admin, status: &StatusReport) -> ActivityRepor
     if names.has_control_answered {
         names.long_strings = fetch_long_strings(admin, &activity).await.unwrap_or_default();
     }
-    let slow_recoveries = (status.flushes.slow_recoveries.iter())
+    let reports = (status.flushes.slow_recoveries.iter())
         .filter(|report| !names.has_finished(report.process))
-        .map(|report| SlowRecoveryRow::new(names.get_process_names(report.process), report))
+        .map(|report| (names.get_process_names(report.process), report));
+    let slow_recoveries = (reports.clone())
+        .filter(|(_, report)| report.estimate.get_headroom().is_none())
+        .map(|(names, report)| SlowRecoveryRow::new(names, report))
         .collect();
-    ActivityReport { slow_recoveries, ..summarize_activity(&names, &activity) }
+    let restart_file_recoveries = RestartFileRecoveryRow::select_slowest(reports);
+    ActivityReport {
+        slow_recoveries,
+        restart_file_recoveries,
+        ..summarize_activity(&names, &activity)
+    }
 }
 
 /// Returns the strings of which the templates in `activity` hold only a digest.
@@ -246,6 +256,7 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
         process_counts,
         retention_bytes_per_second: activity.retention_bytes_per_second,
         slow_recoveries: Vec::new(),
+        restart_file_recoveries: Vec::new(),
         blocked_spaces: list_blocked_spaces(names, activity),
         unassigned_process_count: workers.filter(|process| names.needs_slot(process)).count(),
         recoveries: processes.filter_map(|process| describe_recovery(names, process)).collect(),

@@ -70,6 +70,44 @@ impl SlowRecoveryRow {
     }
 }
 
+/// What the loss of its machine would cost a process whose replay no period bounds.
+#[derive(Clone, Debug, Serialize)]
+pub struct RestartFileRecoveryRow {
+    /// The name of its space.
+    pub space: String,
+    /// Its name.
+    pub process: String,
+    /// The time from the launch of its program until its first step.
+    pub start_seconds: u64,
+    /// The time to restore its checkpoint.
+    pub restore_seconds: u64,
+    /// The longest computation from one checkpoint until the next had left the machine.
+    pub interval_seconds: u64,
+    /// Their sum, with the lease and the slack.
+    pub recovery_seconds: u64,
+}
+
+impl RestartFileRecoveryRow {
+    /// Returns one row for each space. Each report has the names of its space and process.
+    pub(super) fn select_slowest<'a>(
+        reports: impl Iterator<Item = ((String, String), &'a SlowRecovery)>,
+    ) -> Vec<Self> {
+        let mut rows: Vec<_> = (reports.filter(|(_, report)| report.is_always_shown))
+            .map(|((space, process), SlowRecovery { estimate, .. })| Self {
+                space,
+                process,
+                start_seconds: round_up_to_seconds(estimate.start_time),
+                restore_seconds: round_up_to_seconds(estimate.download_time),
+                interval_seconds: round_up_to_seconds(estimate.replay_time),
+                recovery_seconds: round_up_to_seconds(estimate.get_single_time()),
+            })
+            .collect();
+        rows.sort_by(|a, b| (&a.space, b.recovery_seconds).cmp(&(&b.space, a.recovery_seconds)));
+        rows.dedup_by(|a, b| a.space == b.space);
+        rows
+    }
+}
+
 /// How the running workers of a space compare with its recovery target.
 #[derive(Clone, Debug, Serialize)]
 pub struct RecoveryTargetRow {

@@ -13,7 +13,7 @@ mod time_usage;
 pub use activity::{
     ActivityReport, BlockedRow, KeyRow, RecoveryRow, ReplayBarrierRow, RetentionRow, get_activity,
 };
-pub use flushes::{FlushReport, RecoveryTargetRow, SlowRecoveryRow};
+pub use flushes::{FlushReport, RecoveryTargetRow, RestartFileRecoveryRow, SlowRecoveryRow};
 use futures_util::future::join_all;
 pub use health::{describe_agents, describe_servers, get_status};
 pub use racks::{RackRow, find_shortfall_without_rack};

@@ -41,7 +41,7 @@ pub enum Arguments {
     Export {
         #[command(flatten)]
         reference: StreamReference,
-        /// The file to create
+        /// The file to create, or the directory if the checkpoint is one
         file: PathBuf,
         /// The format of the file
         #[arg(long, default_value = "npz")]

@@ -99,6 +99,7 @@ impl Overview {
             format_section("Replay barriers", &activity.replay_barriers),
             format_section("Recoveries in progress", &activity.recoveries),
             format_section("Slow recoveries", &activity.slow_recoveries),
+            format_section("Recovery from restart files", &activity.restart_file_recoveries),
             format_section("Recovery targets", &status.recovery_targets),
             format_section("Servers", &status.servers),
             format_section("Agents", &shown_agents.collect::<Vec<_>>()),

@@ -13,6 +13,7 @@ use tuplelog::{ANY, template};
 use tuplelog_local::{LocalCluster, LocalOptions};
 
 use crate::backlog::*;
+use crate::directories::{STREAMED_LENGTH, read_state, write_state};
 use crate::discovery::MovedCluster;
 use crate::disks::{copy_directory, get_data_directory, get_item_length, put_items};
 use crate::support::{Background, EXECUTABLE, TestCluster, build_command, expect_exit, wait_until};
@@ -84,6 +85,21 @@ fn start_directory(directory: &Path) -> MovedCluster {
         MovedCluster(TestCluster(LocalCluster::open(Path::new(EXECUTABLE), directory).unwrap()));
     expect_exit(start, 0);
     cluster
+}
+
+#[test]
+fn streamed_checkpoint_is_restored_from_a_backup() {
+    let (cluster, workspace) = (start_with_items(1), Workspace::create());
+    write_state(&workspace.get_path("saved"), 3, STREAMED_LENGTH);
+    cluster
+        .open_process("model")
+        .checkpoint_directory_and_wait(workspace.get_path("saved"))
+        .unwrap();
+    workspace.back_up(&cluster, "backup");
+    let (restored, _) = workspace.restore_and_start("backup");
+    let path = workspace.get_path("RESTART");
+    assert!(restored.0.open_process("model").restore_directory(&path).unwrap());
+    assert_eq!(read_state(&path, STREAMED_LENGTH), 3);
 }
 
 fn wait_until_healthy(cluster: &TestCluster) {

@@ -11,6 +11,7 @@ mod credentials;
 mod datagrams;
 mod deadlines;
 mod descriptors;
+mod directories;
 mod discovery;
 mod disks;
 mod draining;

@@ -445,6 +445,7 @@ fn standby_counts_retention_from_a_checkpoint_that_committed_after_its_gather() 
             call_hash: Default::default(),
             length: 0,
             digest: Digest::compute(&[]),
+            is_streamed: false,
         };
         let request = ControlRequest::CommitCheckpoint {
             process: opened.process,

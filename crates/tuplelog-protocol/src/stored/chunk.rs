@@ -10,6 +10,7 @@ use crate::ids::{
 };
 use crate::limits::CHUNK_BYTES;
 use crate::stored::call::{CallHeader, CheckpointMark, LastCall};
+use crate::stored::format::AddedIn;
 
 /// What a chunk is a part of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -216,6 +217,9 @@ pub struct CheckpointManifest {
     pub length: u64,
     /// The digest of the checkpoint.
     pub digest: Digest,
+    /// Whether the program downloads it after the open, a chunk at a time.
+    #[serde(with = "AddedIn::<10>")]
+    pub is_streamed: bool,
 }
 
 impl CheckpointManifest {

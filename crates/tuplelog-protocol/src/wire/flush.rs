@@ -13,6 +13,16 @@ pub const MAX_FLUSH_DEADLINE: Duration = Duration::from_hours(24);
 /// What a chunk costs however small it is: a sync on a chunk shard and one on the control shard.
 pub const MIN_FLUSH_CHARGE_BYTES: u64 = 256 << 10;
 
+/// A part has one chunk in flight for each this many bytes of its length,
+const BYTES_PER_WINDOW_CHUNK: u64 = 64 << 20;
+/// and at most this many.
+const MAX_WINDOW_CHUNK_COUNT: u64 = 16;
+
+/// Returns how many chunks a flush of `length` bytes in `part_count` parts has in flight.
+pub fn get_flush_window(length: u64, part_count: u64) -> u64 {
+    (length / BYTES_PER_WINDOW_CHUNK).clamp(part_count, part_count * MAX_WINDOW_CHUNK_COUNT)
+}
+
 /// How often an admitted flush repeats its [`FlushRequest`].
 pub const FLUSH_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -25,7 +35,7 @@ pub struct FlushRequest {
     pub incarnation: Incarnation,
     /// The length of the checkpoint, with all its parts.
     pub length: u64,
-    /// The number of its parts, each of which has one chunk in flight.
+    /// The number of its parts.
     pub part_count: u32,
     /// The length of the chunks that are stored, or `None` until the flush is admitted.
     pub stored_bytes: Option<u64>,

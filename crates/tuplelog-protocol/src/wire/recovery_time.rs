@@ -84,6 +84,11 @@ impl RecoveryEstimate {
             .fold(RECOVERY_SLACK, Duration::saturating_add)
     }
 
+    /// Returns the time until the process resumes without a second crash.
+    pub fn get_single_time(&self) -> Duration {
+        RECOVERY_SLACK.saturating_add(self.get_restart_times()[0]).saturating_add(self.replay_time)
+    }
+
     /// Returns the longest replay that meets `deadline` without a second crash.
     pub fn get_max_single_replay_time(&self, deadline: Duration) -> Option<Duration> {
         deadline.checked_sub(RECOVERY_SLACK.saturating_add(self.get_restart_times()[0]))
@@ -171,6 +176,8 @@ pub struct SlowRecovery {
     pub incarnation: Incarnation,
     /// One that has headroom withdraws the previous report.
     pub estimate: RecoveryEstimate,
+    /// Whether the report stands even then, because the process has no period, and so no [`RecoveryForecast`].
+    pub is_always_shown: bool,
 }
 
 #[cfg(test)]

@@ -14,9 +14,9 @@ use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGrou
 use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
 use tuplelog_protocol::limits::{
-    MAX_CHECKPOINT_BYTES, MAX_DEVICE_COUNT, MAX_ELASTIC_RANK_COUNT, MAX_FIELD_COUNT,
-    MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_MACHINE_COUNT, MAX_PAGE_LENGTH, MAX_SHARD_COUNT,
-    MAX_STREAM_COUNT,
+    MAX_DEVICE_COUNT, MAX_ELASTIC_RANK_COUNT, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES,
+    MAX_MACHINE_COUNT, MAX_PAGE_LENGTH, MAX_SHARD_COUNT, MAX_STREAM_COUNT,
+    MAX_STREAMED_CHECKPOINT_BYTES,
 };
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
@@ -162,7 +162,7 @@ fn validate_name(kind: &str, name: &str) -> Result<(), Refusal> {
 }
 
 fn validate_checkpoint_length(length: u64) -> Result<(), Refusal> {
-    require_range("the checkpoint length in bytes", length, 0..=MAX_CHECKPOINT_BYTES)
+    require_range("the checkpoint length in bytes", length, 0..=MAX_STREAMED_CHECKPOINT_BYTES)
 }
 
 fn validate_cluster_settings(settings: &ClusterSettings) -> Result<(), Refusal> {

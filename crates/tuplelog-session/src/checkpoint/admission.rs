@@ -32,7 +32,7 @@ pub(super) fn is_flush_refused(context: &Context) -> bool {
         matches!(
             (purpose, stall.cause),
             (Purpose::Checkpoint(_), Some(BusyCause::NoCheckpointCapacity(_)))
-                | (Purpose::Checkpoint(CheckpointRequest::Chunk), Some(BusyCause::Full(_)))
+                | (Purpose::Checkpoint(CheckpointRequest::Chunk(_)), Some(BusyCause::Full(_)))
         )
     })
 }

@@ -12,11 +12,13 @@ use crate::checkpoint::SavedCheckpoint;
 use crate::checkpoint::admission::{Admission, FlushGoal};
 use crate::checkpoint::upload::CheckpointUpload;
 use crate::context::{CheckpointRequest, Context, Purpose};
+use crate::error::Error;
 
 struct Flush {
     admission: Admission,
     /// `None` before the admission.
     upload: Option<CheckpointUpload>,
+    is_committing: bool,
 }
 
 impl Flush {
@@ -26,21 +28,26 @@ impl Flush {
         checkpoint: &SavedCheckpoint,
         checkpoint_shards: CheckpointShards,
     ) {
-        self.admission.record_grant(context.now, checkpoint.data.len() as u64);
+        self.admission.record_grant(context.now, checkpoint.data.get_length());
         self.upload = Some(CheckpointUpload::new(context, checkpoint, checkpoint_shards));
-        self.send_request(context);
     }
 
-    /// Sends the first chunk that is not stored, or else the manifest.
-    fn send_request(&mut self, context: &mut Context) {
-        let upload = self.upload.as_ref().expect("the flush is admitted");
+    /// Sends further chunks, or else the manifest.
+    fn send_requests(&mut self, context: &mut Context) -> Result<(), Error> {
+        let Some(upload) = &mut self.upload else { return Ok(()) };
+        self.is_committing &= !upload.restart_if_interrupted(context);
         let Some(manifest) = upload.get_manifest() else {
-            return upload.send_chunk(context, self.admission.due_at);
+            self.admission.renew_if_due(context, || upload.stored_bytes);
+            return upload.fill_window(context, self.admission.due_at);
         };
+        if std::mem::replace(&mut self.is_committing, true) {
+            return Ok(());
+        }
         self.admission.stop_renewing(context);
         let (process, kind) = (context.process, upload.checkpoint.get_commit_kind(context));
         let request = ControlRequest::CommitCheckpoint { process, manifests: vec![manifest], kind };
         context.send_control(request, Purpose::Checkpoint(CheckpointRequest::Commit));
+        Ok(())
     }
 }
 
@@ -68,15 +75,9 @@ impl Flusher {
         self.flush.as_ref()?.admission.renew_at
     }
 
-    /// Restarts an interrupted upload, and renews its admission.
-    pub fn advance(&mut self, context: &mut Context) {
-        let Some(flush) = &mut self.flush else { return };
-        let Some(upload) = &mut flush.upload else { return };
-        let is_restarted = upload.restart_if_interrupted(context);
-        flush.admission.renew_if_due(context, || upload.stored_bytes);
-        if is_restarted {
-            flush.send_request(context);
-        }
+    /// Continues the upload, restarts it after an interruption, and renews its admission.
+    pub fn advance(&mut self, context: &mut Context) -> Result<(), Error> {
+        self.flush.as_mut().map_or(Ok(()), |flush| flush.send_requests(context))
     }
 
     /// Starts a flush, or repeats the request of the current one if `goal` would serve it sooner.
@@ -88,15 +89,20 @@ impl Flusher {
     ) {
         let Some(flush) = &mut self.flush else {
             let admission = Admission::request(context, goal);
-            let flush = self.flush.insert(Box::new(Flush { admission, upload: None }));
+            let flush = self.flush.insert(Box::new(Flush {
+                admission,
+                upload: None,
+                is_committing: false,
+            }));
             if flush.admission.is_granted {
                 flush.start_upload(context, newest, self.checkpoint_shards);
             }
             return;
         };
-        if flush.admission.update_goal(context, goal) {
-            context.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(_)));
-            flush.send_request(context);
+        if flush.admission.update_goal(context, goal)
+            && let Some(upload) = &flush.upload
+        {
+            upload.expedite_chunks(context, flush.admission.due_at);
         }
     }
 
@@ -112,10 +118,7 @@ impl Flusher {
             (CheckpointRequest::Admission, _) => {
                 flush.start_upload(context, newest, self.checkpoint_shards)
             }
-            (CheckpointRequest::Chunk, Some(upload)) => {
-                upload.record_stored_chunk();
-                flush.send_request(context);
-            }
+            (CheckpointRequest::Chunk(index), Some(upload)) => upload.record_stored_chunk(index),
             (CheckpointRequest::Commit, Some(upload)) => {
                 let result =
                     (upload.checkpoint.clone(), context.now - flush.admission.requested_at);

@@ -6,6 +6,7 @@
 
 mod admission;
 mod coordinator;
+pub(crate) mod data;
 mod flush;
 mod flush_policy;
 mod handover;
@@ -17,13 +18,13 @@ mod released;
 mod replay;
 pub(crate) mod schedule;
 pub(crate) mod start_time;
+mod streamed_rate;
 mod unsynced;
 pub(crate) mod upload;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use tuplelog_protocol::call::{CheckpointMark, LastCall};
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
@@ -32,6 +33,7 @@ use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy, CheckpointLabel, O
 
 use crate::agent::AgentEvent;
 use crate::checkpoint::admission::FlushGoal;
+use crate::checkpoint::data::CheckpointData;
 use crate::checkpoint::flush::Flusher;
 use crate::checkpoint::handover::{Handover, Pause};
 use crate::checkpoint::parts::Parts;
@@ -60,7 +62,7 @@ pub enum Durability {
 #[derive(Clone)]
 pub(crate) struct SavedCheckpoint {
     pub label: CheckpointLabel,
-    pub data: Bytes,
+    pub data: CheckpointData,
     /// Known once the data has been hashed for the agent.
     pub digest: Option<Digest>,
     pub saved_at: Instant,
@@ -92,7 +94,7 @@ pub(crate) struct Checkpointer {
     parts: Option<Box<Parts>>,
     /// `None` until the process is live.
     recovery_monitor: Option<RecoveryMonitor>,
-    /// `None` without an agent, or while its machine is short of memory.
+    /// `None` without an agent, while its machine is short of memory, or after a streamed checkpoint (R45).
     sharing: Option<PeerReplication>,
     /// A peer checkpoint of an earlier incarnation, until the frontier call has been checked.
     restored: Option<(CheckpointCopy, Usage)>,
@@ -188,7 +190,7 @@ impl Checkpointer {
         &mut self,
         context: &mut Context,
         last_call: LastCall,
-        data: Bytes,
+        data: CheckpointData,
         durability: Durability,
     ) -> CheckpointId {
         assert!(self.restored.is_none(), "a live process has adopted its restored checkpoint");
@@ -197,7 +199,7 @@ impl Checkpointer {
         self.release_newest(context);
         let is_urgent =
             std::mem::take(&mut self.is_due_for_suspension) || durability != Durability::Eventual;
-        let usage = self.schedule.record_checkpoint_start(context.now, data.len() as u64);
+        let usage = self.schedule.record_checkpoint_start(context.now, data.get_length());
         let mut checkpoint = self.create_checkpoint(context, last_call, data, usage);
         checkpoint.durability = durability;
         checkpoint.is_deferred &= !is_urgent;
@@ -214,7 +216,7 @@ impl Checkpointer {
         &mut self,
         context: &Context,
         last_call: LastCall,
-        data: Bytes,
+        data: CheckpointData,
         usage: Usage,
     ) -> SavedCheckpoint {
         // It takes over the role of an unflushed checkpoint that it replaces.
@@ -297,7 +299,6 @@ impl Checkpointer {
             return Ok(());
         }
         self.advance_handover(context);
-        self.flusher.advance(context);
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.check_estimate(context, &self.schedule);
         }
@@ -305,7 +306,7 @@ impl Checkpointer {
             self.newest.as_ref().filter(|_| self.parts.is_none() && self.is_live())
             && let Some(deadline) = self.get_flush_deadline(context)
         {
-            let length = newest.data.len() as u64;
+            let length = newest.data.get_length();
             let goal = FlushGoal {
                 length,
                 part_count: 1,
@@ -318,7 +319,7 @@ impl Checkpointer {
             };
             self.flusher.request_flush(context, newest, goal);
         }
-        Ok(())
+        self.flusher.advance(context)
     }
 
     /// Offers `unsynced` or else the newest checkpoint to the agent, and returns whether it did. Behind the
@@ -384,12 +385,10 @@ impl Checkpointer {
             self.handle_fetched_copy(context, copy);
         }
         match (&event, &self.sharing) {
-            (AgentEvent::StopSharing, Some(_)) => {
-                (self.sharing, self.requested_counter) = (None, self.last_counter);
-                self.newest.take_if(|_| self.last_counter == self.committed_counter);
-                self.schedule.set_period(context, None);
-            }
-            (AgentEvent::ResumeSharing | AgentEvent::Disconnected, None) => {
+            (AgentEvent::StopSharing, _) => self.stop_sharing(context),
+            (AgentEvent::ResumeSharing | AgentEvent::Disconnected, None)
+                if self.schedule.streamed_rate.is_none() =>
+            {
                 let config = context.options.peer_checkpoints;
                 self.sharing = config.map(|_| PeerReplication::default());
                 self.schedule.set_period(context, config);
@@ -405,6 +404,26 @@ impl Checkpointer {
         {
             self.schedule.record_transfer(duration, cost);
         }
+    }
+
+    fn stop_sharing(&mut self, context: &Context) {
+        if self.sharing.take().is_some() {
+            self.requested_counter = self.last_counter;
+            self.newest.take_if(|_| self.last_counter == self.committed_counter);
+            self.schedule.set_period(context, None);
+        }
+    }
+
+    /// Makes the incarnation continue as without an agent (R45).
+    pub fn record_streamed_checkpoint(&mut self, context: &Context) {
+        self.schedule.record_streamed_checkpoint();
+        self.recovery_monitor.iter_mut().for_each(RecoveryMonitor::start_reporting);
+        self.stop_sharing(context);
+    }
+
+    /// Returns whether an upload may be waiting for its source.
+    pub fn is_streaming(&self) -> bool {
+        self.schedule.streamed_rate.is_some() && self.has_unflushed()
     }
 
     /// Drops the newest checkpoint so that the next can overwrite it, if another machine has it and
@@ -466,7 +485,7 @@ impl Checkpointer {
         self.schedule.record_commit(
             context,
             committed.usage,
-            committed.data.len() as u64,
+            committed.data.get_length(),
             flush_time,
         );
         context.events.push_back(Event::CheckpointCommitted(id));

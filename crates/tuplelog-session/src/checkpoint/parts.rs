@@ -142,20 +142,20 @@ impl Parts {
     }
 
     /// Starts, expedites or restarts the upload that the directive orders.
-    fn follow_directive(&mut self, context: &mut Context, newest: Option<&SavedCheckpoint>) {
+    fn follow_directive(
+        &mut self,
+        context: &mut Context,
+        newest: Option<&SavedCheckpoint>,
+    ) -> Result<(), Error> {
         let (now, durable_counter) = (context.now, self.progress.durable_counter);
         let order = self.directive.flush.filter(|order| order.counter > durable_counter);
         if let Some(upload) = &mut self.upload {
+            upload.chunks.restart_if_interrupted(context);
             let new_order = order
                 .filter(|order| order.counter == upload.order.counter && *order != upload.order);
             if let Some(order) = new_order {
                 (upload.order, upload.due_at) = (order, now + order.deadline);
-                context.cancel(|purpose| {
-                    matches!(purpose, Purpose::Checkpoint(CheckpointRequest::Chunk))
-                });
-            }
-            if upload.chunks.restart_if_interrupted(context) || new_order.is_some() {
-                upload.chunks.send_chunk(context, upload.due_at);
+                upload.chunks.expedite_chunks(context, upload.due_at);
             }
         } else if let Some(order) = order {
             let part =
@@ -165,12 +165,14 @@ impl Parts {
             );
             let chunks = CheckpointUpload::new(context, part, self.checkpoint_shards);
             let due_at = now + order.deadline;
-            chunks.send_chunk(context, due_at);
             self.upload =
                 Some(PartUpload { order, chunks, started_at: now, due_at, reported: (0, now) });
         }
         let min_counter = self.directive.complete_counter.max(durable_counter + 1);
         self.older.retain(|part| part.label.id.counter >= min_counter);
+        self.upload
+            .as_mut()
+            .map_or(Ok(()), |upload| upload.chunks.fill_window(context, upload.due_at))
     }
 
     fn send_poll(&mut self, context: &mut Context) {
@@ -273,7 +275,7 @@ impl Checkpointer {
         }
         loop {
             let parts = self.parts.as_mut().expect("the worker has several streams");
-            parts.follow_directive(context, self.newest.as_ref());
+            parts.follow_directive(context, self.newest.as_ref())?;
             self.update_report(context);
             if !self.update_directive(context)? {
                 break;
@@ -302,7 +304,7 @@ impl Checkpointer {
         }
         let summarize = |part: &SavedCheckpoint| PartSummary {
             counter: part.label.id.counter,
-            length: part.data.len() as u64,
+            length: part.data.get_length(),
             freed_bytes: self.schedule.measure_freed_bytes(part.usage),
             is_final: part.durability == Durability::Final,
         };
@@ -427,9 +429,8 @@ impl Checkpointer {
             (CheckpointRequest::Admission, Some(coordinator), _) => {
                 coordinator.handle_admission(context.now)
             }
-            (CheckpointRequest::Chunk, _, Some(upload)) => {
-                upload.chunks.record_stored_chunk();
-                upload.chunks.send_chunk(context, upload.due_at);
+            (CheckpointRequest::Chunk(index), _, Some(upload)) => {
+                upload.chunks.record_stored_chunk(index)
             }
             (CheckpointRequest::Commit, Some(coordinator), _) => {
                 let counter = coordinator.get_ordered_counter();

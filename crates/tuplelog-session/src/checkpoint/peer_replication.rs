@@ -9,6 +9,7 @@ use tuplelog_protocol::peer::{OutputState, TransferCost};
 
 use crate::agent::{AgentEvent, AgentRequest};
 use crate::checkpoint::SavedCheckpoint;
+use crate::checkpoint::data::CheckpointData;
 use crate::context::Context;
 
 #[derive(Default)]
@@ -71,7 +72,7 @@ impl PeerReplication {
         output: OutputState,
     ) -> bool {
         self.reconnect_at.take_if(|time| *time <= context.now);
-        if let Some(SavedCheckpoint { label, data, .. }) = checkpoint
+        if let Some(SavedCheckpoint { label, data: CheckpointData::Memory(data), .. }) = checkpoint
             && label.id > self.offered_id
             && !self.is_awaiting_answer
             && self.reconnect_at.is_none()
@@ -101,7 +102,7 @@ impl PeerReplication {
                 self.is_awaiting_answer = false;
                 self.lent_checkpoints.insert(copy.header.label.id, copy.data.clone());
                 let newest = newest.filter(|newest| newest.label == copy.header.label)?;
-                (newest.data, newest.digest) = (copy.data, Some(copy.header.digest));
+                (newest.data, newest.digest) = (copy.data.into(), Some(copy.header.digest));
             }
             AgentEvent::Refused => self.is_awaiting_answer = false,
             AgentEvent::Released(id) => drop(self.lent_checkpoints.remove(&id)),

@@ -1,5 +1,5 @@
 //! Tells the control shard while a recovery of the process would exceed its replay budget or
-//! miss the deadline.
+//! miss the deadline, and always if no period bounds its replay.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -22,17 +22,18 @@ pub(crate) struct RecoveryMonitor {
     /// The checkpoints after that one, oldest first.
     unreplicated: VecDeque<(CheckpointId, Usage)>,
     check_at: Instant,
-    is_slow: bool,
+    is_reporting: bool,
 }
 
 impl RecoveryMonitor {
     pub fn new(now: Instant, schedule: &CheckpointSchedule) -> Self {
-        let headroom = schedule.estimate_recovery(now, Usage::default()).get_headroom();
+        let estimate = schedule.estimate_recovery(now, Usage::default());
+        let headroom = estimate.get_headroom().filter(|_| !schedule.is_estimate_shown());
         Self {
             replicated_usage: Usage::default(),
             unreplicated: VecDeque::new(),
             check_at: now + headroom.unwrap_or_default() + CHECK_DELAY,
-            is_slow: headroom.is_none(),
+            is_reporting: headroom.is_none(),
         }
     }
 
@@ -41,19 +42,24 @@ impl RecoveryMonitor {
         self.unreplicated.push_back((id, usage));
     }
 
+    /// Makes the next checkpoint that leaves the machine cause a report.
+    pub fn start_reporting(&mut self) {
+        self.is_reporting = true;
+    }
+
     /// Learns that a holder or the servers have the checkpoint `id`.
     pub fn record_replication(&mut self, now: Instant, id: CheckpointId) {
         while let Some((_, usage)) = self.unreplicated.pop_front_if(|(saved, _)| *saved <= id) {
             self.replicated_usage = usage;
         }
-        if self.is_slow {
+        if self.is_reporting {
             self.check_at = now;
         }
     }
 
     /// The estimate does not grow while the process waits in a call.
     pub fn poll_timeout(&self, schedule: &CheckpointSchedule) -> Option<Instant> {
-        (self.is_slow || schedule.is_computing()).then_some(self.check_at)
+        (self.is_reporting || schedule.is_computing()).then_some(self.check_at)
     }
 
     pub fn check_estimate(&mut self, context: &mut Context, schedule: &CheckpointSchedule) {
@@ -62,12 +68,13 @@ impl RecoveryMonitor {
             return;
         }
         let estimate = schedule.estimate_recovery(now, self.replicated_usage);
-        let headroom = estimate.get_headroom();
+        let is_always_shown = schedule.is_estimate_shown();
+        let headroom = estimate.get_headroom().filter(|_| !is_always_shown);
         self.check_at = now + headroom.map_or(SLOW_RECOVERY_INTERVAL, |time| time + CHECK_DELAY);
-        let was_slow = std::mem::replace(&mut self.is_slow, headroom.is_none());
-        if self.is_slow || was_slow {
+        let was_reporting = std::mem::replace(&mut self.is_reporting, headroom.is_none());
+        if self.is_reporting || was_reporting {
             context.cancel(|purpose| matches!(purpose, Purpose::ReportSlowRecovery));
-            let report = SlowRecovery { process, incarnation, estimate };
+            let report = SlowRecovery { process, incarnation, estimate, is_always_shown };
             let request = ControlRequest::ReportSlowRecovery(report);
             context.send_control(request, Purpose::ReportSlowRecovery);
         }

@@ -28,9 +28,9 @@ pub(super) struct ReleasedCheckpoint {
 impl Checkpointer {
     pub(super) fn record_release(&mut self, now: Instant, checkpoint: SavedCheckpoint) {
         let copy_time =
-            Duration::from_secs(checkpoint.data.len() as u64 / MIN_COPY_BYTES_PER_SECOND);
+            Duration::from_secs(checkpoint.data.get_length() / MIN_COPY_BYTES_PER_SECOND);
         self.released = (!self.is_flushed()).then(|| ReleasedCheckpoint {
-            checkpoint: SavedCheckpoint { data: Bytes::new(), ..checkpoint },
+            checkpoint: SavedCheckpoint { data: Bytes::new().into(), ..checkpoint },
             fetch_at: now + FETCH_DELAY + copy_time,
             has_discarded_copy: false,
         });
@@ -61,7 +61,8 @@ impl Checkpointer {
             return;
         };
         if Some(CopyHeader::compute(label, &copy.data).digest) == released.checkpoint.digest {
-            self.newest = Some(SavedCheckpoint { data: copy.data.clone(), ..released.checkpoint });
+            self.newest =
+                Some(SavedCheckpoint { data: copy.data.clone().into(), ..released.checkpoint });
             // The agent has discarded its copy, and so would not report the loss of the holder.
             self.requested_counter = self.last_counter;
             return;

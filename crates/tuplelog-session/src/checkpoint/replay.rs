@@ -6,12 +6,12 @@
 
 use std::time::Instant;
 
-use bytes::Bytes;
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::Sequence;
 use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy};
 
+use crate::checkpoint::data::CheckpointData;
 use crate::checkpoint::recovery_monitor::RecoveryMonitor;
 use crate::checkpoint::schedule::Usage;
 use crate::checkpoint::{Checkpointer, Durability};
@@ -24,7 +24,7 @@ pub(super) struct ReplayedCheckpoint {
     durability: Durability,
     last_call: LastCall,
     part_counts: CallPartCounts,
-    data: Bytes,
+    data: CheckpointData,
     usage: Usage,
 }
 
@@ -66,7 +66,7 @@ impl Checkpointer {
         &mut self,
         context: &mut Context,
         last_call: LastCall,
-        data: Bytes,
+        data: CheckpointData,
         durability: Durability,
     ) {
         let is_shareable = self.is_replay_shareable(context, last_call.sequence);
@@ -95,7 +95,7 @@ impl Checkpointer {
         let ReplayedCheckpoint { durability, last_call, part_counts, data, usage, .. } =
             self.replayed.take().expect("the caller has seen the checkpoint");
         self.restored = None;
-        self.schedule.record_adoption(usage, data.len() as u64);
+        self.schedule.record_adoption(usage, data.get_length());
         let mut checkpoint = self.create_checkpoint(context, last_call, data, usage);
         (checkpoint.label.part_counts, checkpoint.durability) = (part_counts, durability);
         self.add_checkpoint(context, checkpoint);
@@ -157,7 +157,7 @@ impl Checkpointer {
             self.adopt_replayed(context);
         } else if let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() {
             let mut checkpoint =
-                self.create_checkpoint(context, header.label.last_call, data, usage);
+                self.create_checkpoint(context, header.label.last_call, data.into(), usage);
             checkpoint.digest = Some(header.digest);
             checkpoint.label.part_counts = header.label.part_counts;
             // It had left the process of its author, whose output was therefore synced.

@@ -16,6 +16,7 @@ use tuplelog_protocol::space::SpaceLimits;
 use crate::agent::PeerCheckpointConfig;
 use crate::checkpoint::period::{CheckpointPeriod, PeriodGoal};
 use crate::checkpoint::start_time::StartTime;
+use crate::checkpoint::streamed_rate::StreamedRate;
 use crate::context::Context;
 use crate::fetch::fetch_rate::FetchRate;
 
@@ -127,6 +128,10 @@ pub(crate) struct CheckpointSchedule {
     has_lost_holder: bool,
     /// How long the last flush took.
     flush_time: Duration,
+    /// What the incarnation has measured, if its checkpoints are streamed.
+    pub streamed_rate: Option<StreamedRate>,
+    /// The longest of `last_replay_time`, if the program saves at intervals of its own, or streams.
+    longest_interval: Option<Duration>,
     /// The length of the newest checkpoint.
     checkpoint_bytes: u64,
     due_fraction: f64,
@@ -163,6 +168,8 @@ impl CheckpointSchedule {
             idle_flush_time: Cell::new(None),
             has_lost_holder: false,
             flush_time: Duration::ZERO,
+            streamed_rate: None,
+            longest_interval: context.options.has_fixed_intervals.then_some(Duration::ZERO),
             checkpoint_bytes,
             due_fraction: MAX_DUE_FRACTION,
             saves_in_replay: !context.has_other_streams(),
@@ -279,7 +286,27 @@ impl CheckpointSchedule {
     /// Learns that the newest checkpoint covers `usage`, and has `length` bytes.
     pub fn record_adoption(&mut self, usage: Usage, length: u64) {
         self.last_replay_time = (usage - self.started_usage).estimate_replay_time(&self.fetch_rate);
+        self.longest_interval = self.longest_interval.map(|it| it.max(self.last_replay_time));
         (self.started_usage, self.checkpoint_bytes) = (usage, length);
+    }
+
+    pub fn record_streamed_checkpoint(&mut self) {
+        self.streamed_rate.get_or_insert_default();
+        self.longest_interval.get_or_insert_default();
+    }
+
+    /// Returns whether `status` shows the estimate, because no period bounds the replay.
+    pub fn is_estimate_shown(&self) -> bool {
+        self.longest_interval.is_some()
+    }
+
+    /// Learns that the program has restored `offset` bytes of a streamed checkpoint. That is no computation.
+    pub fn record_download_step(&mut self, now: Instant, offset: u64) {
+        self.streamed_rate.iter_mut().for_each(|rate| rate.record_download_step(now, offset));
+        if offset == 0 {
+            self.usage = self.get_usage(now);
+        }
+        self.computing_since = Some(now);
     }
 
     /// Learns that the program has saved its state, whether or not that is stored.
@@ -314,6 +341,7 @@ impl CheckpointSchedule {
         self.committed_usage = usage;
         (self.committed_at, self.has_lost_holder) = (context.now, false);
         self.flush_time = flush_time;
+        self.streamed_rate.iter_mut().for_each(|rate| rate.record_flush(length, flush_time));
         if let Some(period) = self.period.as_mut().filter(|period| period.is_in_transfer())
             && usage.call_count == self.started_usage.call_count
         {
@@ -464,10 +492,14 @@ impl CheckpointSchedule {
                 let excess = duration.saturating_sub(period.get_replay_duration());
                 (duration + period.get_max_transfer_time(), excess)
             });
+        let send_time =
+            self.period.as_ref().map_or(self.flush_time, CheckpointPeriod::get_max_transfer_time);
+        let max_age = self.longest_interval.map_or(max_age, |interval| interval + send_time);
         let replay_time = self.estimate_replay_time(now, saved_usage).max(max_age);
         RecoveryEstimate {
             replay_time,
-            unreplicated_replay_time: match self.saves_in_replay {
+            unreplicated_replay_time: match self.saves_in_replay && self.longest_interval.is_none()
+            {
                 true => replay_time - period_excess,
                 false => replay_time,
             },
@@ -612,11 +644,16 @@ impl CheckpointSchedule {
         };
         let (limit, transfer_time) =
             (self.get_replay_limit(), send_time + self.estimate_download_time());
-        limit.mul_f64(due_fraction) - transfer_time.min(limit.mul_f64(max_transfer_fraction))
+        let time =
+            limit.mul_f64(due_fraction) - transfer_time.min(limit.mul_f64(max_transfer_fraction));
+        // A shorter one would keep the servers busy, and not even halve the recovery.
+        if self.streamed_rate.is_some() { time.max(transfer_time) } else { time }
     }
 
     fn estimate_download_time(&self) -> Duration {
-        self.fetch_rate.estimate_time(self.checkpoint_bytes)
+        let length = self.checkpoint_bytes;
+        let measured_time = self.streamed_rate.and_then(|rate| rate.estimate_download_time(length));
+        measured_time.unwrap_or_else(|| self.fetch_rate.estimate_time(length))
     }
 
     fn estimate_replay_time(&self, now: Instant, saved_usage: Usage) -> Duration {

@@ -25,6 +25,7 @@ use crate::execution::step::{Expectation, Routed, Step};
 use crate::execution::watches::Watches;
 use crate::fetch::Fetcher;
 use crate::options::OpenMode;
+use crate::recovery::download::Download;
 use crate::recovery::gather::GatheredLog;
 use crate::recovery::replay::{ReplayAction, ReplayLog};
 
@@ -43,6 +44,8 @@ struct CurrentStep {
 
 pub(crate) struct CallExecutor {
     pub fetcher: Fetcher,
+    /// Present from the restore of a streamed checkpoint until the program saves another.
+    pub download: Option<Box<Download>>,
     pub watches: Watches,
     pub groups: Groups,
     pub statistics: RecoveryStatistics,
@@ -69,6 +72,7 @@ impl CallExecutor {
     pub fn new(opened: &Opened) -> Self {
         Self {
             fetcher: Fetcher::default(),
+            download: None,
             watches: Watches::default(),
             groups: Groups {
                 memberships: opened.memberships.clone(),

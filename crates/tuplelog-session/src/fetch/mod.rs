@@ -89,6 +89,10 @@ impl Fetch {
         Self { target, miss_count: 0, started_at: context.now, is_taken_chunk: false }
     }
 
+    pub fn is_checkpoint_chunk(&self) -> bool {
+        matches!(self.target, Target::Chunk(_, chunk) if chunk.owner.get_put().is_none())
+    }
+
     /// Only a value that many processes read gains from the bandwidth of the followers. A leader
     /// neither lags nor declines, but a known leader that has missed a payload may be a former one.
     pub fn prefers_leader(&self) -> bool {
@@ -174,14 +178,9 @@ impl Fetcher {
     /// Returns the next tuple or checkpoint if all of it has arrived.
     pub fn poll_payload(&mut self, context: &mut Context) -> Result<Option<Bytes>, Error> {
         loop {
-            self.fill_window(context);
-            let Some(Slot { payload: Some(payload), length, whole }) =
-                self.window.pop_front_if(|slot| slot.payload.is_some())
-            else {
+            let Some(Slot { payload: Some(payload), whole, .. }) = self.poll_slot(context) else {
                 return Ok(None);
             };
-            self.first_slot_number += 1;
-            self.window_bytes -= length + SLOT_OVERHEAD_BYTES;
             let Some((whole_length, digest)) = whole else { return Ok(Some(payload)) };
             let assembly = self.assembly.get_or_insert_with(|| Assembly::new(whole_length, digest));
             if let Some(value) = assembly.append(payload)? {
@@ -189,6 +188,19 @@ impl Fetcher {
                 return Ok(Some(value));
             }
         }
+    }
+
+    /// Returns the next chunk, if it has arrived. The caller verifies the value.
+    pub fn poll_chunk(&mut self, context: &mut Context) -> Option<Bytes> {
+        self.poll_slot(context)?.payload
+    }
+
+    fn poll_slot(&mut self, context: &mut Context) -> Option<Slot> {
+        self.fill_window(context);
+        let slot = self.window.pop_front_if(|slot| slot.payload.is_some())?;
+        self.first_slot_number += 1;
+        self.window_bytes -= slot.length + SLOT_OVERHEAD_BYTES;
+        Some(slot)
     }
 
     pub fn fill_window(&mut self, context: &mut Context) {

@@ -18,6 +18,7 @@ use crate::context::{Context, Purpose};
 use crate::error::Error;
 use crate::fetch::Fetcher;
 use crate::options::OpenMode;
+use crate::recovery::download::Download;
 use crate::recovery::gather::{Gather, GatheredLog};
 
 /// How long the agent may be silent or not running before the durable checkpoint is used.
@@ -33,6 +34,8 @@ pub(crate) enum Source {
     Peer(CheckpointCopy),
     /// `None` during the download, or if the process has no durable checkpoint.
     Durable(Option<Bytes>),
+    /// A durable checkpoint that the program downloads after the open.
+    Streamed(Box<Download>),
 }
 
 enum Step {
@@ -93,14 +96,17 @@ impl Restore {
             return self.discard_checkpoint(context, id);
         }
         let opened = &self.opened;
-        if let Some(CheckpointManifest { mark, length, digest, .. }) = opened.checkpoint {
-            let shards = opened.space.get_checkpoint_shards();
+        let shards = opened.space.get_checkpoint_shards();
+        let mut source = Source::Durable(None);
+        if let Some(manifest) = opened.checkpoint.filter(|manifest| manifest.is_streamed) {
+            source = Source::Streamed(Box::new(Download::new(manifest, shards)));
+        } else if let Some(CheckpointManifest { mark, length, digest, .. }) = opened.checkpoint {
             let value = shards.describe_checkpoint(opened.process, mark.id, length);
             fetcher.push_chunked(&value, shards.kind, digest);
         }
         let restore_point = opened.checkpoint.map(|manifest| manifest.get_last_call());
         let gather = Gather::start(context, opened, restore_point.unwrap_or_default());
-        self.step = Some(Step::Gathering(Box::new((gather, Source::Durable(None)))));
+        self.step = Some(Step::Gathering(Box::new((gather, source))));
     }
 
     fn discard_checkpoint(&mut self, context: &mut Context, id: CheckpointId) {

@@ -318,7 +318,7 @@ impl Context {
     fn cancel_upload_requests(&mut self) {
         use CheckpointRequest::{Chunk, Commit};
 
-        self.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(Chunk | Commit)));
+        self.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(Chunk(_) | Commit)));
     }
 
     fn complete_rollback_check(&mut self) {

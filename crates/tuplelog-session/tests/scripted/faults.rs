@@ -234,7 +234,8 @@ fn deadline_applies_to_a_flush_only_while_the_program_waits_for_it() {
 fn download_outlasts_the_deadline_only_while_bytes_arrive() {
     let (mark, call_hash) = Default::default();
     let (length, digest) = (3 * CHUNK_BYTES as u64, Digest([0; 16]));
-    let checkpoint = Some(CheckpointManifest { mark, call_hash, length, digest });
+    let checkpoint =
+        Some(CheckpointManifest { mark, call_hash, length, digest, is_streamed: false });
     let opened = Opened { checkpoint, ..create_opened(2) };
     let mut script = Script::start(create_options_with_deadline(), opened);
     let fetches = script.take_matching(|request| matches!(request, Request::FetchChunk(..)));

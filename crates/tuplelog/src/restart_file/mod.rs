@@ -26,8 +26,8 @@ use self::lock_list::LockList;
 pub(crate) use self::lock_list::SHARED_LIST_DIRECTORY;
 pub(crate) use self::predecessor_wait::PredecessorWait;
 use self::private_directory::PrivateDirectory;
-pub(crate) use self::stable_read::sync_closed_file;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
+pub(crate) use self::stable_read::{WriterCheck, sync_closed_file};
 use crate::{ArgumentError, Error, Result};
 
 /// Each claim has one of the 65,530 mappings that Linux allows a process by default, and a model may
@@ -125,29 +125,52 @@ impl RestartFiles {
         }
     }
 
+    /// Like [`Self::claim_restore_path`], for a file.
+    pub(crate) fn claim_restore_file(&mut self, path: &Path) -> Result<()> {
+        check_not_directory(path)
+            .map_err(|cause| describe_error("use restart file", path, &cause))?;
+        self.claim_restore_path(path)
+    }
+
     /// Replaces the file that `path` names or links to. It keeps its permissions, and a new file
     /// gets 0600, which is never wider than those of the file that was stored. Missing directories
     /// are created: the program may have done that only on the machine of its last incarnation.
     pub fn write_file(&mut self, path: &Path, data: &[u8]) -> Result<()> {
         let mut write_target = || -> io::Result<()> {
-            let target = resolve_links(path, create_directories)?;
-            self.claim_target(&target, true)?;
+            if data.starts_with(crate::restart_directory::MAGIC) {
+                return Err(io::Error::other(
+                    "the checkpoint is a directory; call `restore_directory`",
+                ));
+            }
+            check_not_directory(path)?;
+            let target = self.claim_destination(path)?;
             let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
             if let Ok(metadata) = fs::metadata(&target) {
                 file.as_file().set_permissions(metadata.permissions())?;
             }
             file.write_all(data)?;
-            let metadata = file.as_file().metadata()?;
-            self.claims.back_mut().map_or(Ok(()), |claim| claim.record_restore(&metadata))?;
+            self.record_restore(file.path())?;
             file.persist(&target)?;
             Ok(())
         };
         write_target().map_err(|cause| describe_error("write restart file", path, &cause))
     }
 
+    /// Claims `path` for a restore, creates its missing parents, and returns it without links.
+    pub(crate) fn claim_destination(&mut self, path: &Path) -> io::Result<PathBuf> {
+        let target = resolve_links(path, create_directories)?;
+        self.claim_target(&target, true).map(|()| target)
+    }
+
+    /// Must precede the rename of `staged_path` to the last claimed destination.
+    pub(crate) fn record_restore(&mut self, staged_path: &Path) -> io::Result<()> {
+        let metadata = fs::metadata(staged_path)?;
+        self.claims.back_mut().map_or(Ok(()), |claim| claim.record_restore(&metadata))
+    }
+
     /// `target` is canonical, so that all names of a file have one claim.
     fn claim_target(&mut self, target: &Path, is_restore: bool) -> io::Result<()> {
-        if fs::metadata(target).is_ok_and(|metadata| !metadata.is_file()) {
+        if fs::metadata(target).is_ok_and(|metadata| !metadata.is_file() && !metadata.is_dir()) {
             return Err(io::Error::other("it is not a regular file"));
         }
         let index = self.claims.iter().rposition(|claim| claim.path() == target);
@@ -191,6 +214,10 @@ impl RestartFiles {
     }
 }
 
+fn check_not_directory(path: &Path) -> io::Result<()> {
+    if path.is_dir() { Err(io::Error::other("it is not a regular file")) } else { Ok(()) }
+}
+
 /// Like `create_dir_all`, but also creates the target of a dangling symbolic link in `path`.
 fn create_directories(path: &Path) -> io::Result<()> {
     // A cycle of links has another error, which ends the recursion.
@@ -221,6 +248,6 @@ fn resolve_links(path: &Path, prepare_parent: fn(&Path) -> io::Result<()>) -> io
     Err(rustix::io::Errno::LOOP.into())
 }
 
-fn describe_error(action: &str, path: &Path, cause: &io::Error) -> Error {
+pub(crate) fn describe_error(action: &str, path: &Path, cause: &io::Error) -> Error {
     ArgumentError::Other(format!("cannot {action} {path:?}: {cause}")).into()
 }

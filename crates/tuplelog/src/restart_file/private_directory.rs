@@ -59,6 +59,6 @@ impl PrivateDirectory {
 
 impl Drop for PrivateDirectory {
     fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.path);
+        let _ = crate::restart_directory::remove_tree(&self.path);
     }
 }

@@ -1,5 +1,6 @@
 //! Reads a file only if it is complete: nothing has it open for writing, and it does not change.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -46,7 +47,11 @@ impl RestartFileReader {
             StableReader::open(&path).map_err(|cause| describe_read_error(&path, &cause))?;
         let (length, limit) = (reader.version.length, MAX_CHECKPOINT_BYTES);
         if length > limit {
-            return Err(ArgumentError::TooLarge { subject: "restart file", length, limit }.into());
+            return Err(ArgumentError::Other(format!(
+                "restart file {path:?} is {length} bytes; the limit is {limit}; put it in a directory, \
+                 and call `checkpoint_directory`"
+            ))
+            .into());
         }
         Ok(Self { path, reader })
     }
@@ -91,20 +96,7 @@ impl StableReader {
         if !file.metadata()?.is_file() {
             return Err(io::Error::other("it is not a regular file"));
         }
-        let deadline = Instant::now() + WRITER_TIMEOUT;
-        let is_delegating =
-            DELEGATING_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(&file)?.f_type as u32));
-        let has_lease = loop {
-            let Err(cause) = acquire_read_lease(&file) else { break true };
-            let proves_writer = cause.kind() == io::ErrorKind::WouldBlock && !is_delegating;
-            if !proves_writer && !has_local_writer(&file)? {
-                break false;
-            }
-            if Instant::now() >= deadline {
-                return Err(create_writer_error());
-            }
-            std::thread::sleep(WRITER_POLL_INTERVAL);
-        };
+        let has_lease = WriterCheck::default().wait_for_writers(&file)?;
         Ok(Self { version: query_version(&file)?, file, has_lease })
     }
 
@@ -160,32 +152,74 @@ fn control_file(
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
 }
 
-/// Searches the descriptors and mappings of the processes that this user may inspect.
-fn has_local_writer(file: &File) -> io::Result<bool> {
+/// Finds the writers of any number of files, with at most one search of `/proc` if they have none.
+#[derive(Default)]
+pub(crate) struct WriterCheck {
+    written_files: Option<HashSet<(u64, u64)>>,
+}
+
+impl WriterCheck {
+    /// Fails if `file` is open for writing.
+    pub fn check_file(&mut self, file: &File) -> io::Result<()> {
+        if self.wait_for_writers(file)? {
+            control_file(file, libc::F_SETLEASE, libc::F_UNLCK)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `file` now has a read lease.
+    fn wait_for_writers(&mut self, file: &File) -> io::Result<bool> {
+        let deadline = Instant::now() + WRITER_TIMEOUT;
+        loop {
+            let Err(cause) = acquire_read_lease(file) else { return Ok(true) };
+            let proves_writer = cause.kind() == io::ErrorKind::WouldBlock
+                && !DELEGATING_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(file)?.f_type as u32));
+            if !proves_writer && !self.has_local_writer(file)? {
+                return Ok(false);
+            }
+            if Instant::now() >= deadline {
+                return Err(create_writer_error());
+            }
+            std::thread::sleep(WRITER_POLL_INTERVAL);
+            self.written_files = None;
+        }
+    }
+
+    fn has_local_writer(&mut self, file: &File) -> io::Result<bool> {
+        let metadata = file.metadata()?;
+        let written_files = self.written_files.take().map_or_else(list_written_files, Ok)?;
+        Ok(self.written_files.insert(written_files).contains(&(metadata.dev(), metadata.ino())))
+    }
+}
+
+/// Returns the device and the inode of each writable descriptor and shared mapping, in the processes that
+/// this user may inspect.
+fn list_written_files() -> io::Result<HashSet<(u64, u64)>> {
     // An unreachable server of some other file must not block the search.
-    let get_identity = |path: &Path| {
+    let get_identity = |path: PathBuf| {
         let status =
             rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
         Some((rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
     };
-    let metadata = file.metadata()?;
-    let (device, inode) = (metadata.dev(), metadata.ino());
-    let has_descriptor = |process: &Path| {
-        // The mode of each link is the access mode of its descriptor.
-        fs::read_dir(process.join("fd")).into_iter().flatten().flatten().any(|entry| {
-            entry.metadata().is_ok_and(|link| link.permissions().mode() & libc::S_IWUSR != 0)
-                && get_identity(&entry.path()) == Some((device, inode))
-        })
+    // The mode of each link is the access mode of its descriptor.
+    let is_writable = |entry: &fs::DirEntry| {
+        entry.metadata().is_ok_and(|link| link.permissions().mode() & libc::S_IWUSR != 0)
     };
-    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-    let mapped_file = format!(" {major:02x}:{minor:02x} {inode} ");
-    let has_mapping = |process: &Path| {
+    let parse_mapping = |line: &str| {
+        let mut columns = line.split(' ').skip(1);
+        columns.next().filter(|permissions| permissions.ends_with("w-s"))?;
+        let (major, minor) = columns.nth(1)?.split_once(':')?;
+        let [major, minor] = [major, minor].map(|number| u32::from_str_radix(number, 16).ok());
+        Some((rustix::fs::makedev(major?, minor?), columns.next()?.parse().ok()?))
+    };
+    let mut files = HashSet::new();
+    for process in fs::read_dir("/proc")?.flatten().map(|entry| entry.path()) {
+        let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+        files.extend(descriptors.filter(is_writable).filter_map(|it| get_identity(it.path())));
         let mappings = fs::read(process.join("maps")).unwrap_or_default();
-        (String::from_utf8_lossy(&mappings).lines())
-            .any(|line| line.contains("w-s ") && line.contains(&mapped_file))
-    };
-    let mut processes = fs::read_dir("/proc")?.flatten().map(|entry| entry.path());
-    Ok(processes.any(|process| has_descriptor(&process) || has_mapping(&process)))
+        files.extend(String::from_utf8_lossy(&mappings).lines().filter_map(parse_mapping));
+    }
+    Ok(files)
 }
 
 fn create_writer_error() -> io::Error {
@@ -211,9 +245,9 @@ mod tests {
         let mut child = command.stdin(Stdio::piped()).stdout(writer).spawn().unwrap();
         drop(command);
         let reader = File::open(&path).unwrap();
-        assert!(has_local_writer(&reader).unwrap());
+        assert!(WriterCheck::default().has_local_writer(&reader).unwrap());
         child.wait().unwrap();
-        assert!(!has_local_writer(&reader).unwrap());
+        assert!(!WriterCheck::default().has_local_writer(&reader).unwrap());
     }
 
     #[test]
@@ -225,7 +259,7 @@ mod tests {
         let mut mapping = unsafe { memmap2::MmapMut::map_mut(&writer) }.unwrap();
         drop(writer);
         let reader = File::open(&path).unwrap();
-        assert!(has_local_writer(&reader).unwrap());
+        assert!(WriterCheck::default().has_local_writer(&reader).unwrap());
         mapping[0] = b'S';
         assert!(!has_contents(&reader, b"state").unwrap());
     }

@@ -256,6 +256,7 @@ async fn run_process(
                 call_hash: opened.last_call.call_hash,
                 length: 0,
                 digest: Digest::compute(&[]),
+                is_streamed: false,
             };
             let started_at = Instant::now();
             client

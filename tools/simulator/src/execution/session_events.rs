@@ -61,6 +61,7 @@ impl Job {
                     let (_, &call_count) = call_counts.next_back().expect("the open adds an entry");
                     process.committed_call_count = process.committed_call_count.max(call_count);
                 }
+                SessionEvent::CheckpointChunk(_) => unreachable!("no program streams a checkpoint"),
                 SessionEvent::SyncOutput => {
                     let checkpoints = std::mem::take(&mut execution.unsynced_checkpoints);
                     let sync = OutputSync { checkpoints, call_count: execution.invoked_call_count };

@@ -84,6 +84,7 @@ const MANIFEST: CheckpointManifest = CheckpointManifest {
     call_hash: CallHash([1; 8]),
     length: 14,
     digest: Digest([3; 16]),
+    is_streamed: false,
 };
 
 fn build_take(tag: &str) -> Selector {

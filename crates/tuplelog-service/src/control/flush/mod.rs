@@ -1,6 +1,6 @@
 //! Admits flushes in deadline order: as many as keep the servers busy, and as fit their disks.
 //!
-//! An admitted flush has one chunk in flight for each part, which the leader of its shard paces. None of this is
+//! An admitted flush has a window of chunks in flight, which the leader of its shard paces. None of this is
 //! logged. A new control leader learns of each flush from its next renewal.
 
 mod budget;
@@ -13,7 +13,9 @@ mod throughput;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tuplelog_protocol::flush::{FlushRequest, MAX_FLUSH_DEADLINE, MIN_FLUSH_CHARGE_BYTES};
+use tuplelog_protocol::flush::{
+    FlushRequest, MAX_FLUSH_DEADLINE, MIN_FLUSH_CHARGE_BYTES, get_flush_window,
+};
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{BusyCause, Refusal};
@@ -52,8 +54,8 @@ struct Admission {
 
 impl Admission {
     fn get_in_flight_bytes(&self) -> u64 {
-        self.length
-            .clamp(self.part_count * MIN_FLUSH_CHARGE_BYTES, self.part_count * CHUNK_BYTES as u64)
+        let window_bytes = get_flush_window(self.length, self.part_count) * CHUNK_BYTES as u64;
+        self.length.clamp(self.part_count * MIN_FLUSH_CHARGE_BYTES, window_bytes)
     }
 
     /// A flush frees nothing until it commits, so partial ones that had filled the disks would wait

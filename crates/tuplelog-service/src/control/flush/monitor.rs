@@ -82,7 +82,7 @@ impl FlushMonitor {
         let get_open = |id| state.get_process(id).filter(|process| process.is_open());
         self.commits.retain(|&id, _| get_open(id).is_some());
         self.slow_recoveries.retain(|&id, (report, received_at)| {
-            report.estimate.get_headroom().is_none()
+            (report.is_always_shown || report.estimate.get_headroom().is_none())
                 && now - *received_at < 2 * SLOW_RECOVERY_INTERVAL
                 && get_open(id).map(Process::incarnation) == Some(report.incarnation)
         });

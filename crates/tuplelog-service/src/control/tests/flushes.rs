@@ -35,7 +35,7 @@ fn commit_checkpoint(harness: &mut Harness, request: FlushRequest, counter: u64)
     let FlushRequest { process, incarnation, length, .. } = request;
     let mark = CheckpointMark { id: CheckpointId { incarnation, counter }, sequence: Sequence(1) };
     let (call_hash, digest) = (CallHash::default(), Digest([0; 16]));
-    let manifest = CheckpointManifest { mark, call_hash, length, digest };
+    let manifest = CheckpointManifest { mark, call_hash, length, digest, is_streamed: false };
     harness
         .call(ControlRequest::CommitCheckpoint {
             process,

@@ -93,6 +93,7 @@ impl Harness {
             call_hash: Default::default(),
             length: 0,
             digest: Digest::compute(&[]),
+            is_streamed: false,
         };
         let (manifests, kind) = (vec![manifest; STREAM_COUNT as usize], CommitKind::Deferred);
         self.call(ControlRequest::CommitCheckpoint { process, manifests, kind }).unwrap();

@@ -121,7 +121,13 @@ fn build_job(group: &str, count: u32) -> JobSpec {
 fn build_manifest(incarnation: u64, counter: u64, sequence: u64) -> CheckpointManifest {
     let id = CheckpointId { incarnation: Incarnation(incarnation), counter };
     let mark = CheckpointMark { id, sequence: Sequence(sequence) };
-    CheckpointManifest { mark, call_hash: CallHash::default(), length: 1, digest: Digest([0; 16]) }
+    CheckpointManifest {
+        mark,
+        call_hash: CallHash::default(),
+        length: 1,
+        digest: Digest([0; 16]),
+        is_streamed: false,
+    }
 }
 
 fn build_spawn(process: ProcessId, incarnation: u64, sequence: u64, name: &str) -> ControlCommand {

@@ -89,6 +89,7 @@ impl Worker {
                 self.is_finished = true;
                 return;
             }
+            Event::CheckpointChunk(_) => unreachable!("no checkpoint is streamed"),
             Event::CallCompleted(CallOutput::Tuple(None)) => {}
             Event::CallCompleted(CallOutput::Tuple(Some(task))) => {
                 assert!(*self.taken_tasks.entry(self.call_count).or_insert(task.clone()) == task);

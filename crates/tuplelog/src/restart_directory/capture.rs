@@ -1,0 +1,220 @@
+//! Reads a directory tree as it was at one instant, or fails.
+//!
+//! Two scans enclose the reads. Every change after the first scan shows in the second as another status
+//! change time, because the reads start only when the clock of the file system has advanced. A file that
+//! is open for writing at either scan is refused.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags};
+
+use super::index::{Entry, EntryKind, Extent, Index, SET_ID_BITS};
+use super::name_path;
+use crate::restart_file::WriterCheck;
+
+/// The longest tick of the clock from which Linux takes timestamps, with a margin.
+const CLOCK_TICK: Duration = Duration::from_millis(11);
+/// That of a file system whose timestamps have no fraction, such as Lustre.
+const COARSE_CLOCK_TICK: Duration = Duration::from_millis(1011);
+const COPIED_BLOCK_BYTES: u64 = 64 << 20;
+
+/// What changes with every write, rename or replacement of an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Version {
+    inode: u64,
+    changed_at: (i64, u32),
+}
+
+#[derive(Default)]
+struct Scan {
+    entries: Vec<Entry>,
+    versions: Vec<Version>,
+    /// The first entry of each file with several names, by its device and inode.
+    linked_files: HashMap<(u32, u32, u64), usize>,
+}
+
+impl Scan {
+    fn run(root: &Path) -> io::Result<Self> {
+        let (mut scan, mut writers) = (Self::default(), WriterCheck::default());
+        let mut pending = vec![PathBuf::new()];
+        while let Some(path) = pending.pop() {
+            let result = scan.add_entry(root, &path, &mut writers);
+            let names = result.map_err(|cause| name_path(&path, &cause))?;
+            pending.extend(names.into_iter().rev().map(|name| path.join(name)));
+        }
+        Ok(scan)
+    }
+
+    /// Returns the sorted names in `path`, if it is a directory.
+    fn add_entry(
+        &mut self,
+        root: &Path,
+        path: &Path,
+        writers: &mut WriterCheck,
+    ) -> io::Result<Vec<PathBuf>> {
+        let absolute_path = root.join(path);
+        // A network file system must ask its server.
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
+        let status = rustix::fs::statx(CWD, &absolute_path, flags, StatxFlags::BASIC_STATS)?;
+        let (mode, mut names) = (u32::from(status.stx_mode), Vec::new());
+        let kind = match FileType::from_raw_mode(mode) {
+            FileType::Directory => {
+                for entry in fs::read_dir(&absolute_path)? {
+                    names.push(PathBuf::from(entry?.file_name()));
+                }
+                names.sort();
+                EntryKind::Directory
+            }
+            FileType::RegularFile if mode & SET_ID_BITS != 0 => {
+                return Err(io::Error::other("it has the set-user-ID or set-group-ID bit"));
+            }
+            FileType::RegularFile => {
+                writers.check_file(&open_file(&absolute_path)?)?;
+                self.describe_file(&status)
+            }
+            FileType::Symlink => describe_link(root, &absolute_path)?,
+            _ => return Err(io::Error::other("it is no regular file, directory or symbolic link")),
+        };
+        let Statx { stx_ino: inode, stx_ctime, stx_mtime, .. } = status;
+        self.versions.push(Version { inode, changed_at: (stx_ctime.tv_sec, stx_ctime.tv_nsec) });
+        self.entries.push(Entry {
+            path: path.as_os_str().as_bytes().to_vec(),
+            kind,
+            mode: mode & 0o7777,
+            modified_at: (stx_mtime.tv_sec, stx_mtime.tv_nsec),
+        });
+        Ok(names)
+    }
+
+    fn describe_file(&mut self, status: &Statx) -> EntryKind {
+        let own_index = self.entries.len();
+        if status.stx_nlink > 1 {
+            let identity = (status.stx_dev_major, status.stx_dev_minor, status.stx_ino);
+            let index = *self.linked_files.entry(identity).or_insert(own_index);
+            if index != own_index {
+                return EntryKind::HardLink { index };
+            }
+        }
+        EntryKind::File { length: status.stx_size }
+    }
+}
+
+fn describe_link(root: &Path, path: &Path) -> io::Result<EntryKind> {
+    let target = fs::read_link(path)?;
+    let is_inside = |ancestor: &Path| ancestor.canonicalize().is_ok_and(|it| it == root);
+    if target.is_absolute() && target.ancestors().any(is_inside) {
+        return Err(io::Error::other(format!(
+            "its target {target:?} is an absolute path in the directory, which may be restored \
+             elsewhere; make the link relative"
+        )));
+    }
+    Ok(EntryKind::SymbolicLink { target: target.into_os_string().into_vec() })
+}
+
+/// A FIFO or a link may have replaced the file.
+fn open_file(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOFOLLOW).open(path)
+}
+
+/// A tree between its two scans.
+pub(super) struct Capture {
+    /// It is canonical.
+    pub root: PathBuf,
+    index: Index,
+    versions: Vec<Version>,
+}
+
+impl Capture {
+    pub fn start(path: &Path) -> io::Result<Self> {
+        let root = path.canonicalize()?;
+        if !root.is_dir() {
+            return Err(io::Error::other("it is not a directory"));
+        }
+        let Scan { entries, versions, .. } = Scan::run(&root)?;
+        let is_coarse = versions.iter().all(|version| version.changed_at.1 == 0);
+        std::thread::sleep(if is_coarse { COARSE_CLOCK_TICK } else { CLOCK_TICK });
+        Ok(Self { root, index: Index::new(entries), versions })
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.index.get_length()
+    }
+
+    /// Returns `length` bytes of the stored form. The read of its end fails unless the tree is unchanged.
+    pub fn read_range(&self, start: u64, length: usize) -> io::Result<Bytes> {
+        let (mut buffer, end) = (vec![0; length], start + length as u64);
+        let header = self.index.header.get(start as usize..).unwrap_or_default();
+        let header = &header[..header.len().min(length)];
+        buffer[..header.len()].copy_from_slice(header);
+        let extents = &self.index.extents;
+        let extents = extents[extents.partition_point(|extent| extent.end <= start)..].iter();
+        for extent in extents.take_while(|extent| extent.start < end) {
+            let (first, last) = (extent.start.max(start), extent.end.min(end));
+            let destination = &mut buffer[(first - start) as usize..(last - start) as usize];
+            self.read_file(extent, |file| file.read_exact_at(destination, first - extent.start))?;
+        }
+        if end == self.get_length() {
+            self.check_unchanged()?;
+        }
+        Ok(buffer.into())
+    }
+
+    /// Writes the stored form to the empty `snapshot`, within the kernel or the file server.
+    /// `report_progress` follows each block, and may cancel the copy.
+    pub fn copy_to_file(
+        &self,
+        mut snapshot: &File,
+        report_progress: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        snapshot.write_all_at(&self.index.header, 0)?;
+        for extent in &self.index.extents {
+            snapshot.seek(SeekFrom::Start(extent.start))?;
+            self.read_file(extent, |file| {
+                for start in (extent.start..extent.end).step_by(COPIED_BLOCK_BYTES as usize) {
+                    let length = COPIED_BLOCK_BYTES.min(extent.end - start);
+                    if io::copy(&mut file.take(length), &mut snapshot)? != length {
+                        return Err(io::ErrorKind::UnexpectedEof.into());
+                    }
+                    report_progress()?;
+                }
+                Ok(())
+            })?;
+        }
+        super::close_file(snapshot.try_clone()?)?;
+        self.check_unchanged()
+    }
+
+    fn read_file(
+        &self,
+        extent: &Extent,
+        read: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let path = self.index.entries[extent.entry_index].get_path();
+        let result = open_file(&self.root.join(path)).and_then(|file| read(&file));
+        result.or_else(|cause| self.check_unchanged().and(Err(name_path(path, &cause))))
+    }
+
+    fn check_unchanged(&self) -> io::Result<()> {
+        let scan = Scan::run(&self.root)?;
+        let old: Vec<_> = self.index.entries.iter().zip(&self.versions).collect();
+        let new: Vec<_> = scan.entries.iter().zip(&scan.versions).collect();
+        if old == new {
+            return Ok(());
+        }
+        // The last difference is an entry itself, and not the directory that contains it.
+        let changed =
+            old.iter().zip(&new).rfind(|(old, new)| old != new && old.0.path == new.0.path);
+        let path = changed.map_or(Path::new(""), |(old, _)| old.0.get_path());
+        Err(name_path(
+            path,
+            &io::Error::other("it changed while it was read; finish writing it first"),
+        ))
+    }
+}

@@ -1,0 +1,229 @@
+//! Checkpoints that are a directory tree.
+//!
+//! A small tree is an ordinary checkpoint in memory. A larger one is *streamed*: it goes from a file to the
+//! servers, and from them into the restored files, a chunk at a time (R45).
+
+mod capture;
+mod extraction;
+mod index;
+#[cfg(test)]
+mod tests;
+
+use std::fs::File;
+use std::io::{self, BufRead, Read};
+use std::os::fd::IntoRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use bytes::{Buf, Bytes};
+use tokio::sync::{mpsc, watch};
+use tuplelog_session::{CheckpointData, Durability, Session};
+
+use self::capture::Capture;
+use self::extraction::StagedTree;
+pub use self::extraction::remove_tree;
+pub(crate) use self::index::MAGIC;
+use crate::host_program::run_blocking;
+use crate::restart_file::{PredecessorWait, describe_error};
+use crate::{AsyncProcess, Result};
+
+/// The longest tree that is kept in memory, where a worker has up to three.
+const MAX_MEMORY_BYTES: u64 = 64 << 20;
+/// The downloaded chunks that may wait for their consumer.
+const QUEUED_CHUNK_COUNT: usize = 4;
+
+impl AsyncProcess {
+    /// Returns whether the restored checkpoint is a directory.
+    pub fn has_restored_directory(&self) -> bool {
+        self.restored_checkpoint().is_some_and(|data| data.starts_with(MAGIC))
+    }
+
+    pub(crate) async fn run_directory_checkpoint(
+        &mut self,
+        path: PathBuf,
+        durability: Durability,
+    ) -> Result<()> {
+        self.claim_checkpoint_path(&path).await?;
+        let data = self.capture_directory(path, durability).await?;
+        self.run_checkpoint(data, durability).await
+    }
+
+    async fn capture_directory(
+        &mut self,
+        path: PathBuf,
+        durability: Durability,
+    ) -> Result<CheckpointData> {
+        let scanned_path = path.clone();
+        let describe = move |cause| describe_error("read restart directory", &path, &cause);
+        let capture =
+            run_blocking(move || Capture::start(&scanned_path)).await.map_err(&describe)?;
+        let length = capture.get_length();
+        if length <= MAX_MEMORY_BYTES {
+            let data = run_blocking(move || capture.read_range(0, length as usize)).await;
+            return Ok(data.map_err(describe)?.into());
+        }
+        // Only then has the upload ended when the program gets the directory back.
+        let is_awaited = durability != Durability::Eventual
+            && self.stream_count() == 1
+            && self
+                .inspect_session(|session| !session.is_replaying() && !session.needs_promotion());
+        if is_awaited {
+            return self.create_streamed_checkpoint(length, move |offset, length| {
+                capture.read_range(offset, length).map_err(|cause| describe(cause).to_string())
+            });
+        }
+        let snapshot = self.create_snapshot(capture).await?.map_err(&describe)?;
+        self.create_streamed_checkpoint(length, move |offset, length| {
+            let mut chunk = vec![0; length];
+            let result = snapshot.read_exact_at(&mut chunk, offset);
+            result.map(|()| chunk.into()).map_err(|cause| describe(cause).to_string())
+        })
+    }
+
+    /// Copies the tree into a file without a name. That is on the file system of the tree, which may share
+    /// the blocks, whereas `TMPDIR` is often small or in memory.
+    async fn create_snapshot(&self, capture: Capture) -> Result<io::Result<File>> {
+        let (sender, mut progress) = watch::channel(());
+        let copy_tree = move || {
+            let parent = capture.root.parent().unwrap_or(&capture.root);
+            let snapshot = tempfile::tempfile_in(parent).map_err(|cause| {
+                io::Error::other(format!("cannot create its snapshot in {parent:?}: {cause}"))
+            })?;
+            capture.copy_to_file(&snapshot, || sender.send(()).map_err(io::Error::other))?;
+            Ok(snapshot)
+        };
+        let record_progress = async {
+            while progress.changed().await.is_ok() {
+                self.record_activity()?;
+            }
+            Ok(())
+        };
+        let (snapshot, result) = tokio::join!(run_blocking(copy_tree), record_progress);
+        result.map(|()| snapshot)
+    }
+
+    pub(crate) async fn run_directory_restore(&mut self, path: &Path) -> Result<bool> {
+        self.check_no_exchange()?;
+        let describe = |cause| describe_error("restore directory", path, &cause);
+        let refuse = |message| Err(describe(io::Error::other(message)));
+        if self.has_saved_checkpoint {
+            return refuse("this handle has saved a newer checkpoint; restore before that");
+        }
+        if self.restored_checkpoint().is_some() && !self.has_restored_directory() {
+            return refuse("the checkpoint was not saved by `checkpoint_directory`");
+        }
+        if is_working_directory_in(path) {
+            return refuse("a restore replaces it, so it must not contain the working directory");
+        }
+        if path.metadata().is_ok_and(|metadata| !metadata.is_dir()) {
+            return refuse("it is not a directory");
+        }
+        PredecessorWait::new(self, path).run().await?;
+        if self.restored_checkpoint().is_none() {
+            return self.lock_restart_files()?.claim_restore_path(path).map(|()| false);
+        }
+        let destination = self.lock_restart_files()?.claim_destination(path).map_err(describe)?;
+        let tree = self.extract_restored_tree(destination).await?.map_err(describe)?;
+        self.lock_restart_files()?.record_restore(tree.path()).map_err(describe)?;
+        run_blocking(|| tree.replace_destination()).await.map_err(describe)?;
+        Ok(true)
+    }
+
+    /// Creates the absolute `path` from the restored checkpoint, without a claim.
+    #[doc(hidden)]
+    pub async fn export_restored_directory(&self, path: &Path) -> Result<()> {
+        let tree = self.extract_restored_tree(path.to_owned()).await?;
+        (tree.and_then(StagedTree::create_destination))
+            .map_err(|cause| describe_error("create directory", path, &cause))
+    }
+
+    async fn extract_restored_tree(&self, destination: PathBuf) -> Result<io::Result<StagedTree>> {
+        let (sender, chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
+        let reader = ChunkQueue { chunks, current: Bytes::new() };
+        let extraction = run_blocking(|| StagedTree::extract(destination, reader));
+        let (tree, download) = tokio::join!(extraction, self.send_restored_chunks(sender));
+        download.map(|()| tree)
+    }
+
+    /// It stops early if the receiver is dropped.
+    async fn send_restored_chunks(&self, sender: mpsc::Sender<Bytes>) -> Result<()> {
+        let Some(length) = self.inspect_session(Session::get_streamed_length) else {
+            let _ = sender.send(self.share_restored_checkpoint().unwrap_or_default()).await;
+            return Ok(());
+        };
+        let mut offset = 0;
+        while offset < length && !sender.is_closed() {
+            let chunk = self.download_checkpoint_chunk(offset).await?;
+            offset += chunk.len() as u64;
+            let _ = sender.send(chunk).await;
+        }
+        Ok(())
+    }
+
+    /// Commits the restored checkpoint of `original`, if it has one, as the checkpoint of this process.
+    #[doc(hidden)]
+    pub async fn copy_restored_checkpoint(&mut self, original: &Self) -> Result<()> {
+        let Some(data) = original.share_restored_checkpoint() else { return Ok(()) };
+        let Some(length) = original.inspect_session(Session::get_streamed_length) else {
+            return self.checkpoint_and_wait(data).await;
+        };
+        let (sender, chunks) = mpsc::channel::<Bytes>(QUEUED_CHUNK_COUNT);
+        let queue = Mutex::new((chunks, 0));
+        let data = self.create_streamed_checkpoint(length, move |offset, length| {
+            let (chunks, next_offset) = &mut *queue.lock().map_err(|cause| cause.to_string())?;
+            let is_next = std::mem::replace(next_offset, u64::MAX) == offset;
+            let chunk = is_next.then(|| chunks.blocking_recv()).flatten();
+            let chunk = chunk.ok_or("the copy of a checkpoint was interrupted; try again")?;
+            *next_offset = offset + length as u64;
+            Ok(chunk)
+        })?;
+        let upload = self.run_checkpoint(data, Durability::Immediate);
+        tokio::try_join!(original.send_restored_chunks(sender), upload).map(drop)
+    }
+}
+
+fn is_working_directory_in(path: &Path) -> bool {
+    let paths = std::env::current_dir().ok().zip(path.canonicalize().ok());
+    paths.is_some_and(|(working_directory, path)| working_directory.starts_with(path))
+}
+
+/// Names the entry at the relative `path`, unless that is the root.
+fn name_path(path: &Path, cause: &io::Error) -> io::Error {
+    let is_root = path.as_os_str().is_empty();
+    io::Error::other(if is_root { cause.to_string() } else { format!("{path:?}: {cause}") })
+}
+
+/// A network file system may report a failed write only here, and a drop would ignore that.
+fn close_file(file: File) -> io::Result<()> {
+    // SAFETY: the descriptor was owned by `file`.
+    let status = unsafe { libc::close(file.into_raw_fd()) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// The chunks of a download, for a thread that may block.
+struct ChunkQueue {
+    chunks: mpsc::Receiver<Bytes>,
+    current: Bytes,
+}
+
+impl BufRead for ChunkQueue {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.current.is_empty() {
+            self.current = self.chunks.blocking_recv().unwrap_or_default();
+        }
+        Ok(&self.current)
+    }
+
+    fn consume(&mut self, length: usize) {
+        self.current.advance(length);
+    }
+}
+
+impl Read for ChunkQueue {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.fill_buf()?.read(buffer)?;
+        self.consume(length);
+        Ok(length)
+    }
+}

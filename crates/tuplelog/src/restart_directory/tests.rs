@@ -1,0 +1,210 @@
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs::{self, Permissions};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::os::unix::net::UnixListener;
+
+use tempfile::TempDir;
+
+use super::index::{Entry, EntryKind, Index};
+use super::*;
+
+/// Returns the mode, the link count of a file, the time and the contents of each entry.
+fn describe_tree(root: &Path) -> BTreeMap<PathBuf, (u32, u64, std::time::SystemTime, Vec<u8>)> {
+    let (mut tree, mut pending) = (BTreeMap::new(), vec![root.to_owned()]);
+    while let Some(path) = pending.pop() {
+        let metadata = path.symlink_metadata().unwrap();
+        let target = fs::read_link(&path).map(|target| target.as_os_str().as_bytes().to_vec());
+        let contents = target.or_else(|_| fs::read(&path)).unwrap_or_default();
+        if metadata.is_dir() {
+            pending.extend(fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path()));
+        }
+        let link_count = if metadata.is_file() { metadata.nlink() } else { 0 };
+        let description = (metadata.mode(), link_count, metadata.modified().unwrap(), contents);
+        tree.insert(path.strip_prefix(root).unwrap().to_owned(), description);
+    }
+    tree
+}
+
+/// Returns a temporary directory, and the directory `saved` in it, which has `files`.
+fn create_tree(files: &[(&str, &str)]) -> (TempDir, PathBuf) {
+    let directory = TempDir::new().unwrap();
+    let root = directory.path().join("saved");
+    fs::create_dir(&root).unwrap();
+    for (path, contents) in files {
+        fs::create_dir_all(root.join(path).parent().unwrap()).unwrap();
+        fs::write(root.join(path), contents).unwrap();
+    }
+    (directory, root)
+}
+
+fn read_capture(capture: &Capture) -> io::Result<Bytes> {
+    capture.read_range(0, capture.get_length() as usize)
+}
+
+fn restore_tree(data: &[u8], destination: &Path) -> io::Result<()> {
+    StagedTree::extract(destination.to_owned(), data)?.replace_destination()
+}
+
+fn list_names(path: &Path) -> Vec<String> {
+    let entries = fs::read_dir(path).unwrap();
+    let mut names: Vec<_> =
+        entries.map(|it| it.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn restore_gives_the_saved_tree_however_that_was_read() {
+    let large_contents = "0123456789".repeat(200_001);
+    let files = [("a/b/large", &*large_contents), ("a/empty", ""), ("z", "text"), ("zz", "")];
+    let (directory, root) = create_tree(&files);
+    fs::write(root.join(OsStr::from_bytes(b"name \xff\n")), "bytes").unwrap();
+    fs::create_dir(root.join("empty")).unwrap();
+    fs::hard_link(root.join("z"), root.join("a/other-name")).unwrap();
+    symlink("a/b", root.join("latest")).unwrap();
+    symlink("/missing/input", root.join("input")).unwrap();
+    for (path, mode) in [("z", 0o751), ("a/empty", 0o400), ("a/b", 0o555), ("", 0o750)] {
+        fs::set_permissions(root.join(path), Permissions::from_mode(mode)).unwrap();
+    }
+
+    let capture = Capture::start(&root).unwrap();
+    let data = read_capture(&capture).unwrap();
+    let read_range =
+        |start: usize| capture.read_range(start as u64, 70_001.min(data.len() - start));
+    let ranges: Vec<_> =
+        (0..data.len()).step_by(70_001).map(|it| read_range(it).unwrap()).collect();
+    assert!(ranges.concat() == data);
+    let snapshot = tempfile::NamedTempFile::new().unwrap();
+    capture.copy_to_file(snapshot.as_file(), || Ok(())).unwrap();
+    assert!(fs::read(snapshot.path()).unwrap() == data);
+
+    let destination = directory.path().join("restored");
+    for _ in 0..2 {
+        restore_tree(&data, &destination).unwrap();
+        assert!(describe_tree(&destination) == describe_tree(&root));
+        assert_eq!(list_names(directory.path()), ["restored", "saved"]);
+    }
+    remove_tree(directory.path()).unwrap();
+}
+
+#[test]
+fn restore_keeps_the_files_that_the_checkpoint_lacks_and_follows_no_link() {
+    let (_directory, root) =
+        create_tree(&[("ocean", "new"), ("ice/state", "new"), ("link/x", "new")]);
+    let data = read_capture(&Capture::start(&root).unwrap()).unwrap();
+    let (outside_directory, outside) = create_tree(&[("x", "outside")]);
+    let (directory, destination) =
+        create_tree(&[("ocean", "old"), ("ice/state", "old"), ("ice/notes", "mine")]);
+    symlink(&outside, destination.join("link")).unwrap();
+    fs::create_dir_all(directory.path().join(".saved.tuplelog-restore-crashed/part")).unwrap();
+    fs::write(directory.path().join("saved.displaced-1"), "earlier").unwrap();
+
+    restore_tree(&data, &destination).unwrap();
+
+    assert!(describe_tree(&destination) == describe_tree(&root));
+    assert_eq!(list_names(directory.path()), ["saved", "saved.displaced-1", "saved.displaced-2"]);
+    let displaced = directory.path().join("saved.displaced-2");
+    assert_eq!(list_names(&displaced), ["ice", "link"]);
+    assert_eq!(list_names(&displaced.join("ice")), ["notes"]);
+    assert_eq!(fs::read(outside_directory.path().join("saved/x")).unwrap(), b"outside");
+}
+
+#[test]
+fn incomplete_restore_leaves_the_destination_unchanged() {
+    let (_directory, root) = create_tree(&[("a", "new"), ("b", "new")]);
+    let data = read_capture(&Capture::start(&root).unwrap()).unwrap();
+    let (directory, destination) = create_tree(&[("a", "old"), ("b", "old")]);
+    let expected = describe_tree(&destination);
+    for data in
+        (0..data.len()).map(|length| data[..length].to_vec()).chain([[&data[..], b"x"].concat()])
+    {
+        restore_tree(&data, &destination).unwrap_err();
+        assert!(describe_tree(&destination) == expected);
+        assert_eq!(list_names(directory.path()), ["saved"]);
+    }
+}
+
+#[test]
+fn index_that_could_write_outside_the_directory_is_refused() {
+    let create_entry =
+        |path: &str, kind| Entry { path: path.into(), kind, mode: 0o700, modified_at: (0, 0) };
+    let create_file = |path| create_entry(path, EntryKind::File { length: 0 });
+    let link = create_entry("link", EntryKind::SymbolicLink { target: "..".into() });
+    let is_accepted = |entries: Vec<Entry>| {
+        let entries = [vec![create_entry("", EntryKind::Directory)], entries].concat();
+        Index::read_header(&mut &Index::new(entries).header[..]).is_ok()
+    };
+    assert!(is_accepted(vec![link.clone(), create_file("file")]));
+    for entries in [
+        vec![create_file("../file")],
+        vec![create_file("/file")],
+        vec![create_file("")],
+        vec![create_entry("..", EntryKind::Directory)],
+        vec![link.clone(), create_file("link/file")],
+        vec![link.clone(), create_entry("link", EntryKind::Directory)],
+        vec![link.clone(), create_entry("name", EntryKind::HardLink { index: 1 })],
+        vec![create_entry("name", EntryKind::HardLink { index: 7 })],
+        vec![Entry { mode: 0o4755, ..create_file("file") }],
+    ] {
+        assert!(!is_accepted(entries.clone()), "{entries:?}");
+    }
+}
+
+#[test]
+fn change_during_the_capture_is_refused() {
+    let changes: [fn(&Path); 6] = [
+        |root| fs::write(root.join("a/first"), "TEXT").unwrap(),
+        |root| fs::write(root.join("a/first"), "").unwrap(),
+        |root| fs::write(root.join("a/added"), "").unwrap(),
+        |root| fs::remove_file(root.join("second")).unwrap(),
+        |root| fs::rename(root.join("a"), root.join("b")).unwrap(),
+        |root| {
+            let time = root.join("second").metadata().unwrap().modified().unwrap();
+            fs::write(root.join("second"), "TEXT").unwrap();
+            File::open(root.join("second")).unwrap().set_modified(time).unwrap();
+        },
+    ];
+    for change_tree in changes {
+        let (_directory, root) = create_tree(&[("a/first", "text"), ("second", "text")]);
+        let capture = Capture::start(&root).unwrap();
+        change_tree(&root);
+        let copy_result = capture.copy_to_file(&tempfile::tempfile().unwrap(), || Ok(()));
+        for error in [read_capture(&capture).unwrap_err(), copy_result.unwrap_err()] {
+            assert!(error.to_string().contains("changed while it was read"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn entry_that_cannot_be_restored_is_refused_by_name() {
+    let (_directory, root) = create_tree(&[]);
+    let path = root.join("entry");
+    let expect_refusal = |cause: &str| {
+        let error = Capture::start(&root).err().unwrap().to_string();
+        assert!(error.starts_with("\"entry\": ") && error.contains(cause), "{error}");
+        fs::remove_file(&path).unwrap();
+    };
+    let _writer = File::create(&path).unwrap();
+    expect_refusal("open for writing");
+    let _listener = UnixListener::bind(&path).unwrap();
+    expect_refusal("no regular file");
+    symlink(root.join("other"), &path).unwrap();
+    expect_refusal("make the link relative");
+    File::create(&path).unwrap().set_permissions(Permissions::from_mode(0o4755)).unwrap();
+    expect_refusal("set-user-ID");
+}
+
+/// Stored checkpoints have this form.
+#[test]
+fn stored_form_is_unchanged() {
+    let index = b"\x03\0\0\xc0\x03\0\0\x01a\x01\x02\x80\x03\x04\x05\x01b\x02\x01a\xff\x03\0\0";
+    let data =
+        [&b"\x89tuplelog-tree1\n"[..], &(index.len() as u64).to_le_bytes(), index, b"hi"].concat();
+    let directory = TempDir::new().unwrap();
+    let destination = directory.path().join("restored");
+    restore_tree(&data, &destination).unwrap();
+    assert_eq!(fs::read(destination.join("b")).unwrap(), b"hi");
+    assert_eq!(read_capture(&Capture::start(&destination).unwrap()).unwrap(), data);
+}
