@@ -50,6 +50,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [The Python client](python-client.md)
 - [The C and Fortran clients](c-and-fortran.md)
 - [Collectives without a counter](collectives.md)
+- [Elastic ensembles](elastic-ensembles.md)
 - [Where a halo exchange spends its time](halo-exchange.md)
 - [Hiding the commit of an exchange](overlapped-exchange.md)
 - [Inputs that were accepted and misread](misread-inputs.md)

@@ -19,8 +19,8 @@
 // Expands an array of fields to the two arguments that describe a tuple or a template.
 #define TUPLELOG_FIELDS(array) (array), sizeof(array) / sizeof((array)[0])
 
-// The result of a call. After any error but `INVALID_ARGUMENT`, every later call on the process
-// fails, and the program recovers by opening it again.
+// The result of a call. After any error but `INVALID_ARGUMENT` and `MEMBERSHIP_CHANGED`, every later
+// call on the process fails, and the program recovers by opening it again.
 typedef enum {
   // The call succeeded.
   TUPLELOG_STATUS_OK = 0,
@@ -50,6 +50,8 @@ typedef enum {
   TUPLELOG_STATUS_COLLECTIVE = 12,
   // A file of the program differs from the one that its job has pinned.
   TUPLELOG_STATUS_PROGRAM_CHANGED = 13,
+  // A member of an elastic group has ended, so this collective has no result in any member.
+  TUPLELOG_STATUS_MEMBERSHIP_CHANGED = 14,
 } tuplelog_status;
 
 // The type of a field. Types never match across each other.
@@ -452,6 +454,40 @@ tuplelog_status tuplelog_scatter(tuplelog_process *process,
                                  int64_t root,
                                  const tuplelog_group *group,
                                  tuplelog_matches *matches);
+
+// Waits until every member of the elastic group of this worker has called it or has ended. `matches`
+// gets one tuple, whose only field is a vector of `TUPLELOG_ELEMENT_INT64`: the ranks of the members from
+// now on, which can be the `job_ranks` of a group. A worker whose rank is not among them should finish.
+tuplelog_status tuplelog_update_members(tuplelog_process *process,
+                                        tuplelog_matches *matches);
+
+// Returns the active ranks of the elastic group `group` as `tuplelog_update_members` does, but waits for
+// no member. The answer is logged.
+tuplelog_status tuplelog_list_members(tuplelog_process *process,
+                                      const char *group,
+                                      tuplelog_matches *matches);
+
+// Like `tuplelog_take`, but `matches` is empty once the member `sender` of an elastic group has been
+// retired or has finished, and the space has no match. The template must bind its routing key.
+tuplelog_status tuplelog_take_from(tuplelog_process *process,
+                                   const char *sender,
+                                   const tuplelog_field *fields,
+                                   size_t field_count,
+                                   tuplelog_matches *matches);
+
+// Like `tuplelog_take_from`, but the tuple stays in the space.
+tuplelog_status tuplelog_read_from(tuplelog_process *process,
+                                   const char *sender,
+                                   const tuplelog_field *fields,
+                                   size_t field_count,
+                                   tuplelog_matches *matches);
+
+// Tells `tuplelog status` that the model is at `model_time`, and ends at `end_time`, both in `unit`. It
+// does not wait, and is not logged.
+tuplelog_status tuplelog_report_progress(tuplelog_process *process,
+                                         double model_time,
+                                         double end_time,
+                                         const char *unit);
 
 // Returns an int field.
 tuplelog_field tuplelog_int(int64_t value);

@@ -26,7 +26,7 @@ pub(crate) fn run_matching_call<T: IntoIterator<Item = Tuple>>(
     })
 }
 
-unsafe fn run_with_template<T: IntoIterator<Item = Tuple>>(
+pub(crate) unsafe fn run_with_template<T: IntoIterator<Item = Tuple>>(
     handle: Option<&mut Handle>,
     template: TupleView,
     matches: Option<&mut MaybeUninit<Matches>>,

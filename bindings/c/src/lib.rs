@@ -14,6 +14,7 @@ mod array;
 mod calls;
 mod checkpoints;
 mod collectives;
+mod ensembles;
 mod field;
 mod matches;
 mod pointer;

@@ -8,8 +8,8 @@ use tuplelog::{ArgumentError, Error, Result, run_in_default_float_mode};
 use crate::pointer::borrow_text;
 use crate::thread_state::{get_last_error, run_with_thread_locals, set_last_error};
 
-/// The result of a call. After any error but `INVALID_ARGUMENT`, every later call on the process
-/// fails, and the program recovers by opening it again.
+/// The result of a call. After any error but `INVALID_ARGUMENT` and `MEMBERSHIP_CHANGED`, every later
+/// call on the process fails, and the program recovers by opening it again.
 #[repr(C)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
@@ -41,6 +41,8 @@ pub enum Status {
     Collective = 12,
     /// A file of the program differs from the one that its job has pinned.
     ProgramChanged = 13,
+    /// A member of an elastic group has ended, so this collective has no result in any member.
+    MembershipChanged = 14,
 }
 
 impl From<&Error> for Status {
@@ -57,6 +59,7 @@ impl From<&Error> for Status {
             Error::ReplayComplete { .. } => Self::ReplayComplete,
             Error::Collective { .. } => Self::Collective,
             Error::ProgramChanged { .. } => Self::ProgramChanged,
+            Error::MembershipChanged { .. } => Self::MembershipChanged,
             _ => Self::Failed,
         }
     }

@@ -5,6 +5,8 @@
 
 #[path = "installed/directories.rs"]
 mod directories;
+#[path = "installed/ensembles.rs"]
+mod ensembles;
 #[path = "installed/fortran_arguments.rs"]
 mod fortran_arguments;
 #[path = "installed/host_program.rs"]

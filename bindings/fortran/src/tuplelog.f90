@@ -4,6 +4,7 @@ module tuplelog
   use tuplelog_calls
   use tuplelog_checkpoints
   use tuplelog_collectives
+  use tuplelog_ensembles
   use tuplelog_errors
   use tuplelog_output
   use tuplelog_tuples
@@ -31,6 +32,8 @@ module tuplelog
   public :: tuplelog_checkpoint_directory, tuplelog_restore_directory, tuplelog_suspend_directory
   public :: tuplelog_create_staging_path, tuplelog_publish
   public :: tuplelog_start_exchange, tuplelog_wait_exchange
+  public :: tuplelog_update_members, tuplelog_list_members, tuplelog_take_from, tuplelog_read_from
+  public :: tuplelog_report_progress
 
   public :: tuplelog_group, tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce
   public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter, tuplelog_alltoall
@@ -49,4 +52,5 @@ module tuplelog
   public :: tuplelog_status_unavailable, tuplelog_status_configuration
   public :: tuplelog_status_replay_complete, tuplelog_status_failed, tuplelog_status_internal
   public :: tuplelog_status_collective, tuplelog_status_program_changed
+  public :: tuplelog_status_membership_changed
 end module

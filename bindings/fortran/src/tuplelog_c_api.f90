@@ -18,6 +18,7 @@ module tuplelog_c_api
     enumerator :: tuplelog_status_internal = 11
     enumerator :: tuplelog_status_collective = 12
     enumerator :: tuplelog_status_program_changed = 13
+    enumerator :: tuplelog_status_membership_changed = 14
   end enum
 
   enum, bind(c)

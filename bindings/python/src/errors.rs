@@ -14,6 +14,7 @@ pub fn convert_error(py: Python<'_>, error: &Error) -> PyErr {
         Error::Divergence { .. } => "DivergenceError",
         Error::ProgramChanged { .. } => "ProgramChangedError",
         Error::Collective { .. } => "CollectiveError",
+        Error::MembershipChanged { .. } => "MembershipChangedError",
         Error::AlreadyFinished { .. } => "AlreadyFinishedError",
         Error::RetentionLimit { .. } => "RetentionLimitError",
         Error::Authentication(_) => "AuthenticationError",

@@ -372,6 +372,41 @@ impl Process {
         self.run_batch(py, tuplelog::Process::wait_exchange)
     }
 
+    /// Wait for the other members of the elastic group, and return the ranks of its members from now on.
+    ///
+    /// All callers get the same list. A worker whose rank is not in it should finish.
+    fn update_members(&self, py: Python<'_>) -> PyResult<Vec<u32>> {
+        self.run_call(py, tuplelog::Process::update_members)
+    }
+
+    /// Return the active ranks of the elastic group `group`, without waiting for them. The answer is logged.
+    fn list_members(&self, py: Python<'_>, group: &str) -> PyResult<Vec<u32>> {
+        self.run_call(py, |process| process.list_members(group))
+    }
+
+    /// Like `take`, but return None once the member `sender` of an elastic group has ended without a match.
+    fn take_from<'py>(&self, sender: &str, template: &Object<'py>) -> OptionalTuple<'py> {
+        self.run_selection(template, |process, template| process.take_from(sender, template))
+    }
+
+    /// Like `take_from`, but the tuple stays in the space.
+    fn read_from<'py>(&self, sender: &str, template: &Object<'py>) -> OptionalTuple<'py> {
+        self.run_selection(template, |process, template| process.read_from(sender, template))
+    }
+
+    /// Tell `status` the model time, and that at which the run ends. It does not wait, and is not logged.
+    #[pyo3(signature = (model_time, end_time, unit=""))]
+    fn report_progress(
+        &self,
+        py: Python<'_>,
+        model_time: f64,
+        end_time: f64,
+        unit: &str,
+    ) -> PyResult<()> {
+        let result = self.lock_process(py)?.report_progress(model_time, end_time, unit);
+        result.map_err(|error| convert_error(py, &error))
+    }
+
     /// Return the index of this process in `group`. It makes no call.
     fn get_group_rank(&self, py: Python<'_>, group: &Group) -> PyResult<u32> {
         self.find_rank(py, &group.0)

@@ -21,6 +21,13 @@ class CollectiveError(Error):
     """The members of a group called different collectives, or their values cannot be combined."""
 
 
+class MembershipChangedError(Exception):
+    """A member of an elastic group has ended, so a collective has no result in any member.
+
+    It is no `Error`: the handle stays usable. Call `update_members`, and repeat the collective.
+    """
+
+
 class AlreadyFinishedError(Error):
     """The logical process has ended."""
 
@@ -56,5 +63,5 @@ class ReplayCompleteError(Error, SystemExit):
         self.code = 0
 
 
-for _class in (Error, *Error.__subclasses__()):
+for _class in (Error, MembershipChangedError, *Error.__subclasses__()):
     _class.__module__ = "tuplelog"

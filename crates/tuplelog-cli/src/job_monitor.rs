@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use tokio::sync::oneshot;
 use tuplelog_admin::Admin;
-use tuplelog_admin::status::format_variant;
+use tuplelog_admin::status::{format_variant, list_progress};
 use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{ExitCause, JobState};
@@ -30,6 +30,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long processes may lack a slot, or the cluster may be silent, before the user is told.
 const WARNING_DELAY: Duration = Duration::from_secs(3);
 const FAILURE_LINE_COUNT: usize = 10;
+/// The model time is first shown after the shorter of these, which then doubles up to the longer.
+const PROGRESS_INTERVALS: [Duration; 2] = [Duration::from_secs(5), Duration::from_mins(10)];
 /// `EX_TEMPFAIL` of sysexits.h.
 const SUSPENDED_EXIT_CODE: u8 = 75;
 
@@ -141,7 +143,17 @@ impl JobMonitor {
     /// cancel.
     pub async fn follow_job(&mut self) -> anyhow::Result<JobSummary> {
         let (admin, next_event) = (self.admin.clone(), Rc::clone(&self.next_event));
+        let [min_interval, max_interval] = PROGRESS_INTERVALS;
+        let progress_timer = Cell::new((Instant::now(), min_interval));
         let stopped = wait_until_stopped(&admin, self.job, async |job| {
+            let (shown_at, interval) = progress_timer.get();
+            if shown_at.elapsed() >= interval {
+                progress_timer.set((Instant::now(), max_interval.min(2 * interval)));
+                let processes = admin.list_processes(ProcessFilter::Job(job.id)).await?;
+                for row in list_progress(processes.iter()) {
+                    print_notice!("tuplelog: {}", escape_lines(&row.to_string()));
+                }
+            }
             if job.event_count > next_event.get() {
                 let events = admin.list_job_events(job.id, next_event.get()).await?;
                 next_event.set(events.last().map_or(job.event_count, |(number, _)| number + 1));

@@ -1,7 +1,9 @@
 //! The calls of a program, and their results.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use tuplelog_protocol::call::Access;
 use tuplelog_protocol::group::GroupSpec;
 use tuplelog_protocol::ids::GroupId;
 use tuplelog_protocol::join::MemberList;
@@ -10,6 +12,15 @@ use tuplelog_protocol::value::Value;
 
 /// The first field of the messages of collectives.
 pub const COLLECTIVE_TAG: &str = "tuplelog.collective";
+
+/// Members of an elastic group, from which a call expects tuples.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Senders {
+    /// The name of the group.
+    pub group: String,
+    /// The ranks of the members.
+    pub ranks: Arc<[u32]>,
+}
 
 /// What a program asks of its space.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,6 +39,14 @@ pub enum Call {
     PutAndTakeEach(Vec<Tuple>, Vec<Template>),
     /// Waits for a match, and removes up to `max_count` from its shard. The output is `Tuples`.
     TakeMany { template: Template, max_count: u64 },
+    /// Removes up to `max_count` matches from one shard, without waiting. The output is `Tuples`.
+    TryTakeMany { template: Template, max_count: u64 },
+    /// Waits for one match per template, each of which binds its routing key. It times out once one of
+    /// `senders` has ended, and no put of that one can still arrive. The output is `Tuples`: the matches
+    /// that there were by then, in the order of the templates.
+    MatchFrom { senders: Senders, templates: Vec<Template>, access: Access },
+    /// Logs the active ranks of this elastic group. The output is `Value`: a `Vec<u32>` as encoded bytes.
+    ListMembers(String),
     /// Reads every match once, or `max_count` of them, without waiting. The output is `Tuples`.
     ReadAll { template: Template, max_count: Option<u64> },
     /// Logs a value. The output is `Value`: the value of the first execution of this call.
@@ -73,9 +92,13 @@ impl Call {
     pub(crate) fn continues_attempt(&self) -> bool {
         let is_message = |template: &Template| matches!(template.0.first(), Some(Pattern::Equal(Value::Str(tag))) if tag == COLLECTIVE_TAG);
         match self {
-            Self::JoinGroup(..) | Self::AbortAttempt(_) => true,
-            Self::PutAndTakeEach(_, templates) => templates.iter().all(is_message),
-            Self::Read { template, .. } => is_message(template),
+            Self::JoinGroup(..) | Self::AbortAttempt(_) | Self::ListMembers(_) => true,
+            Self::PutAndTakeEach(_, templates) | Self::MatchFrom { templates, .. } => {
+                templates.iter().all(is_message)
+            }
+            Self::Read { template, .. }
+            | Self::ReadAll { template, .. }
+            | Self::TryTakeMany { template, .. } => is_message(template),
             _ => false,
         }
     }

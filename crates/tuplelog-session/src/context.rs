@@ -17,6 +17,7 @@ use crate::error::{DivergenceCause, Error};
 use crate::event::Event;
 use crate::execution::claims::FreedCapacity;
 use crate::fetch::Fetch;
+use crate::model_clock::ModelClock;
 use crate::options::{OpenMode, SessionOptions};
 use crate::output_sync::OutputSync;
 use crate::recovery::rollback::{RollbackDetector, find_logged_sequence};
@@ -54,6 +55,9 @@ pub(crate) enum Purpose {
     ReplayBarrier,
     /// Waits for the other members of a group.
     Join,
+    GetEnsemble,
+    /// Waits for a change of the elastic group with this name.
+    WatchEnsemble(String),
     /// The incarnation waits for its commit, so that no call precedes it (R19).
     FrontierReport,
     LiveReport,
@@ -81,6 +85,8 @@ pub(crate) enum StepRequest {
     Part,
     Attempt,
     Probe,
+    /// Revokes a sender that has ended.
+    Revocation,
 }
 
 /// A request of the checkpoint that is uploading.
@@ -120,6 +126,7 @@ pub(crate) struct Context {
     pub is_cooperative: bool,
     /// See [`WorkerActivity::is_stoppable`](tuplelog_protocol::cluster::WorkerActivity::is_stoppable).
     pub is_stoppable: bool,
+    pub model_clock: ModelClock,
     pub router: Router,
     pub freed_capacity: FreedCapacity,
     /// Whether the process has taken a tuple.
@@ -167,6 +174,7 @@ impl Context {
             are_timeouts_expired: false,
             is_cooperative: false,
             is_stoppable: false,
+            model_clock: ModelClock::default(),
             router,
             freed_capacity: FreedCapacity::default(),
             is_consumer: false,
@@ -235,6 +243,7 @@ impl Context {
                 Purpose::Watch { .. }
                     | Purpose::ReplayBarrier
                     | Purpose::Join
+                    | Purpose::WatchEnsemble(_)
                     | Purpose::PartsPoll
                     | Purpose::Handover
                     | Purpose::Checkpoint(CheckpointRequest::Admission)

@@ -7,8 +7,9 @@ use tuplelog_protocol::tuple::ArgumentError;
 
 /// Why an open, a call or a checkpoint failed.
 ///
-/// A program must not branch on an outcome that is not logged (I1). So every error but
-/// `InvalidArgument`, which depends on the arguments alone, is fatal: later calls return it again.
+/// A program must not branch on an outcome that is not logged (I1). So every error is fatal, and later
+/// calls return it again. The exceptions are `InvalidArgument`, which depends on the arguments alone, and
+/// `MembershipChanged`, which is logged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the fields")]
 pub enum Error {
@@ -47,6 +48,14 @@ pub enum Error {
     /// The members of a group called different collectives, or their values cannot be combined.
     #[error("a collective of group {group:?} failed: {cause}")]
     Collective { group: String, cause: String },
+
+    /// A member of an elastic group has ended before a collective was complete. Every other member gets
+    /// this error from the same call, and so does a replay.
+    #[error(
+        "a member of group {group:?} has ended, so this collective has no result in any member; call \
+         `update_members`, and repeat it with those"
+    )]
+    MembershipChanged { group: String },
 
     /// The logical process has ended.
     #[error(
@@ -118,7 +127,7 @@ pub enum Error {
 impl Error {
     /// Returns whether the session refuses every later call.
     pub fn is_fatal(&self) -> bool {
-        !matches!(self, Self::InvalidArgument(_))
+        !matches!(self, Self::InvalidArgument(_) | Self::MembershipChanged { .. })
     }
 }
 

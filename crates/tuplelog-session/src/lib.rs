@@ -14,6 +14,7 @@ mod error;
 mod event;
 mod execution;
 mod fetch;
+mod model_clock;
 mod options;
 mod output_sync;
 mod process;
@@ -23,7 +24,7 @@ mod stall;
 mod supervision;
 
 pub use agent::{AgentEvent, AgentRequest, PeerCheckpointConfig};
-pub use call::{COLLECTIVE_TAG, Call, CallOutput};
+pub use call::{COLLECTIVE_TAG, Call, CallOutput, Senders};
 pub use checkpoint::Durability;
 pub use checkpoint::data::{CheckpointData, ChunkSource};
 pub use error::{DivergenceCause, Error};

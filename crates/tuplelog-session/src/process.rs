@@ -153,6 +153,7 @@ impl Process {
             Stage::Calling => {
                 !context.is_barrier_closed
                     && self.executor.groups.requested.is_none()
+                    && self.executor.ensembles.listed_group.is_none()
                     && self.executor.is_step_unsent()
             }
             stage => matches!(stage, Stage::Suspending | Stage::PreparingFinish(_)),
@@ -421,6 +422,10 @@ impl Process {
             },
             Purpose::Step(request) => self.executor.handle_response(shard, request, response)?,
             Purpose::Join => self.executor.groups.handle_response(context, response)?,
+            Purpose::GetEnsemble => self.executor.ensembles.handle_list_response(response)?,
+            Purpose::WatchEnsemble(group) => {
+                self.executor.ensembles.handle_watch_response(context, group, response)?;
+            }
             Purpose::Watch { slot } if response == Response::Contended => {
                 self.executor.watches.handle_contention(slot, shard);
             }

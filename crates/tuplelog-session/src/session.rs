@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tuplelog_protocol::control::GroupOrigin;
 use tuplelog_protocol::datagram::PathSample;
+use tuplelog_protocol::ensemble::EnsemblePosition;
 use tuplelog_protocol::ids::{
     CheckpointId, Incarnation, JobId, ProcessId, Sequence, SpaceId, StoreId,
 };
@@ -330,6 +331,23 @@ impl Session {
     pub fn get_group_origin(&self) -> Option<GroupOrigin> {
         let groups = &self.process.as_ref()?.executor.groups;
         groups.memberships.is_none().then_some(groups.origin)
+    }
+
+    /// Returns the position of the worker in its group, if that is elastic.
+    pub fn get_ensemble_position(&self) -> Option<EnsemblePosition> {
+        self.process.as_ref()?.executor.ensembles.position.clone()
+    }
+
+    /// Gives the next lease renewals the model time of the program. It makes no call.
+    pub fn report_progress(
+        &mut self,
+        now: Instant,
+        model_time: f64,
+        end_time: f64,
+        unit: &str,
+    ) -> Result<(), Error> {
+        let is_replaying = self.is_replaying();
+        Ok(self.context.model_clock.record_report(now, is_replaying, model_time, end_time, unit)?)
     }
 
     /// Returns the version of the space, once the process is open.

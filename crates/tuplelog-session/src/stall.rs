@@ -263,6 +263,7 @@ fn list_awaited_requests(
             | Purpose::ReportProgress
             | Purpose::Lease
             | Purpose::PartsPoll
+            | Purpose::WatchEnsemble(_)
             | Purpose::Handover
             | Purpose::CheckpointCompletion
             | Purpose::ReportStrings

@@ -146,6 +146,7 @@ impl Supervision {
             time_without_progress: self.measure_time_without_progress(context),
             is_stoppable: context.is_stoppable,
             time_usage,
+            progress: context.model_clock.build_progress(context.now),
         };
         let request = ServerRequest::RenewLease(holder, self.job, Some(activity));
         context.send_to_any_server(request, Purpose::Lease);

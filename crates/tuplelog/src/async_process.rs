@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::call::Access;
+use tuplelog_protocol::ensemble::EnsemblePosition;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_session::{
@@ -16,7 +17,7 @@ use tuplelog_session::{
 use tuplelog_transport::Dialer;
 
 use crate::agent_directory::get_agent_directory;
-use crate::collectives::GroupCache;
+use crate::collectives::{ElasticAttempt, GroupCache};
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::host_program::run_blocking;
@@ -54,6 +55,8 @@ pub struct AsyncProcess {
     is_read_only: bool,
     pub(crate) has_saved_checkpoint: bool,
     pub(crate) group_cache: std::sync::Mutex<GroupCache>,
+    /// Present during a collective of members of an elastic group.
+    pub(crate) elastic_attempt: Option<ElasticAttempt>,
 }
 
 /// What is fixed once the process is open.
@@ -63,6 +66,7 @@ pub(crate) struct Identity {
     pub id: ProcessId,
     pub incarnation: Incarnation,
     pub group_position: Option<GroupPosition>,
+    pub ensemble: Option<EnsemblePosition>,
     pub stream_index: u32,
     pub stream_count: u32,
     pub restored_checkpoint: Option<Bytes>,
@@ -129,6 +133,7 @@ impl AsyncProcess {
             id,
             incarnation,
             group_position,
+            ensemble: driver.lock().session().get_ensemble_position(),
             stream_index,
             stream_count,
             restored_checkpoint,
@@ -149,6 +154,7 @@ impl AsyncProcess {
             has_saved_checkpoint: false,
             is_read_only,
             group_cache: Default::default(),
+            elastic_attempt: None,
             staged_files: ProcessLocal::new(StagedFiles::new(
                 &cluster_id,
                 id,
@@ -433,6 +439,11 @@ impl AsyncProcess {
             Ok(driver) if self.exchange_start.is_none() => driver.lock().is_checkpoint_due(),
             _ => Ok(false),
         }
+    }
+
+    pub(crate) fn record_progress(&self, model_time: f64, end_time: f64, unit: &str) -> Result<()> {
+        let mut state = self.driver.get()?.lock();
+        state.session_mut().report_progress(Instant::now(), model_time, end_time, unit)
     }
 
     /// Restarts the progress timeout, during a wait that is no call of the session.

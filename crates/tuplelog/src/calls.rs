@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::Value;
@@ -259,26 +260,61 @@ define_calls! {
     }
 }
 
+/// Runs a method of `Member`, and lets the members of an elastic group agree on its outcome.
+macro_rules! run_collective {
+    ($process:ident, $group:ident, $($call:tt)*) => {
+        async {
+            let result = $process.create_member($group)?.$($call)*.await;
+            $process.conclude_collective(result).await
+        }
+    };
+}
+
 define_calls! {
     process;
+
+    /// Waits until every member of the elastic group of this worker has called it or has ended, and returns
+    /// the ranks of the members from now on, in order. All callers get the same list. A worker that
+    /// `job scale` has added waits in its first call until the members make their next one. A worker whose
+    /// rank is not in the list should [`finish`](Self::finish).
+    fn update_members() -> Vec<u32> {
+        process.agree_on_members()
+    }
+
+    /// Returns the ranks of the elastic group `group` that have not ended, and that `job scale` has not
+    /// removed. It waits for no member, so callers may get different lists. The answer is logged.
+    fn list_members(group: &str) -> Vec<u32> {
+        process.record_active_ranks(group)
+    }
+
+    /// Like [`take`](Self::take), but returns `None` once the member `sender` of an elastic group has been
+    /// retired or has finished, and the space has no match. `template` must bind its routing key.
+    fn take_from(sender: &str, template: &Template) -> Option<Tuple> {
+        process.match_from(sender, template, Access::Take)
+    }
+
+    /// Like [`take_from`](Self::take_from), but the tuple stays in the space.
+    fn read_from(sender: &str, template: &Template) -> Option<Tuple> {
+        process.match_from(sender, template, Access::Read)
+    }
 
     /// Returns once every member of `group` has called it.
     ///
     /// In every collective, `None` is the group of the process in its job. All members must call the
     /// same collectives in the same order, and none returns before all have; see [`Error::Collective`](crate::Error::Collective).
     fn barrier(group: Option<&Group>) -> () {
-        process.create_member(group)?.barrier()
+        run_collective!(process, group, barrier())
     }
 
     /// Returns the `value` of rank `root`. That of another member is ignored.
     fn broadcast(value: Option<Value>, root: u32, group: Option<&Group>) -> Value {
-        process.create_member(group)?.broadcast(value, root)
+        run_collective!(process, group, broadcast(value, root))
     }
 
     /// Returns the reduction of the values of all members, after promotion to a common type. The
     /// order of the operations depends only on the size of the group, so the bits are reproducible.
     fn allreduce(value: impl Into<Value>, operation: Reduction, group: Option<&Group>) -> Value {
-        process.create_member(group)?.allreduce(value.into(), operation)
+        run_collective!(process, group, allreduce(value.into(), operation))
     }
 
     /// Like [`allreduce`](Self::allreduce), but members other than rank `root` get `None`.
@@ -288,38 +324,38 @@ define_calls! {
         root: u32,
         group: Option<&Group>
     ) -> Option<Value> {
-        process.create_member(group)?.reduce(value.into(), operation, root)
+        run_collective!(process, group, reduce(value.into(), operation, root))
     }
 
     /// Returns the least value of all members, and the lowest rank that has it. For arrays, both are
     /// arrays, element by element.
     fn minloc(value: impl Into<Value>, group: Option<&Group>) -> (Value, Value) {
-        process.create_member(group)?.locate_extremum(value.into(), Reduction::Min)
+        run_collective!(process, group, locate_extremum(value.into(), Reduction::Min))
     }
 
     /// Like [`minloc`](Self::minloc), for the greatest value.
     fn maxloc(value: impl Into<Value>, group: Option<&Group>) -> (Value, Value) {
-        process.create_member(group)?.locate_extremum(value.into(), Reduction::Max)
+        run_collective!(process, group, locate_extremum(value.into(), Reduction::Max))
     }
 
     /// Sends `values[rank]` to each rank, and returns what each rank has sent to this member.
     fn alltoall(values: Vec<Value>, group: Option<&Group>) -> Vec<Value> {
-        process.create_member(group)?.alltoall(values)
+        run_collective!(process, group, alltoall(values))
     }
 
     /// Returns the values of all members in rank order to rank `root`, and `None` to the others.
     fn gather(value: impl Into<Value>, root: u32, group: Option<&Group>) -> Option<Vec<Value>> {
-        process.create_member(group)?.gather(value.into(), root)
+        run_collective!(process, group, gather(value.into(), root))
     }
 
     /// Returns the values of all members in rank order.
     fn allgather(value: impl Into<Value>, group: Option<&Group>) -> Vec<Value> {
-        process.create_member(group)?.allgather(value.into())
+        run_collective!(process, group, allgather(value.into()))
     }
 
     /// Returns `values[rank]` of rank `root`. The `values` of another member are ignored.
     fn scatter(values: Vec<Value>, root: u32, group: Option<&Group>) -> Value {
-        process.create_member(group)?.scatter(values, root)
+        run_collective!(process, group, scatter(values, root))
     }
 }
 
@@ -394,6 +430,12 @@ macro_rules! define_accessors {
             /// original worker may then still run. The answer is not logged, so it must decide no call.
             pub fn is_standby(&self) -> bool {
                 self.as_async().inspect_session(|session| session.is_standby())
+            }
+
+            /// Tells `status` that the model is at `model_time`, and ends at `end_time`, both in `unit`. It
+            /// is no call: it does not wait, nothing is logged, and a replay may omit it.
+            pub fn report_progress(&self, model_time: f64, end_time: f64, unit: &str) -> Result<()> {
+                self.as_async().record_progress(model_time, end_time, unit)
             }
 
             /// The name of the space.

@@ -29,7 +29,7 @@
 //!
 //! [`Process`] blocks, and [`AsyncProcess`] has the same calls for tokio. Both retry every
 //! transient fault, so a call waits while the cluster is unavailable. Every error but
-//! [`Error::InvalidArgument`] is fatal: the handle returns it from each later call, and the program
+//! [`Error::InvalidArgument`] and [`Error::MembershipChanged`] is fatal: the handle returns it from each later call, and the program
 //! recovers by opening the process again.
 //!
 //! This crate has no protocol logic. It runs `tuplelog-session` on `tuplelog-transport`.

@@ -146,6 +146,9 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
         Call::BeginAttempt | Call::AbortAttempt(_) | Call::JoinGroup(..) => {
             unreachable!("it is a part of a collective")
         }
+        Call::TryTakeMany { .. } | Call::MatchFrom { .. } | Call::ListMembers(_) => {
+            unreachable!("no simulated job has an elastic group")
+        }
         Call::IsSuspendRequested => history::Call::IsSuspendRequested,
     }
 }

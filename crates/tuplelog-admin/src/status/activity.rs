@@ -16,6 +16,7 @@ use tuplelog_protocol::key::{FieldKey, StringTable, TemplateKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 
 use super::flushes::{RestartFileRecoveryRow, SlowRecoveryRow};
+use super::progress::{ProgressRow, list_progress};
 use super::report::StatusReport;
 use super::stragglers::{StragglerRow, list_stragglers};
 use super::time_usage::{TimeUsageRow, list_time_usage};
@@ -39,6 +40,8 @@ pub struct ActivityReport {
     pub blocked_spaces: Vec<String>,
     /// The processes of running jobs for which no agent has a free slot.
     pub unassigned_process_count: usize,
+    /// The model time and the expected end of each group that reports them.
+    pub progress: Vec<ProgressRow>,
     /// The processes that have crashed and are not live again.
     pub recoveries: Vec<RecoveryRow>,
     /// The jobs whose replay barriers wait for streams.
@@ -263,6 +266,7 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
         replay_barriers: names.list_running_jobs().filter_map(describe_replay_barrier).collect(),
         blocked: group_blocked_calls(names, activity),
         stragglers: list_stragglers(names.processes.values(), &activity.blocked),
+        progress: list_progress(names.processes.values()),
         time_usage: list_time_usage(names.processes.values()),
         retention: rank_retention(names, activity),
         hot_keys,

@@ -5,6 +5,7 @@ mod declaration;
 mod flushes;
 mod health;
 mod links;
+mod progress;
 mod racks;
 mod report;
 mod stragglers;
@@ -16,6 +17,7 @@ pub use activity::{
 pub use flushes::{FlushReport, RecoveryTargetRow, RestartFileRecoveryRow, SlowRecoveryRow};
 use futures_util::future::join_all;
 pub use health::{describe_agents, describe_servers, get_status};
+pub use progress::{ProgressRow, list_progress};
 pub use racks::{RackRow, find_shortfall_without_rack};
 pub use report::{AgentRow, Rates, ServerRow, ShardRow, StatusReport};
 pub use stragglers::StragglerRow;

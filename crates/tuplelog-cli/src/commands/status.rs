@@ -10,6 +10,7 @@ use tuplelog_admin::status::{
     ActivityReport, FlushReport, RackRow, Rates, StatusReport, TimeUsageRow, get_activity,
     get_status,
 };
+use tuplelog_protocol::ensemble::EnsembleSummary;
 use tuplelog_protocol::inspect::{JobSummary, ShardStatistics, SpareSummary};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
@@ -149,6 +150,12 @@ impl Overview {
         lines.extend(self.rates.map(|Rates { operations_per_second, scatter_attempts_per_second }| {
             ("Rates", format!("{operations_per_second} operations/s, {scatter_attempts_per_second} scatter attempts/s"))
         }));
+        let progress = activity.progress.iter().map(|row| ("Progress", row.to_string()));
+        lines.extend(progress.take(MAX_ROW_COUNT));
+        let running_jobs = activity.jobs.iter().filter(|job| job.state == JobState::Running);
+        lines.extend(
+            running_jobs.flat_map(describe_ensembles).take(MAX_ROW_COUNT).map(|it| ("Members", it)),
+        );
         lines.extend(status.spares.iter().take(MAX_ROW_COUNT).map(|spares| {
             let SpareSummary { job, group, running_count, expected_count, .. } = spares;
             (
@@ -199,6 +206,15 @@ fn format_flushes(flushes: &FlushReport, retention_bytes_per_second: u64) -> Str
             ByteSize(retention_bytes_per_second * seconds),
         ),
     }
+}
+
+fn describe_ensembles(job: &JobSummary) -> impl Iterator<Item = String> {
+    job.ensembles.iter().map(|EnsembleSummary { group, active_count, leaving_count, retired_count }| {
+        format!(
+            "group {group:?} of job {}: {active_count} active, {leaving_count} leaving, {retired_count} retired",
+            job.id
+        )
+    })
 }
 
 fn describe_stopped_job(

@@ -173,7 +173,24 @@ pub struct WorkerActivity {
     pub is_stoppable: bool,
     /// How it has spent about the last minute.
     pub time_usage: TimeUsage,
+    /// Present once the program has called `report_progress`.
+    pub progress: Option<Box<ModelProgress>>,
 }
+
+/// The last `report_progress` of a stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ModelProgress {
+    /// How far the model has got. It is finite.
+    pub model_time: f64,
+    /// The model time at which it ends. It is finite.
+    pub end_time: f64,
+    /// The unit of both, for display.
+    pub unit: String,
+    /// The wall-clock time until then, once the model time has advanced outside a replay.
+    pub remaining_time: Option<Duration>,
+}
+
+impl Eq for ModelProgress {}
 
 /// The division of the time of a worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::space::{Space, SpaceVersion};
-use tuplelog_protocol::tuple::Tuple;
+use tuplelog_protocol::tuple::{Tuple, validate_name};
 
 use crate::call::{Call, CallOutput};
 use crate::checkpoint::Checkpointer;
@@ -18,6 +18,7 @@ use crate::context::{Context, Purpose, StepRequest};
 use crate::error::{DivergenceCause, Error};
 use crate::event::RecoveryStatistics;
 use crate::execution::abort::{compute_abort_hash, create_abort_record, get_start_hash};
+use crate::execution::ensembles::Ensembles;
 use crate::execution::groups::Groups;
 use crate::execution::live::LiveStep;
 use crate::execution::plan::{OutputShape, Planner, plan_record};
@@ -48,6 +49,7 @@ pub(crate) struct CallExecutor {
     pub download: Option<Box<Download>>,
     pub watches: Watches,
     pub groups: Groups,
+    pub ensembles: Ensembles,
     pub statistics: RecoveryStatistics,
     /// Whether a standby has reached a step that its log cannot answer (R20).
     pub needs_promotion: bool,
@@ -81,6 +83,7 @@ impl CallExecutor {
                 registrations: Default::default(),
                 may_be_stale: false,
             },
+            ensembles: Ensembles::new(opened.ensemble.clone()),
             needs_promotion: false,
             log: ReplayLog::default(),
             statistics: RecoveryStatistics::default(),
@@ -148,7 +151,16 @@ impl CallExecutor {
     pub fn start_call(&mut self, call: Call) -> Result<(), Error> {
         self.is_aborting = false;
         self.is_attempt_admitted.take_if(|_| !call.continues_attempt());
+        self.ensembles.senders = match &call {
+            Call::MatchFrom { senders, .. } => Some(senders.clone()),
+            _ => None,
+        };
         match call {
+            Call::ListMembers(group) => {
+                validate_name(&group)?;
+                (self.ensembles.listed_group, self.output_shape) =
+                    (Some(group), OutputShape::Value);
+            }
             Call::JoinGroup(group, members) => self.groups.requested = Some((group, members)),
             Call::BeginAttempt => self.begin_attempt(),
             Call::AbortAttempt(value) => {
@@ -229,11 +241,17 @@ impl CallExecutor {
         if self.groups.requested.is_some() {
             return self.poll_join(context);
         }
+        if self.ensembles.listed_group.is_some() {
+            let is_new = self.has_completed_frontier();
+            let Some(record) = self.ensembles.poll_record(context, is_new) else { return Ok(None) };
+            self.later_steps.push_back(plan_record(record)?);
+        }
         loop {
             if self.needs_promotion || !self.advance_current_step(context, checkpointer)? {
                 return Ok(None);
             }
             let Some(step) = self.later_steps.front() else {
+                self.ensembles.senders = None;
                 if self.is_aborting
                     && let Some(logged_hash) = self.tuples.first().and_then(get_start_hash)
                 {
@@ -358,6 +376,11 @@ impl CallExecutor {
             return Ok(false);
         }
         if let Some(live) = &mut current.live {
+            if live.is_awaiting_senders()
+                && let Some(revocation) = self.ensembles.poll_ended_sender(context)
+            {
+                live.revoke_sender(context, &revocation);
+            }
             let Some(mut determinants) = live.poll(context, &mut self.watches) else {
                 return Ok(false);
             };

@@ -1,10 +1,12 @@
 //! Executes one step on the shards.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::admission::Claim;
 use tuplelog_protocol::call::{
-    Batch, Call, CallHeader, Determinant, LastCall, NewTuple, Operation, Selector, TupleBody,
+    Batch, Call, CallHeader, Determinant, LastCall, NewTuple, Operation, Revocation, Selector,
+    TupleBody,
 };
 use tuplelog_protocol::chunk::{ChunkedValue, DiscardChunks, PutOwner};
 use tuplelog_protocol::codec::Payload;
@@ -35,6 +37,10 @@ enum StepPhase {
         shard: ShardId,
         selector: Selector,
     },
+    /// These selectors wait, unless one of their senders ends first.
+    AwaitSenders(Routed<Selector>),
+    /// Their shards are revoking that sender. A miss after that is final.
+    RevokeSender(Routed<Selector>),
 }
 
 pub(crate) struct LiveStep {
@@ -75,6 +81,10 @@ impl LiveStep {
                 live.start_put(context, space.chunk_shard_count, tuples, selectors)
             }
             Step::Keyed { selectors, timeout } => live.start_keyed(context, selectors, timeout),
+            Step::FromSenders(selectors) => {
+                live.phase = Some(Box::new(StepPhase::AwaitSenders(selectors.clone())));
+                live.send_keyed_parts(context, Routed::new(), selectors);
+            }
             Step::Scatter { selector, candidates, timeout } => {
                 let scatter = Scatter::new(context, watches, header, selector, candidates, timeout);
                 live.phase = Some(Box::new(StepPhase::Scatter(scatter)));
@@ -208,6 +218,25 @@ impl LiveStep {
         }
     }
 
+    pub fn is_awaiting_senders(&self) -> bool {
+        self.pending_part_count > 0
+            && matches!(self.phase.as_deref(), Some(StepPhase::AwaitSenders(_)))
+    }
+
+    /// Begins the timeout of a step that [awaits senders](Self::is_awaiting_senders). Its waits stay
+    /// outstanding meanwhile, so that a failure of the session withdraws them.
+    pub fn revoke_sender(&mut self, context: &mut Context, revocation: &Revocation) {
+        let Some(StepPhase::AwaitSenders(selectors)) = self.phase.take().map(|phase| *phase) else {
+            unreachable!("the step awaits senders")
+        };
+        let shards = BTreeSet::from_iter(selectors.iter().map(|(shard, _)| *shard));
+        for shard in shards.into_iter().filter(|_| !revocation.incarnations.is_empty()) {
+            let request = Request::Revoke(revocation.clone());
+            context.send(shard, request, Purpose::Step(StepRequest::Revocation));
+        }
+        self.phase = Some(Box::new(StepPhase::RevokeSender(selectors)));
+    }
+
     fn send_part(&mut self, context: &mut Context, shard: ShardId, operation: Operation) {
         self.pending_part_count += 1;
         let request = Request::Call(Call { header: self.header, operation });
@@ -223,9 +252,10 @@ impl LiveStep {
     ) -> Result<(), Error> {
         match (request, self.phase.as_deref_mut(), response) {
             (StepRequest::Part, _, Response::Done) => self.pending_part_count -= 1,
+            (StepRequest::Revocation, _, Response::Done) => {}
             (StepRequest::Part, _, Response::Determinants(determinants)) => {
                 self.pending_part_count -= 1;
-                self.phase = None;
+                self.phase.take_if(|phase| matches!(**phase, StepPhase::Wait { .. }));
                 self.determinants.extend(determinants.into_iter().map(|entry| (shard, entry)));
             }
             (
@@ -291,6 +321,23 @@ impl LiveStep {
                     self.send_part(context, self.home_shard, Operation::Record(None));
                 }
             },
+            Some(StepPhase::AwaitSenders(_)) if self.pending_part_count > 0 => return,
+            Some(StepPhase::AwaitSenders(_)) => {}
+            Some(StepPhase::RevokeSender(_))
+                if context
+                    .has_pending(|it| matches!(it, Purpose::Step(StepRequest::Revocation))) =>
+            {
+                return;
+            }
+            // A selector that has matched meanwhile returns its determinant (R11).
+            Some(StepPhase::RevokeSender(selectors)) => {
+                let selectors = std::mem::take(selectors);
+                context.cancel(|purpose| matches!(purpose, Purpose::Step(_)));
+                (self.pending_part_count, self.determinants) = (0, Routed::new());
+                for (shard, selector) in selectors {
+                    self.send_part(context, shard, Operation::Try(selector));
+                }
+            }
             Some(StepPhase::Wait { expires_at, .. })
                 if !context.is_timeout_expired(*expires_at) =>
             {
@@ -310,7 +357,9 @@ impl LiveStep {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         match self.phase.as_deref()? {
-            StepPhase::Upload { .. } => None,
+            StepPhase::Upload { .. } | StepPhase::AwaitSenders(_) | StepPhase::RevokeSender(_) => {
+                None
+            }
             StepPhase::Scatter(scatter) => scatter.poll_timeout(),
             StepPhase::Wait { expires_at, .. } => Some(*expires_at),
         }

@@ -31,7 +31,7 @@ impl LongStringReporter {
         let (tuples, templates): (&[Tuple], &[Template]) = match call {
             Call::Put(tuples) => (tuples, &[]),
             Call::PutAndTakeEach(tuples, templates) => (tuples, templates),
-            Call::TakeEach(templates) => (&[], templates),
+            Call::TakeEach(templates) | Call::MatchFrom { templates, .. } => (&[], templates),
             Call::Take { template, .. }
             | Call::Read { template, .. }
             | Call::TakeMany { template, .. }

@@ -2,6 +2,7 @@
 
 pub(crate) mod abort;
 pub(crate) mod claims;
+mod ensembles;
 pub(crate) mod executor;
 mod groups;
 pub(crate) mod live;

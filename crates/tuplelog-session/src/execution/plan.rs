@@ -93,13 +93,24 @@ impl Planner {
                 self.plan_selection(&template, Access::Take, max_count, None)?,
                 OutputShape::Tuples,
             ),
+            Call::TryTakeMany { template, max_count } => (
+                self.plan_selection(&template, Access::Take, max_count, Some(Duration::ZERO))?,
+                OutputShape::Tuples,
+            ),
+            Call::MatchFrom { templates, access, .. } => {
+                steps.extend(self.plan_match_from(&templates, access)?);
+                return Ok(OutputShape::Tuples);
+            }
             Call::ReadAll { template, max_count } => {
                 let max_count = max_count.unwrap_or(u64::MAX);
                 let (selector, candidates) = self.route(&template, Access::Read, max_count)?;
                 (Step::ReadAll { selector, candidates }, OutputShape::Tuples)
             }
             Call::Record(value) => (plan_record(Tuple(vec![value]))?, OutputShape::Value),
-            Call::JoinGroup(..) | Call::BeginAttempt | Call::AbortAttempt(_) => {
+            Call::JoinGroup(..)
+            | Call::ListMembers(_)
+            | Call::BeginAttempt
+            | Call::AbortAttempt(_) => {
                 unreachable!("the executor plans it")
             }
             Call::Spawn { name, command, stream_count } => {
@@ -188,6 +199,32 @@ impl Planner {
             Some(shard) => Step::Keyed { selectors: Routed::from([(shard, selector)]), timeout },
             None => Step::Scatter { selector, candidates, timeout },
         })
+    }
+
+    fn plan_match_from(
+        &self,
+        templates: &[Template],
+        access: Access,
+    ) -> Result<Vec<Step>, ArgumentError> {
+        let route_template = |(index, template): (u32, &Template)| {
+            let (selector, candidates) = self.route(template, access, 1)?;
+            let shard = candidates.get_only_shard().ok_or_else(|| {
+                ArgumentError::Other(
+                    "the template of a take or read from a member must bind its routing key, which \
+                     by default is its first two fields"
+                        .into(),
+                )
+            })?;
+            Ok((shard, Selector { index, ..selector }))
+        };
+        let plan_step = |templates: &[Template]| {
+            (0..)
+                .zip(templates)
+                .map(route_template)
+                .collect::<Result<_, _>>()
+                .map(Step::FromSenders)
+        };
+        templates.chunks(MAX_CALL_PART_COUNT).map(plan_step).collect()
     }
 
     /// The keyed templates go first, so that a scatter does not take a tuple that one of them names.

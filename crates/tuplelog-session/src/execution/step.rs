@@ -30,6 +30,8 @@ pub(crate) enum Step {
         selectors: Routed<Selector>,
         timeout: Option<Duration>,
     },
+    /// Like `Keyed`, but all its selectors time out when one of the senders of its call has ended.
+    FromSenders(Routed<Selector>),
     /// Its parts commit at the same time, so it takes one commit where two steps would take two.
     PutAndWait {
         tuples: Routed<PlannedTuple>,
@@ -78,6 +80,7 @@ impl Step {
         let (determinant_count, may_be_empty, max_match_count) = match self {
             Self::Put(_) | Self::Spawn { .. } => (0, true, 0),
             Self::Keyed { selectors, timeout } => (selectors.len(), timeout.is_some(), u64::MAX),
+            Self::FromSenders(selectors) => (selectors.len(), true, u64::MAX),
             Self::PutAndWait { selectors, .. } => (selectors.len(), false, u64::MAX),
             Self::Scatter { timeout, .. } => (1, timeout.is_some(), u64::MAX),
             Self::ReadAll { selector, candidates } => {
@@ -87,9 +90,9 @@ impl Step {
         };
         let min_match_count = if may_be_empty { 0 } else { determinant_count as u64 };
         let selector = match self {
-            Self::Keyed { selectors, .. } | Self::PutAndWait { selectors, .. } => {
-                selectors.first().map(|(_, selector)| selector)
-            }
+            Self::Keyed { selectors, .. }
+            | Self::FromSenders(selectors)
+            | Self::PutAndWait { selectors, .. } => selectors.first().map(|(_, selector)| selector),
             Self::Scatter { selector, .. } => Some(selector),
             _ => None,
         };
@@ -159,7 +162,7 @@ impl Step {
                 buffer.push(b'p');
                 tuples.iter().for_each(|(_, planned)| append_tuple(buffer, planned));
             }
-            Self::Keyed { selectors, .. } => {
+            Self::Keyed { selectors, .. } | Self::FromSenders(selectors) => {
                 selectors.iter().for_each(|(_, selector)| append_selector(buffer, selector));
             }
             Self::PutAndWait { tuples, selectors } => {

@@ -137,8 +137,8 @@ impl ControlState {
     /// Ends the assigned worker `id`, which has reached its failure limit, if its group allows that.
     /// Returns whether it did.
     ///
-    /// A retirement cannot be undone. So a command that does not start fails the job instead, and so does
-    /// any failure behind the barrier of a resume, where the old program must be able to continue (R26).
+    /// A retirement cannot be undone. So a command that does not start or open fails the job instead, and so
+    /// does any failure behind the barrier of a resume, where the old program must be able to continue (R26).
     pub(super) fn retire_member(&mut self, id: ProcessId) -> bool {
         let Some((job, index, rank)) = self.locate_member(id) else { return false };
         let record = &self.tables.jobs.records[&job];
@@ -146,9 +146,14 @@ impl ControlState {
         let elasticity = elasticity.expect("the group of an ensemble is elastic");
         let member_count =
             ensemble.count_active() + ensemble.count_departures(Departure::Succeeded);
-        let has_started = self.get_failure_history(id).is_some_and(|history| {
-            !matches!(history.last_cause, ExitCause::LaunchFailed(_) | ExitCause::MachineFault(_))
-        });
+        let has_opened = self.tables.logs[&id].incarnation > Incarnation(0);
+        let has_started = (has_opened || record.groups[index].stream_count == 0)
+            && self.get_failure_history(id).is_some_and(|history| {
+                !matches!(
+                    history.last_cause,
+                    ExitCause::LaunchFailed(_) | ExitCause::MachineFault(_)
+                )
+            });
         if elasticity.on_failure != FailurePolicy::Retire
             || (member_count <= elasticity.min_count && !ensemble.departures.contains_key(&rank))
             || record.state != JobState::Running
@@ -258,7 +263,8 @@ impl ControlState {
         let list_streams = |rank: u32| {
             let name = format!("{group}-{rank}");
             let streams = (0..).map_while(|index| self.find_log(space, &name, index));
-            streams.map(|id| (id, self.tables.finished[&id].incarnation)).collect()
+            let streams = streams.map(|id| (id, self.tables.finished[&id].incarnation));
+            streams.filter(|(_, incarnation)| *incarnation > Incarnation(0)).collect()
         };
         Some(EnsembleView {
             version: ensemble.get_version(),

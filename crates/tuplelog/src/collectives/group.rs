@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
+use tuplelog_protocol::ensemble::{EnsemblePosition, split_member_name};
 use tuplelog_protocol::group::GroupSpec;
 use tuplelog_protocol::join::MemberList;
-use tuplelog_protocol::limits::MAX_GROUP_SIZE;
+use tuplelog_protocol::limits::{MAX_ELASTIC_RANK_COUNT, MAX_GROUP_SIZE};
 use tuplelog_protocol::tuple::validate_name;
 
 use super::ResultLayout;
@@ -83,6 +84,12 @@ impl Group {
 
     /// Returns the group of `process` in its job.
     pub(crate) fn from_job(process: &Identity) -> Result<Self> {
+        if let Some(EnsemblePosition { group, .. }) = &process.ensemble {
+            return reject_group(format!(
+                "group {group:?} is elastic, so its workers have no default group; pass a group of \
+                 the ranks that `update_members` returns"
+            ));
+        }
         let (name, size) = get_job_group(process)?;
         Ok(Self { name: name.into(), members: Members::JobRanks(size), result_layout: None })
     }
@@ -102,6 +109,7 @@ impl Group {
 
     fn list_names(&self, process: &Identity) -> Result<Vec<String>> {
         let format_name = |rank: u32| match get_job_group(process)? {
+            (job_group, _) if process.ensemble.is_some() => Ok(format!("{job_group}-{rank}")),
             (_, size) if rank >= size => reject_group(format!(
                 "group {:?} lists job rank {rank}; the job has ranks 0 to {}",
                 self.name,
@@ -137,6 +145,21 @@ fn get_job_group(Identity { name, group_position, .. }: &Identity) -> Result<(&s
     ))
 }
 
+/// A process outside the elastic group would not learn of its changes, so no group may have both kinds.
+fn list_elastic_ranks(own: &EnsemblePosition, group: &str, names: &[String]) -> Result<Arc<[u32]>> {
+    let get_rank = |name: &String| match split_member_name(name) {
+        Some((job_group, rank)) if job_group == own.group && rank < MAX_ELASTIC_RANK_COUNT => {
+            Ok(rank)
+        }
+        _ => reject_group(format!(
+            "group {group:?} lists {name:?}, which is no member of the elastic group {:?}; exchange \
+             tuples with it instead",
+            own.group
+        )),
+    };
+    names.iter().map(get_rank).collect()
+}
+
 fn reject_group<T>(message: String) -> Result<T> {
     Err(ArgumentError::Other(message).into())
 }
@@ -150,7 +173,10 @@ impl GroupCache {
         let Group { name, members, result_layout } = group;
         if self.0.get(name).is_none_or(|(cached_members, _)| cached_members != members) {
             let names = group.list_names(process)?;
-            let bound = BoundGroup::new(name, &names, &process.name, process.stream_index)?;
+            let mut bound = BoundGroup::new(name, &names, &process.name, process.stream_index)?;
+            if let Some(position) = &process.ensemble {
+                bound.elastic_ranks = Some(list_elastic_ranks(position, name, &names)?);
+            }
             self.0.insert(name.clone(), (members.clone(), bound));
         }
         Ok(BoundGroup { result_layout: result_layout.clone(), ..self.0[name].1.clone() })
@@ -165,6 +191,8 @@ pub struct BoundGroup {
     /// `None` for a group that is known to have formed.
     pub members: Option<MemberList>,
     pub(super) result_layout: Option<ResultLayout>,
+    /// The job ranks of its members, if those belong to an elastic group.
+    pub(super) elastic_ranks: Option<Arc<[u32]>>,
 }
 
 impl BoundGroup {
@@ -213,6 +241,6 @@ impl BoundGroup {
 
 impl From<GroupSpec> for BoundGroup {
     fn from(spec: GroupSpec) -> Self {
-        Self { spec, members: None, result_layout: None }
+        Self { spec, members: None, result_layout: None, elastic_ranks: None }
     }
 }

@@ -4,6 +4,7 @@
 //! A template binds only the first four fields. A member thus receives the message of a different
 //! collective or version, and can report it.
 
+use tuplelog_protocol::call::Access;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{Digest, GroupId};
 use tuplelog_session::{COLLECTIVE_TAG as TAG, Call};
@@ -15,12 +16,12 @@ use crate::{ANY, ArgumentError, FieldType, Pattern, Template, Tuple, Value, temp
 
 /// A template matches only tuples of its own length, so this uncommon one keeps
 /// [`check_take_templates`] from refusing ordinary templates.
-const FIELD_COUNT: usize = 19;
+pub(super) const FIELD_COUNT: usize = 19;
 const HEADER_TYPES: [FieldType; 6] = {
     use FieldType::{Int, Str};
     [Str, Str, Int, Int, Str, Int]
 };
-const PADDING: Value = Value::Bool(false);
+pub(super) const PADDING: Value = Value::Bool(false);
 
 /// Separates the signature of a message from the layout that its sender needs of the result.
 const LAYOUT_SEPARATOR: &str = " into ";
@@ -228,7 +229,9 @@ pub(crate) fn check_take_templates(call: &Call) -> Result<(), ArgumentError> {
         Call::Take { template, .. } | Call::TakeMany { template, .. } => {
             std::slice::from_ref(template)
         }
-        Call::TakeEach(templates) | Call::PutAndTakeEach(_, templates) => templates,
+        Call::TakeEach(templates)
+        | Call::PutAndTakeEach(_, templates)
+        | Call::MatchFrom { templates, access: Access::Take, .. } => templates,
         _ => return Ok(()),
     };
     if templates.iter().any(may_match_by_wildcard) {

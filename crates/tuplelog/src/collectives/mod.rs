@@ -12,7 +12,9 @@
 //! The calls enter the hash chain of the log. A change to them, to a constant here or to the order
 //! of a reduction needs a new [`Version`].
 
+mod agreement;
 mod allgather;
+mod elastic;
 mod extremum;
 mod group;
 mod layout;
@@ -31,6 +33,7 @@ use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{GroupId, JobId};
 
+pub(crate) use self::elastic::ElasticAttempt;
 pub(crate) use self::group::GroupCache;
 pub use self::group::{BoundGroup, Group, GroupMember};
 pub use self::layout::ResultLayout;

@@ -15,6 +15,9 @@ use crate::{Error, Result, Tuple, Value};
 /// The longest result of a combination. The rest of a tuple is for the header of the message.
 pub(super) const MAX_COMBINED_BYTES: usize = MAX_TUPLE_BYTES - (1 << 10);
 
+/// Follows the cause of a collective that was aborted.
+pub(super) const ABORT_REMEDY: &str = "; it was aborted, so correct the program and resume";
+
 /// Values in rank order, each with its rank.
 type RankedValues = Vec<(u32, Value)>;
 
@@ -296,9 +299,8 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
         let cause = match outcome {
             Ok(value) => return Ok(value),
             Err(Failure::Aborted(cause)) if !self.is_version_1() => {
-                let cause = format!("{cause}; it was aborted, so correct the program and resume");
                 self.space.abort_attempt(&self.envelope.group, &cause).await?;
-                cause
+                cause + ABORT_REMEDY
             }
             Err(Failure::Aborted(cause) | Failure::Misaligned(cause)) => format!(
                 "{cause}; it cannot be aborted, because a member may have completed its call or \

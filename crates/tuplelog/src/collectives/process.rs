@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::call::Access;
 use tuplelog_protocol::group::{GroupSpec, SPACE_PREFIX};
 use tuplelog_protocol::ids::{GroupId, JobId};
 use tuplelog_protocol::space::SpaceVersion;
 use tuplelog_session::{Call, CallOutput, OpenMode, Session};
 
 use super::message::{Envelope, Failure};
-use super::patterns::Collective;
-use super::{BoundGroup, Group, Member, TupleSpace, Version, decode_value, encode_value};
+use super::patterns::{ABORT_REMEDY, Collective};
+use super::{
+    BoundGroup, ElasticAttempt, Group, Member, TupleSpace, Version, decode_value, encode_value,
+};
 use crate::calls::{expect_tuple, expect_tuples};
 use crate::{AsyncProcess, Error, Result, Template, Tuple, Value};
 
@@ -50,6 +53,7 @@ impl AsyncProcess {
                     job => Version::V2(job),
                 }
             });
+        self.elastic_attempt = ElasticAttempt::new(&self.identity, &group, version);
         Ok(Member { space: self, group, version })
     }
 
@@ -93,7 +97,7 @@ impl AsyncProcess {
         )
     }
 
-    fn report_failure(&mut self, error: Error) -> Error {
+    pub(super) fn report_failure(&mut self, error: Error) -> Error {
         self.fail_session(error.clone());
         error
     }
@@ -102,15 +106,28 @@ impl AsyncProcess {
 /// The calls within an attempt need none of the checks of `run_call`.
 impl TupleSpace for AsyncProcess {
     async fn exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<Vec<Tuple>> {
+        if self.elastic_attempt.is_some() {
+            self.run_session_call(Call::PutAndTakeEach(tuples, Vec::new()), expect_tuples).await?;
+            return self.match_in_attempt(templates.to_vec(), Access::Take).await;
+        }
         self.run_session_call(Call::PutAndTakeEach(tuples, templates.to_vec()), expect_tuples).await
     }
 
     async fn read_match(&mut self, template: &Template) -> Result<Tuple> {
+        if self.elastic_attempt.is_some() {
+            return Ok(self
+                .match_in_attempt(vec![template.clone()], Access::Read)
+                .await?
+                .remove(0));
+        }
         let call = Call::Read { template: template.clone(), timeout: None };
         self.run_session_call(call, |output| expect_tuple(output).flatten()).await
     }
 
     async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId> {
+        if let Some(attempt) = &self.elastic_attempt {
+            return Ok(attempt.id);
+        }
         let expect_group =
             |output| if let CallOutput::Group(id) = output { Some(id) } else { None };
         self.run_session_call(
@@ -139,8 +156,15 @@ impl TupleSpace for AsyncProcess {
     }
 
     async fn abort_attempt(&mut self, group: &BoundGroup, cause: &str) -> Result<()> {
+        if self.elastic_attempt.is_some() {
+            let cause =
+                format!("{cause}; in an elastic group that cannot be corrected by a resume");
+            return Err(
+                self.report_failure(Error::Collective { group: group.name().into(), cause })
+            );
+        }
         let resume_count = self.inspect_session(Session::resume_count);
-        let cause = cause.to_owned();
+        let cause = format!("{cause}{ABORT_REMEDY}");
         let value = match self.inspect_session(Session::get_group_origin) {
             Some(_) => encode_value(&AbortRecord { resume_count, group: group.name(), cause }),
             None => encode_value(&AbortRecord { resume_count, group: &group.spec, cause }),

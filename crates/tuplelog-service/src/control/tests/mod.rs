@@ -167,6 +167,7 @@ fn build_activity(seconds: u64) -> WorkerActivity {
         time_without_progress: Duration::ZERO,
         is_stoppable: false,
         time_usage: Default::default(),
+        progress: None,
     }
 }
 

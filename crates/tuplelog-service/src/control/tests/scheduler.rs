@@ -323,6 +323,7 @@ fn failing_process_without_a_free_slot_fails_its_job_once_the_others_are_blocked
             time_without_progress: Duration::ZERO,
             is_stoppable: false,
             time_usage,
+            progress: None,
         });
         let renewals = vec![(LeaseHolder::Process(opened.process, opened.incarnation), activity)];
         let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());
@@ -480,6 +481,7 @@ fn progress_timeout_fails_a_worker_that_reports_its_hang_although_its_agent_is_d
         time_without_progress: Duration::ZERO,
         is_stoppable: false,
         time_usage: Default::default(),
+        progress: None,
     };
     let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());
     let renewals = vec![(holder, Some(activity))];

@@ -49,6 +49,7 @@ fn members_are_retired_down_to_min_count_and_the_next_failure_fails_the_job() {
     assert_eq!((state.get_job().state, view.active_ranks), (JobState::Running, vec![0, 2]));
     assert_eq!(view.stopped_streams[&1], [(opened.process, opened.incarnation)]);
     assert!(summary.is_retired && summary.checkpoint.is_some());
+    state.open_worker(&workers[0]).unwrap();
     state.reach_failure_limit(&workers[0], ExitCause::Code(1));
     assert_eq!(
         (state.get_job().state, state.get_view().active_ranks),
@@ -57,11 +58,11 @@ fn members_are_retired_down_to_min_count_and_the_next_failure_fails_the_job() {
 }
 
 #[test]
-fn failure_of_a_launch_or_behind_the_barrier_of_a_resume_retires_nobody() {
+fn failure_before_the_first_open_or_behind_the_barrier_of_a_resume_retires_nobody() {
     let mut state = start_ensemble(3, 1, 3);
     let workers = state.list_assignments(1);
     state.open_worker(&workers[1]).unwrap();
-    state.reach_failure_limit(&workers[0], ExitCause::LaunchFailed("no such file".into()));
+    state.reach_failure_limit(&workers[0], ExitCause::Code(1));
     state.suspend_job_at_once();
     assert_eq!(state.get_job().state, JobState::Failed);
     state.change_first_job(JobChange::Resume).unwrap();

@@ -1,0 +1,185 @@
+"""Elastic groups: retirement, `job scale`, and the model time in `status`."""
+
+import json
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import list_tuples, run_command, run_job, run_tuplelog, write_program
+
+import tuplelog
+
+ELASTIC = ["--name=member", "--min-count=2", "--on-failure=retire", "--max-failures=1"]
+
+# The victim contributes to the sum of cycle 1, and aborts inside that collective in every
+# incarnation. The last rank enters it only after the retirement, and later replays its whole log.
+RETIRING_PROGRAM = """
+import os, pathlib, signal, sys, threading, time, numpy, tuplelog
+
+victim, length, marker = int(sys.argv[1]), int(sys.argv[2]), pathlib.Path(sys.argv[3])
+
+def abort_in_collective():
+    time.sleep(0.3)
+    os._exit(3)
+
+with tuplelog.open() as process:
+    rank, last_rank = process.rank, process.size - 1
+    for cycle in range(3):
+        while True:
+            ranks = process.update_members()
+            if cycle == 1 and rank == victim:
+                threading.Thread(target=abort_in_collective).start()
+            if cycle == 1 and rank == last_rank:
+                assert process.take_from(f"member-{victim}", ("never", victim, int)) is None
+            try:
+                group = tuplelog.Group("ensemble", ranks)
+                total = process.allreduce(numpy.full(length, 2**rank), "sum", group)
+                break
+            except tuplelog.MembershipChangedError:
+                process.put(("changed", cycle, rank))
+        process.put(("sum", cycle, rank, int(total[-1]), len(ranks)))
+    if rank == last_rank and not marker.exists():
+        marker.touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+# Each cycle starts when the test puts its "go". A new member learns the cycle from rank 0.
+SCALED_PROGRAM = """
+import time, tuplelog
+
+with tuplelog.open() as process:
+    while process.rank in (ranks := process.update_members()):
+        group = tuplelog.Group("ensemble", ranks)
+        command = process.take(("go", str))[1] if process.rank == ranks[0] else ""
+        command = process.broadcast(command, 0, group)
+        if command == "stop":
+            break
+        if command == "suspend":
+            process.is_suspend_requested()
+            process.put(("waiting", process.rank))
+            while not process.is_suspend_requested():
+                time.sleep(0.05)
+            process.suspend(b"state")
+        process.report_progress(17.0 + process.rank, 30.0, "days")
+        members = process.allgather(process.rank, group)
+        if process.rank == ranks[0]:
+            process.put(("members", str(members)))
+"""
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def get_json(cluster: Path, *arguments: str) -> Any:
+    return json.loads(run_command("--cluster", cluster, "--json", *arguments))
+
+
+def list_messages(cluster: Path, space: str) -> list[tuple[object, ...]]:
+    with tuplelog.open(cluster, space, "inspector") as process:
+        return process.read_all(("tuplelog.collective", *[tuplelog.ANY] * 18))
+
+
+@pytest.mark.parametrize(("victim", "length"), [(0, 1), (2, 20_000)])
+def test_survivors_repeat_a_collective_to_which_a_retired_member_has_contributed(
+    job_cluster: Path, space: str, tmp_path: Path, victim: int, length: int
+) -> None:
+    program = write_program(tmp_path, RETIRING_PROGRAM)
+    command = [sys.executable, str(program), str(victim), str(length), str(tmp_path / "killed")]
+
+    result = run_tuplelog(job_cluster, "run", "--space", space, "-n4", *ELASTIC, "--", *command)
+
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert f"retired: member-{victim}\n" in result.stderr
+    survivors = [rank for rank in range(4) if rank != victim]
+    assert list_tuples(job_cluster, space, "changed", int, int) == [
+        ("changed", 1, rank) for rank in survivors
+    ]
+    assert list_tuples(job_cluster, space, "sum", int, int, int, int) == [
+        *[("sum", 0, rank, 15, 4) for rank in range(4)],
+        *[("sum", cycle, rank, 15 - 2**victim, 3) for cycle in (1, 2) for rank in survivors],
+    ]
+    assert len(list_messages(job_cluster, space)) == 1, "only the list of members remains"
+
+
+def test_process_outside_the_group_gets_what_a_member_put_before_its_retirement(
+    job_cluster: Path, space: str
+) -> None:
+    program = (
+        "import sys, tuplelog; process = tuplelog.open(); process.put(('state', process.rank, 0))\n"
+        "if process.rank == 1: sys.exit(1)\n"
+        "process.take(('stop', process.rank)); process.finish()"
+    )
+    run_job(job_cluster, space, "-n3", *ELASTIC, "--detach", "--", sys.executable, "-c", program)
+
+    for _ in ("live", "replayed"):
+        process = tuplelog.open(job_cluster, space, "analysis")
+        assert process.read_from("member-1", ("state", 1, int)) == ("state", 1, 0)
+        assert process.take_from("member-1", ("state", 1, int)) == ("state", 1, 0)
+        assert process.take_from("member-1", ("state", 1, int)) is None
+        assert process.list_members("member") == [0, 2]
+        process.put_many([("stop", 0), ("stop", 2)])
+        assert process.take_from("member-2", ("state", 2, 1)) is None
+        with pytest.raises(ValueError, match="routing key"):
+            process.take_from("member-0", ("state", int, int))
+        with pytest.raises(ValueError, match="no member of an elastic group"):
+            process.update_members()
+        process.close()
+
+    with pytest.raises(tuplelog.Error, match="no elastic group"):
+        tuplelog.open(job_cluster, space, "other").take_from("analysis-0", ("state", 0, 1))
+
+
+def test_scaling_takes_effect_in_one_update_and_a_branch_keeps_it(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    def run_cycle(name: str) -> str:
+        with tuplelog.open(job_cluster, name, f"driver-{time.monotonic_ns()}") as driver:
+            driver.put(("go", "cycle"))
+            members: str = driver.take(("members", str))[1]
+            return members
+
+    def get_progress() -> list[tuple[str, float]]:
+        rows = get_json(job_cluster, "status")["progress"]
+        return [
+            (row["slowest_process"], row["model_time"]) for row in rows if row["space"] == space
+        ]
+
+    program = write_program(tmp_path, SCALED_PROGRAM)
+    run_job(job_cluster, space, "-n3", *ELASTIC, "--detach", "--", sys.executable, program)
+    assert run_cycle(space) == "[0, 1, 2]"
+    wait_until(lambda: get_progress() == [("member-0", 17.0)])
+
+    get_json(job_cluster, "job", "scale", space, "2")
+    wait_until(lambda: run_cycle(space) == "[0, 1]")
+    get_json(job_cluster, "job", "scale", space, "3")
+    wait_until(lambda: run_cycle(space) == "[0, 1, 3]")
+
+    def has_member_left() -> bool:
+        jobs = get_json(job_cluster, "job", "list")
+        return any(job["space"] == space and job["finished_count"] == 1 for job in jobs)
+
+    wait_until(has_member_left)
+    with tuplelog.open(job_cluster, space, "operator") as operator:
+        operator.put(("go", "suspend"))
+        operator.take_each([("waiting", rank) for rank in (0, 1, 3)])
+    get_json(job_cluster, "job", "suspend", space, "--timeout=1h")
+    get_json(job_cluster, "job", "branch", space, branch := f"{space}-branch")
+    get_json(job_cluster, "job", "resume", branch)
+    assert run_cycle(branch) == "[0, 1, 3]"
+    for name in (space, branch):
+        get_json(job_cluster, "job", "cancel", name)
+
+
+def test_default_group_of_an_elastic_worker_is_refused(job_cluster: Path, space: str) -> None:
+    program = "import tuplelog; tuplelog.open().barrier()"
+    options = ["--min-count=1", "--max-failures=1", "--", sys.executable, "-c", program]
+    result = run_tuplelog(job_cluster, "run", "--space", space, *options)
+    assert result.returncode == 1
+    assert "ranks that `update_members` returns" in result.stdout

@@ -1,0 +1,230 @@
+//! The calls that depend on the membership of an elastic group. All are built from logged takes, reads and
+//! records, so a replay and a branch repeat them like any other call.
+//!
+//! A collective of such members is an *attempt*, whose waits time out when one of them has ended, and then
+//! an [agreement](super::agreement) on whether every member has its result.
+
+use tuplelog_protocol::call::Access;
+use tuplelog_protocol::codec;
+use tuplelog_protocol::ensemble::{EnsemblePosition, split_member_name};
+use tuplelog_protocol::ids::{Digest, GroupId};
+use tuplelog_protocol::limits::{MAX_CALL_PART_COUNT, MAX_ELASTIC_RANK_COUNT};
+use tuplelog_protocol::tuple::validate_name;
+use tuplelog_session::{Call, CallOutput, Senders};
+
+use super::agreement::{Channel, Kind, Role};
+use super::message::Envelope;
+use super::{BoundGroup, MEMBERS_PER_LEADER, NO_VALUE, TupleSpace, Version, decode_value};
+use crate::async_process::Identity;
+use crate::calls::expect_tuples;
+use crate::{ANY, ArgumentError, AsyncProcess, Error, Result, Template, Tuple, Value};
+
+/// The most messages that one call removes after a failed attempt.
+const MAX_DISCARD_COUNT: u64 = 256;
+
+// A decision is one call, which takes and puts a tuple for each rank and replaces the list.
+const _: () = assert!(2 * (MAX_ELASTIC_RANK_COUNT as usize + 1) <= MAX_CALL_PART_COUNT);
+
+/// A collective of members of an elastic group, until they have agreed on its outcome.
+pub(crate) struct ElasticAttempt {
+    /// Takes the place of the id of a formed group. Each list has its own, so no formation is needed.
+    pub id: GroupId,
+    senders: Senders,
+    own_rank: u32,
+    group: BoundGroup,
+    version: Version,
+}
+
+impl ElasticAttempt {
+    /// Returns `None` unless `process` is a member of an elastic group.
+    pub(super) fn new(process: &Identity, group: &BoundGroup, version: Version) -> Option<Self> {
+        let (position, ranks) = process.ensemble.as_ref().zip(group.elastic_ranks.clone())?;
+        let members_digest = group.members.as_ref()?.digest;
+        let digest = Digest::compute(&codec::encode(&(position.id, members_digest)));
+        Some(Self {
+            id: GroupId(u128::from_le_bytes(digest.0) as u64),
+            senders: Senders { group: position.group.clone(), ranks },
+            own_rank: position.rank,
+            group: group.clone(),
+            version,
+        })
+    }
+
+    fn build_error(&self) -> Error {
+        Error::MembershipChanged { group: self.group.name().into() }
+    }
+
+    /// Lists a template for the messages of each routing key of the collective.
+    fn list_message_templates(&self) -> Vec<Template> {
+        let mut envelope = Envelope::new(self.group.clone(), self.version, "");
+        envelope.group_id = Some(self.id);
+        let create_template = |recipient| {
+            let mut template = envelope.create_template(recipient, 0);
+            template.0[2..].fill(ANY);
+            template
+        };
+        (0..self.group.size()).step_by(MEMBERS_PER_LEADER as usize).map(create_template).collect()
+    }
+}
+
+impl AsyncProcess {
+    /// Does a `take_from` or a `read_from`.
+    pub(crate) async fn match_from(
+        &mut self,
+        sender: &str,
+        template: &Template,
+        access: Access,
+    ) -> Result<Option<Tuple>> {
+        let (group, rank) = split_member_name(sender).ok_or_else(|| {
+            ArgumentError::Other(format!("sender is {sender:?}; it must have the form GROUP-RANK"))
+        })?;
+        validate_name(group)?;
+        let senders = Senders { group: group.into(), ranks: [rank].into() };
+        let call = Call::MatchFrom { senders, templates: vec![template.clone()], access };
+        Ok(self.run_call(call, expect_tuples).await?.pop())
+    }
+
+    pub(crate) async fn record_active_ranks(&mut self, group: &str) -> Result<Vec<u32>> {
+        let expect_value =
+            |output| if let CallOutput::Value(it) = output { Some(it) } else { None };
+        let value = self.run_call(Call::ListMembers(group.into()), expect_value).await?;
+        self.decode_ranks(&value)
+    }
+
+    fn decode_ranks(&mut self, value: &Value) -> Result<Vec<u32>> {
+        decode_value(value).map_err(|_| self.report_malformed(value))
+    }
+
+    /// Returns a match for each of `templates`, or gives up the attempt.
+    pub(super) async fn match_in_attempt(
+        &mut self,
+        templates: Vec<Template>,
+        access: Access,
+    ) -> Result<Vec<Tuple>> {
+        let attempt = self.elastic_attempt.as_ref().expect("the collective is elastic");
+        let (senders, error, count) =
+            (attempt.senders.clone(), attempt.build_error(), templates.len());
+        let call = Call::MatchFrom { senders, templates, access };
+        let tuples = self.run_session_call(call, expect_tuples).await?;
+        if tuples.len() == count { Ok(tuples) } else { Err(error) }
+    }
+
+    /// Returns the `result` of a collective. In an elastic group, some members may have completed their
+    /// attempts while others gave up, so a result stands only if every member has voted for it.
+    pub(crate) async fn conclude_collective<T>(&mut self, result: Result<T>) -> Result<T> {
+        match (self.elastic_attempt.take(), &result) {
+            (Some(attempt), Ok(_) | Err(Error::MembershipChanged { .. })) => {
+                // The box keeps the future of every other collective small.
+                let is_complete = Box::pin(self.agree_on_attempt(&attempt, result.is_ok())).await?;
+                if is_complete { result } else { Err(attempt.build_error()) }
+            }
+            _ => result,
+        }
+    }
+
+    async fn agree_on_attempt(
+        &mut self,
+        attempt: &ElasticAttempt,
+        has_result: bool,
+    ) -> Result<bool> {
+        let ElasticAttempt { id, senders: Senders { group, ranks }, own_rank, .. } = attempt;
+        let routing_key = format!("{}/votes/group-{id}", attempt.group.name());
+        let channel = Channel { group: group.clone(), routing_key, own_rank: *own_rank };
+        let votes = match self.submit_vote(&channel, ranks, has_result.into()).await? {
+            Role::Follower(decision) => return Ok(decision == Value::Bool(true)),
+            Role::Coordinator(votes) => votes,
+        };
+        let is_complete =
+            votes.len() == ranks.len() && votes.values().all(|vote| *vote == Value::Bool(true));
+        // Every survivor has left the attempt, and none starts another before the decision.
+        for template in attempt.list_message_templates().into_iter().filter(|_| !is_complete) {
+            let call = Call::TryTakeMany { template, max_count: MAX_DISCARD_COUNT };
+            while !self.run_session_call(call.clone(), expect_tuples).await?.is_empty() {}
+        }
+        let requests = votes.into_keys().map(|rank| (Kind::Vote, rank)).collect();
+        self.publish_decision(&channel, requests, &is_complete.into(), Default::default()).await?;
+        Ok(is_complete)
+    }
+
+    /// Does an `update_members`. The list changes only in the call that publishes a decision.
+    pub(crate) async fn agree_on_members(&mut self) -> Result<Vec<u32>> {
+        let EnsemblePosition { group, id, rank, initial_count } = self.check_updater()?;
+        self.begin_attempt().await?;
+        let routing_key = format!("{group}/members/group-{id}");
+        let channel = Channel { group, routing_key, own_rank: rank };
+        let stored_ranks = self.read_members(&channel).await?;
+        let ranks = stored_ranks.clone().unwrap_or_else(|| (0..initial_count).collect());
+        if !ranks.contains(&rank) {
+            return self.request_admission(&channel, ranks).await;
+        }
+        let votes = match self.submit_vote(&channel, &ranks, NO_VALUE).await? {
+            Role::Follower(decision) => return self.decode_ranks(&decision),
+            Role::Coordinator(votes) => votes,
+        };
+        let mut requests = Vec::from_iter(votes.into_keys().map(|rank| (Kind::Vote, rank)));
+        let template = channel.create_template(Kind::Admission, None);
+        let call = Call::ReadAll { template, max_count: None };
+        for tuple in self.run_session_call(call, expect_tuples).await? {
+            requests.push((Kind::Admission, self.open_tuple(tuple)?.0));
+        }
+        // This follows the reads, so it knows of every process that has made a request.
+        let mut new_ranks = self.record_active_ranks(&channel.group).await?;
+        new_ranks.retain(|rank| requests.iter().any(|(_, requester)| requester == rank));
+        let decision = Value::Bytes(codec::encode(&new_ranks));
+        let (mut tuples, mut templates) = (Vec::new(), Vec::new());
+        if new_ranks != ranks {
+            // The take gets the older of the two lists.
+            tuples.push(channel.create_tuple(Kind::Members, 0, decision.clone()));
+            templates.extend(stored_ranks.map(|_| channel.create_template(Kind::Members, None)));
+        }
+        self.publish_decision(&channel, requests, &decision, (tuples, templates)).await?;
+        Ok(new_ranks)
+    }
+
+    fn check_updater(&self) -> Result<EnsemblePosition, ArgumentError> {
+        let Identity { name, ensemble, stream_index, .. } = &self.identity;
+        match (ensemble, stream_index) {
+            (Some(position), 0) => Ok(position.clone()),
+            (Some(_), _) => Err(ArgumentError::Other(format!(
+                "stream {stream_index} called `update_members`; only stream 0 may, and the program \
+                 must send the answer to the other streams"
+            ))),
+            (None, _) => Err(ArgumentError::Other(format!(
+                "process {name:?} is no member of an elastic group, which a job declares with \
+                 min_count; other processes follow one with `list_members`"
+            ))),
+        }
+    }
+
+    async fn read_members(&mut self, channel: &Channel) -> Result<Option<Vec<u32>>> {
+        let value =
+            self.poll_message(channel.create_template(Kind::Members, None), Access::Read).await?;
+        value.map(|value| self.decode_ranks(&value)).transpose()
+    }
+
+    /// Waits for the next update of the members `ranks`. Returns no ranks if all members end without one.
+    async fn request_admission(
+        &mut self,
+        channel: &Channel,
+        mut ranks: Vec<u32>,
+    ) -> Result<Vec<u32>> {
+        let own_rank = channel.own_rank;
+        self.put_message(channel.create_tuple(Kind::Admission, own_rank, NO_VALUE)).await?;
+        loop {
+            if let Some(decision) = self.take_decision(channel, &ranks).await? {
+                return self.decode_ranks(&decision);
+            }
+            // An update that preceded the request may have admitted others, which now decide.
+            match self.read_members(channel).await? {
+                Some(new_ranks) if new_ranks != ranks => ranks = new_ranks,
+                _ => break,
+            }
+        }
+        // A decision that has left no members has no coordinator to wait for.
+        self.poll_message(channel.create_template(Kind::Admission, Some(own_rank)), Access::Take)
+            .await?;
+        self.poll_message(channel.create_template(Kind::Decision, Some(own_rank)), Access::Take)
+            .await?;
+        Ok(Vec::new())
+    }
+}

@@ -1,0 +1,51 @@
+# Elastic ensembles
+
+**Problem.** One member of an ensemble blows up, the replay repeats that, and the job fails. The others should continue, and an operator
+should be able to add and remove members. Every member must see each change at the same call, in a replay and in a branch too. The hard case is a member that
+ends inside a collective, after some survivors have its contribution and others have not.
+
+## How a blocked survivor continues
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Judgement |
+|---|---|
+| A stand-in takes over the log of the retired member, and sends neutral values | It would have to know where in a collective the member was, and which collectives follow. A leader's role cannot be neutral. |
+| The control shard puts a tombstone tuple | It is no process, so its put needs an exactly-once rule of its own. It cannot know which templates wait. |
+| The feed makes tuple shards wake the waiters of a space | A new stored format, and every take of every program could then fail. |
+| Poll with `take_timeout`, and `record` the membership | No new mechanism, but the log grows while a process waits, and it never counts as blocked. |
+| A take whose timeout is the end of its sender | The shard already logs "match or timeout" atomically (R11), and timeouts are not hashed. So a replay needs no rule, and no shard changed. |
+
+The timeout must be final, or two members could differ about one put. A member that is killed may have a put in flight, so the waiter first revokes it on
+the shard of the template. Waiting for the feed instead would have needed the cursor of each shard at the control leader.
+
+A session learns of ends through one standing request for each group. A request for each blocked call would put every collective on the control shard.
+
+## How the survivors agree
+
+| Option | Judgement |
+|---|---|
+| No agreement: some get a result and others an error | Each program would need its own consensus. |
+| One new collective, in which each member puts N copies atomically | One commit, but N² tuples, and no reduction of large arrays. |
+| Each member puts one tuple, and all read it | Removing it needs a round counter, which no checkpoint holds. |
+| A barrier at the control shard | A row for each member in each collective, and no collective while that shard is down. |
+| The collective as it is, and then a vote with a rotating coordinator | 2 N tuples and three commits. The algorithms did not change, because their waits pass through one trait. |
+
+The coordinator takes the votes and puts all decisions in one log record, so no second phase exists in which it could fail. That limits a group to 2,000 ranks.
+
+The first idea was to time out only the waits for the retired member, and to pass a failure along the pattern, as a mismatch is. That deadlocks in a collective with several phases: a member that
+completed the first waits in the second for one that has gone to the vote. So the end of any member times out every wait of the attempt.
+
+A result needs the votes of all members, not only of the survivors. Otherwise a late message of a dead member could enter a repeated attempt.
+
+## What the program declares
+
+| Question | Decision |
+|---|---|
+| Does the default group shrink by itself? | No. A program that divides by `size` would get a wrong mean without an error. The default group is refused, and a group is the list that `update_members` returned. That needed no new type in four languages. |
+| Where is the current list? | In one tuple, which the decision replaces atomically. A branch copies it. The control shard knows only who may be a member. |
+| When does a new member join? | When it asks. Admitting it from the state of the control shard would block all members until it has a slot. |
+| Does scaling down kill? | No. A killed worker would take its tasks with it. |
+| Do the takes of a retired member return to the space? | No. It may have published results of them, and a tuple must reach one process only. |
+| Does its log stay, for a replay of the blow-up? | No. A log after a checkpoint would forbid every branch, and pin its tuples for the rest of the run. |
+| Which failures retire? | At first all but a failed launch. A client library of the wrong release then retired members before their `open`, down to `min_count`. Now a member must have opened. |
