@@ -33,9 +33,17 @@ impl AddressBook {
         self.has_leader.store(has_leader, Ordering::Relaxed);
     }
 
-    /// Records an address that `store` itself published, or at which it answered.
+    /// Records an address that `store` itself announced, or at which it answered.
     pub fn set_address(&self, store: StoreId, address: SocketAddr) {
         self.lock_entries().insert(store, Entry { address, has_failed: false });
+    }
+
+    /// Records the address in the rendezvous entry of `store`. A crashed server leaves its entry, so the same
+    /// address stays failed.
+    pub fn set_published_address(&self, store: StoreId, address: SocketAddr) {
+        if self.get_address(store) != Some(address) {
+            self.set_address(store, address);
+        }
     }
 
     /// Records an address from the book of another server. It may be older than the one here, and

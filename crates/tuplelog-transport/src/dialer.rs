@@ -286,7 +286,7 @@ impl Dialer {
         let listed = BTreeSet::from_iter(entries.iter().map(|(store, _)| *store));
         for entry in entries.into_iter().filter_map(|(_, entry)| entry) {
             if entry.cluster_id == self.cluster().credentials.authority_id {
-                self.book().set_address(entry.store, entry.address);
+                self.book().set_published_address(entry.store, entry.address);
             } else {
                 let cause = format!("the servers in {directory:?} have another cluster authority");
                 result = Err(ConnectError::Authentication(cause));

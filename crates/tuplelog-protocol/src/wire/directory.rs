@@ -30,13 +30,6 @@ pub struct TableUpdate<K, V> {
     rows: Vec<(K, Option<V>)>,
 }
 
-impl<K, V> TableUpdate<K, V> {
-    /// Returns the number of rows that it sets or removes.
-    pub fn count_rows(&self) -> usize {
-        self.rows.len()
-    }
-}
-
 /// A copy of a [`SourceTable`].
 #[derive(Clone, Debug)]
 pub struct TableCopy<K, V> {

@@ -89,6 +89,10 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often the placement is planned when no event asks for it.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Further events wait for the next tick when plans have covered this many servers and shards. Each takes
+/// about a microsecond, and in a large cluster hundreds of shards converge at once.
+const MAX_PLANNED_ROW_COUNT: usize = 8192;
+
 /// The tuning of the control leader that simulations vary.
 #[derive(Clone, Debug, Default)]
 pub struct ControlConfig {
@@ -101,6 +105,8 @@ struct ControlService {
     clock: Clock,
     next_tick: Instant,
     next_planning: Uptime,
+    /// The servers and shards that plans have covered since the last tick.
+    planned_row_count: usize,
     next_verdict: Uptime,
     servers: ServerMonitor,
     directory: Directory,
@@ -136,6 +142,7 @@ impl ControlService {
             clock: Clock::new(now),
             next_tick: now + TICK_INTERVAL,
             next_planning: Uptime::ZERO,
+            planned_row_count: 0,
             next_verdict: Uptime::ZERO,
             servers: ServerMonitor::default(),
             directory: Directory::default(),
@@ -277,6 +284,7 @@ impl ControlService {
             self.holders.mark_faulty_agents(|agent| self.health.is_holder_faulty(agent, now));
         }
         self.schedule_on_tick(leader);
+        self.planned_row_count = 0;
         if now >= self.next_planning {
             self.plan_placement(leader);
         }
@@ -349,7 +357,12 @@ impl ControlService {
         if self.unapplied_cluster_command_count > 0 {
             return;
         }
-        let now = self.clock.now();
+        let (cluster, now) = (leader.state().cluster(), self.clock.now());
+        if self.planned_row_count >= MAX_PLANNED_ROW_COUNT {
+            self.next_planning = now;
+            return;
+        }
+        self.planned_row_count += cluster.servers().len() + cluster.placements().len();
         self.next_planning = now + PLANNING_INTERVAL;
         if let Some(command) =
             self.servers.plan_command(leader.state().cluster(), &self.health, now)

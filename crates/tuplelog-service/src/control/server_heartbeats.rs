@@ -60,7 +60,7 @@ impl ControlService {
             self.propose_cluster_command(leader, command, None);
         }
         self.record_capacity(leader.state(), &heartbeat);
-        if !was_up && !leader.state().cluster().is_initialized() {
+        if self.servers.has_convergence() || !was_up && !leader.state().cluster().is_initialized() {
             self.plan_placement(leader);
         }
         let state = leader.state();

@@ -9,7 +9,7 @@ use tuplelog_protocol::cluster::{
 };
 use tuplelog_protocol::directory::SourceTable;
 use tuplelog_protocol::health::EvictionCause;
-use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId};
+use tuplelog_protocol::ids::{PlacementVersion, ReplicaId, ShardId, StoreId};
 use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
@@ -63,6 +63,8 @@ pub(super) struct ServerMonitor {
     pub routes: SourceTable<ShardId, ShardRoute>,
     /// As of the last heartbeat or plan.
     pub index: PlacementIndex,
+    /// The placements that have converged since the last plan.
+    converged: BTreeMap<ShardId, PlacementVersion>,
     /// The live bytes of each shard, as its leader or else any replica has reported them.
     shard_bytes: BTreeMap<ShardId, u64>,
     /// Since when each server has had more than its share of the bytes.
@@ -123,14 +125,13 @@ impl ServerMonitor {
         self.index.refresh_index(cluster);
         let (index, report) = (&self.index, &heartbeat.health);
         self.disk_faults.record_heartbeat(health_config, cluster, index, store, report, now);
-        let mut converged = Vec::new();
         for status in &heartbeat.replicas {
             let shard = status.route.shard;
             let Some(record) = cluster.placements().get(&shard) else { continue };
             self.record_replica(store, status, now);
             let version = status.leadership.as_ref().map(|status| status.converged_version);
             if !record.is_converged && version == Some(record.placement.version) {
-                converged.push((shard, record.placement.version));
+                self.converged.insert(shard, record.placement.version);
             }
         }
         let majority_pressure = match pressure {
@@ -169,9 +170,6 @@ impl ServerMonitor {
             && stored_length > cluster.get_history_length(store)
         {
             commands.push(ClusterCommand::RecordHistoryLength(store, stored_length));
-        }
-        if !converged.is_empty() {
-            commands.push(ClusterCommand::Converge(converged));
         }
         commands
     }
@@ -260,6 +258,11 @@ impl ServerMonitor {
         self.full_servers.is_bypassed(store)
     }
 
+    /// Returns whether [`Self::plan_command`] has a convergence to log.
+    pub fn has_convergence(&self) -> bool {
+        !self.converged.is_empty()
+    }
+
     /// Returns the next change of servers or placements, if one is needed.
     pub fn plan_command(
         &mut self,
@@ -267,6 +270,14 @@ impl ServerMonitor {
         health: &HealthTable,
         now: Uptime,
     ) -> Option<ClusterCommand> {
+        let converged = std::mem::take(&mut self.converged).into_iter();
+        let converged = Vec::from_iter(converged.filter(|(shard, version)| {
+            let record = &cluster.placements()[shard];
+            !record.is_converged && record.placement.version == *version
+        }));
+        if !converged.is_empty() {
+            return Some(ClusterCommand::Converge(converged));
+        }
         self.index.refresh_index(cluster);
         self.disk_faults.drop_stale_reports(cluster, |store| health.is_up(store, now));
         let is_obsolete = |server: &&Server| {
@@ -544,7 +555,7 @@ fn is_replaced(
 
 #[cfg(test)]
 mod tests {
-    use tuplelog_protocol::ids::{PlacementVersion, Term};
+    use tuplelog_protocol::ids::Term;
     use tuplelog_state::control::PlacementChange;
 
     use super::*;

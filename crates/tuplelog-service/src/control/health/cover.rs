@@ -5,7 +5,7 @@
 //! because the machines of a rack share a switch.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use tuplelog_protocol::ids::{AgentId, StoreId};
 
@@ -42,8 +42,8 @@ pub(super) struct WorkerMachine<'a> {
 pub(super) struct Topology<'a> {
     pub servers: BTreeSet<StoreId>,
     pub agents: BTreeMap<AgentId, WorkerMachine<'a>>,
-    /// The members of each shard.
-    pub shards: Vec<Vec<StoreId>>,
+    /// For each server, the members of each of its shards.
+    pub shards: BTreeMap<StoreId, Vec<Vec<StoreId>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,7 +78,7 @@ impl Topology<'_> {
                 && self.servers.contains(other)
                 && !avoided.contains(&Machine::Server(*other))
         };
-        let mut own_shards = self.shards.iter().filter(|members| members.contains(&store));
+        let mut own_shards = self.shards.get(&store).into_iter().flatten();
         self.servers.contains(&store)
             && !is_widespread(count_servers(avoided) + 1, self.servers.len())
             && own_shards.all(|members| members.iter().any(is_successor))
@@ -101,48 +101,52 @@ impl Topology<'_> {
         BTreeSet::from_iter(self.agents.values().map(|agent| agent.rack)).len()
     }
 
+    /// No rank rises as the cover grows. So a machine is ranked again only when it is first in the queue,
+    /// and the cost stays near that of one pass over the links.
     fn cover_links<P: Ord>(
         &self,
-        mut links: Vec<Link>,
+        links: Vec<Link>,
         is_limited_to_servers: bool,
         get_preference: impl Fn(Machine) -> P,
     ) -> BTreeSet<Machine> {
-        let (mut cover, all_links) = (BTreeSet::new(), links.clone());
-        while !links.is_empty() {
-            let ranks: Vec<_> = (self.list_witnesses(&links).into_iter())
-                .filter(|(machine, _)| machine.get_store().is_some() || !is_limited_to_servers)
-                .map(|(machine, all)| (self.rank_machine(machine, all.len(), &cover), machine))
-                .collect();
-            let best = ranks.iter().max_by_key(|(rank, machine)| (rank, get_preference(*machine)));
-            let &(best_rank, machine) = best.expect("each link ends at a server");
-            // Worker machines share no link, so those of equal rank would follow one by one.
-            let equals = ranks
-                .iter()
-                .filter(|(rank, other)| *rank == best_rank && other.get_store().is_none());
-            cover.extend(equals.map(|(_, other)| *other).chain([machine]));
-            links.retain(|&(source, target)| {
-                !cover.contains(&source) && !cover.contains(&Machine::Server(target))
-            });
+        let mut neighbors = BTreeMap::<_, Vec<_>>::new();
+        for &(source, target) in &links {
+            neighbors.entry(Machine::Server(target)).or_default().push(source);
+            neighbors.entry(source).or_default().push(Machine::Server(target));
+        }
+        let (mut cover, rack_count) = (BTreeSet::new(), self.count_racks());
+        let rank_machine = |machine, cover: &BTreeSet<Machine>| {
+            let others = neighbors[&machine].iter().filter(|other| !cover.contains(other));
+            let count = BTreeSet::from_iter(others.map(|&other| self.get_witness(other))).len();
+            (count > 0).then(|| {
+                let rank = self.rank_machine(machine, count, rack_count, cover);
+                (rank, get_preference(machine), machine)
+            })
+        };
+        let candidates = (neighbors.keys())
+            .filter(|machine| machine.get_store().is_some() || !is_limited_to_servers);
+        let mut queue =
+            BinaryHeap::from_iter(candidates.filter_map(|&own| rank_machine(own, &cover)));
+        while let Some((.., machine)) = queue.pop() {
+            match rank_machine(machine, &cover) {
+                Some(entry) if queue.peek().is_some_and(|next| entry < *next) => queue.push(entry),
+                Some(_) => _ = cover.insert(machine),
+                None => {}
+            }
         }
         // A server that was chosen later may explain every link of an idle machine that cost nothing.
         let unexplained_links =
-            all_links.iter().filter(|(_, store)| !cover.contains(&Machine::Server(*store)));
+            links.iter().filter(|(_, store)| !cover.contains(&Machine::Server(*store)));
         let sources = BTreeSet::from_iter(unexplained_links.map(|(source, _)| *source));
         cover.retain(|machine| machine.get_store().is_some() || sources.contains(machine));
         cover
     }
 
-    fn list_witnesses(&self, links: &[Link]) -> BTreeMap<Machine, BTreeSet<Witness<'_>>> {
-        let mut witnesses = BTreeMap::<_, BTreeSet<_>>::new();
-        for &(source, target) in links {
-            let witness = match source {
-                Machine::Agent(agent) => Witness::Rack(self.agents[&agent].rack),
-                Machine::Server(_) | Machine::Clients => Witness::Machine(source),
-            };
-            witnesses.entry(Machine::Server(target)).or_default().insert(witness);
-            witnesses.entry(source).or_default().insert(Witness::Machine(Machine::Server(target)));
+    fn get_witness(&self, machine: Machine) -> Witness<'_> {
+        match machine {
+            Machine::Agent(agent) => Witness::Rack(self.agents[&agent].rack),
+            Machine::Server(_) | Machine::Clients => Witness::Machine(machine),
         }
-        witnesses
     }
 
     /// Blaming a server that the shards need moves nothing, so it ranks last unless most witnesses agree.
@@ -150,14 +154,12 @@ impl Topology<'_> {
         &self,
         machine: Machine,
         witness_count: usize,
+        rack_count: usize,
         cover: &BTreeSet<Machine>,
     ) -> (bool, usize, Reverse<Cost>) {
         let is_useful = machine.get_store().is_none_or(|store| {
             self.can_avoid_server(store, cover)
-                || is_widespread(
-                    witness_count,
-                    self.servers.len().saturating_sub(1) + self.count_racks(),
-                )
+                || is_widespread(witness_count, self.servers.len().saturating_sub(1) + rack_count)
         });
         let cost = match machine {
             Machine::Agent(agent) if !self.agents[&agent].has_workers => Cost::Nothing,
@@ -174,6 +176,7 @@ impl Machine {
     }
 }
 
+/// Servers come first in the order of machines.
 fn count_servers(machines: &BTreeSet<Machine>) -> usize {
-    machines.iter().filter_map(|machine| machine.get_store()).count()
+    machines.iter().map_while(|machine| machine.get_store()).count()
 }

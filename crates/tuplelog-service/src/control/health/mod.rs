@@ -139,7 +139,12 @@ impl HealthTable {
                 let has_workers = agent.count_used_slots() > 0;
                 (id, WorkerMachine { rack: &agent.descriptor.rack, has_workers })
             });
-        let records = state.cluster().placements().values();
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for record in state.cluster().placements().values() {
+            for store in record.stores() {
+                shards.entry(store).or_default().push(record.stores().collect());
+            }
+        }
         Topology {
             servers: stores
                 .filter(|store| {
@@ -147,7 +152,7 @@ impl HealthTable {
                 })
                 .collect(),
             agents: agents.collect(),
-            shards: records.map(|record| record.stores().collect()).collect(),
+            shards,
         }
     }
 

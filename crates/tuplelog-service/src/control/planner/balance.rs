@@ -75,10 +75,11 @@ impl Plan<'_> {
     pub(super) fn balance_replicas(&mut self) {
         for shard_index in 0..self.shards.len() {
             let shard = &self.shards[shard_index];
+            let targets = self.list_gainful_targets(shard);
+            let targets = targets.filter(|&target| self.accepts_move(shard, target));
             if shard.is_settled
                 && shard.is_current()
-                && let Some((source, target)) =
-                    self.choose_move(shard, self.list_move_targets(shard))
+                && let Some((source, target)) = self.choose_move(shard, targets)
             {
                 self.move_member(shard_index, source, target);
             }
@@ -88,8 +89,20 @@ impl Plan<'_> {
     /// Moves a member of a shard that has not been created yet, and returns whether it did.
     pub(super) fn improve_new_shard(&mut self, shard_index: usize) -> bool {
         let shard = &self.shards[shard_index];
-        let best = self.choose_move(shard, self.list_candidates(shard));
+        let best = self.choose_move(shard, self.list_gainful_targets(shard));
         best.inspect(|&(source, target)| self.move_member(shard_index, source, target)).is_some()
+    }
+
+    /// Lists the candidates that [`Self::choose_move`] may choose. In a balanced cluster there are none, so
+    /// a plan does not compare every shard with every server.
+    fn list_gainful_targets(&self, shard: &ShardPlan) -> impl Iterator<Item = ServerIndex> {
+        let (members, kind) = (&shard.members, shard.id.kind);
+        let shares_rack = members.iter().any(|&member| self.count_rack_peers(members, member) > 0);
+        let counts = members.iter().map(|&member| self.servers[member].count_replicas(kind));
+        let max_count = counts.max().unwrap_or(0);
+        let targets = self.servers_by_count[kind as usize].iter();
+        let targets = targets.take_while(move |(count, _)| shares_rack || count + 1 < max_count);
+        targets.map(|&(_, server)| server).filter(|&server| shard.can_add_member(server))
     }
 
     fn choose_move(
@@ -112,14 +125,16 @@ impl Plan<'_> {
     }
 
     fn list_move_targets(&self, shard: &ShardPlan) -> impl Iterator<Item = ServerIndex> {
-        self.list_candidates(shard).filter(move |&target| {
-            let server = &self.servers[target];
-            server.view.pressure == Pressure::Normal
-                && !server.view.is_evicted
-                && server.joining_count < self.config.max_moves_per_server
-                && self.predict_fill(shard, target) <= self.config.high_fill
-                && self.has_memory_for(shard, target, self.config.max_fill)
-        })
+        self.list_candidates(shard).filter(move |&target| self.accepts_move(shard, target))
+    }
+
+    fn accepts_move(&self, shard: &ShardPlan, target: ServerIndex) -> bool {
+        let server = &self.servers[target];
+        server.view.pressure == Pressure::Normal
+            && !server.view.is_evicted
+            && server.joining_count < self.config.max_moves_per_server
+            && self.predict_fill(shard, target) <= self.config.high_fill
+            && self.has_memory_for(shard, target, self.config.max_fill)
     }
 
     fn stays_even(&self, shard: &ShardPlan, target: ServerIndex) -> bool {

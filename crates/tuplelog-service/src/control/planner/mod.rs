@@ -156,6 +156,8 @@ type ServerIndex = usize;
 struct Plan<'a> {
     config: &'a MovementConfig,
     servers: Vec<ServerPlan<'a>>,
+    /// For each `ShardKind`, the servers that are up, by their number of members of that kind.
+    servers_by_count: [BTreeSet<(usize, ServerIndex)>; ShardKind::ALL.len()],
     shards: Vec<ShardPlan>,
     /// The fill above which a server is uneven. No move changes it.
     uneven_fill: f64,
@@ -272,6 +274,7 @@ impl<'a> Plan<'a> {
         let mut plan = Self {
             config,
             servers: servers.collect(),
+            servers_by_count: Default::default(),
             shards: Vec::new(),
             uneven_fill: 0.0,
             has_enough_racks: racks::has_enough_racks(views, cluster.replica_count()),
@@ -288,6 +291,11 @@ impl<'a> Plan<'a> {
             let shards =
                 plan.shards.iter_mut().filter(|shard| view.failed_shards.contains(&shard.id));
             shards.for_each(|shard| shard.failed.push(index));
+        }
+        for kind in ShardKind::ALL {
+            let rank_server = |index: usize| (plan.servers[index].count_replicas(kind), index);
+            plan.servers_by_count[kind as usize] =
+                plan.list_up_servers().map(rank_server).collect();
         }
         plan.uneven_fill = plan.compute_uneven_fill();
         plan

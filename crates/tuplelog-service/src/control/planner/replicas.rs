@@ -24,15 +24,24 @@ impl Plan<'_> {
             self.shards.push(ShardPlan::new(id, settings.replica_count as usize));
             for _ in 0..settings.replica_count {
                 let shard = &self.shards[shard_index];
-                let target = self.list_candidates(shard).min_by_key(|&server| {
-                    (self.count_rack_peers(&shard.members, server), self.rank_load(shard, server))
-                });
+                let target = self.choose_first_member(shard);
                 self.add_member(shard_index, target.expect("replica_count servers are up"));
             }
         }
         // Nothing is copied yet, so the greedy choice can be improved for free.
         while (1..self.shards.len()).filter(|&shard| self.improve_new_shard(shard)).count() > 0 {}
         true
+    }
+
+    fn choose_first_member(&self, shard: &ShardPlan) -> Option<ServerIndex> {
+        let count_peers = |server| self.count_rack_peers(&shard.members, server);
+        let candidates = self.servers_by_count[shard.id.kind as usize].iter();
+        let candidates = candidates.filter(|(_, server)| shard.can_add_member(*server));
+        // No server with more members than one in a further rack can be better.
+        let spread = candidates.clone().find(|(_, server)| count_peers(*server) == 0);
+        (candidates.take_while(|(count, _)| spread.is_none_or(|(max_count, _)| count <= max_count)))
+            .map(|&(_, server)| server)
+            .min_by_key(|&server| (count_peers(server), self.rank_load(shard, server)))
     }
 
     pub(super) fn list_up_servers(&self) -> impl Iterator<Item = ServerIndex> {
@@ -98,13 +107,20 @@ impl Plan<'_> {
         (server.count_replicas(shard.id.kind), server.member_bytes, tie_breaker)
     }
 
+    fn change_replica_count(&mut self, kind: ShardKind, server: ServerIndex, change: isize) {
+        let count = &mut self.servers[server].replica_counts[kind as usize];
+        let is_up = self.servers_by_count[kind as usize].remove(&(*count, server));
+        *count = count.checked_add_signed(change).expect("the server has that member");
+        self.servers_by_count[kind as usize].extend(is_up.then_some((*count, server)));
+    }
+
     pub(super) fn add_member(&mut self, shard_index: usize, member: ServerIndex) {
+        self.change_replica_count(self.shards[shard_index].id.kind, member, 1);
         let (shard, server) = (&mut self.shards[shard_index], &mut self.servers[member]);
         assert!(shard.can_add_member(member), "{} already has a replica there", shard.id);
         shard.members.push(member);
         shard.joining.push(member);
         shard.is_settled = false;
-        server.replica_counts[shard.id.kind as usize] += 1;
         server.joining_count += 1;
         server.member_bytes += shard.bytes;
         if shard.retiring.extract_if(.., |former| *former == member).count() > 0 {
@@ -116,11 +132,11 @@ impl Plan<'_> {
     }
 
     pub(super) fn remove_member(&mut self, shard_index: usize, member: ServerIndex) {
+        self.change_replica_count(self.shards[shard_index].id.kind, member, -1);
         let (shard, server) = (&mut self.shards[shard_index], &mut self.servers[member]);
         shard.members.retain(|&other| other != member);
         shard.retiring.push(member);
         shard.is_settled = false;
-        server.replica_counts[shard.id.kind as usize] -= 1;
         server.joining_count -= shard.joining.extract_if(.., |other| *other == member).count();
         server.member_bytes -= shard.bytes;
         server.retiring_count += 1;

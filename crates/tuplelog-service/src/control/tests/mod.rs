@@ -215,6 +215,11 @@ impl Harness {
         let mut harness = Self::new(server_count);
         (0..server_count.into()).for_each(|store| harness.start_server(store, store));
         harness.send_heartbeats(Vec::new());
+        // So many events at one instant use up the plans of a tick.
+        if harness.service.planned_row_count >= MAX_PLANNED_ROW_COUNT {
+            harness.service.handle_timeout(&mut harness.leader);
+            harness.commit_proposals();
+        }
         assert!(harness.leader.state.cluster().is_initialized());
         harness
     }

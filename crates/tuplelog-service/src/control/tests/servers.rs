@@ -1,6 +1,8 @@
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::ServerChange;
 
+use tuplelog_protocol::directory::{DirectoryDigests, MapCopy, TableCopy};
+
 use super::*;
 
 fn count_replicas(harness: &Harness, store: u64) -> usize {
@@ -311,4 +313,40 @@ fn of_two_concurrent_declarations_that_would_end_a_majority_one_is_refused() {
 
     assert!(matches!(harness.call_control(second), ControlResponse::NoMajority(_)));
     assert_eq!(harness.leader.state.build_map().lost_stores, [StoreId(1)]);
+}
+
+#[test]
+fn heartbeat_reply_has_only_the_rows_that_have_changed() {
+    let mut harness = Harness::start(12);
+    let (mut map, mut routes) = (MapCopy::default(), TableCopy::default());
+    let mut request_update = |harness: &mut Harness| {
+        let digests = DirectoryDigests {
+            map: map.get_digests(),
+            routes: routes.get_digest(),
+            ..Default::default()
+        };
+        let heartbeat = ServerHeartbeat {
+            map_version: MapVersion(1),
+            directory: Some(digests.into()),
+            replicas: Vec::new(),
+            ..harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone())
+        };
+        let response = harness.call_control(ControlRequest::ServerHeartbeat(heartbeat));
+        let ControlResponse::Heartbeat(reply) = response else { panic!("{response:?}") };
+        let update = reply.directory.unwrap();
+        let length =
+            tuplelog_protocol::codec::measure_encoded_length(&(&update.map, &update.routes));
+        assert!(routes.apply_update(update.routes));
+        (map.apply_update(update.map.unwrap()), length)
+    };
+    let (first_map, first_length) = request_update(&mut harness);
+    assert_eq!(first_map, Some(harness.leader.state.build_map()));
+
+    let (store, change) = (StoreId(11), ServerChange::Drain);
+    harness.call(ControlRequest::ChangeServer { store, change }).unwrap();
+
+    let (second_map, second_length) = request_update(&mut harness);
+    assert_eq!(second_map, Some(harness.leader.state.build_map()));
+    assert_ne!(second_map.unwrap().placements, first_map.unwrap().placements);
+    assert!(2 * second_length < first_length, "{second_length} of {first_length} bytes");
 }
