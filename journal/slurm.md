@@ -70,10 +70,23 @@ The files `bugs/slurm-*.md` record later changes, among them one `srun` for each
 - The estimate of the suspension is not kept between allocations. In later one-minute allocations there was none at the first query,
   so it counted as 0.
 
-## Unreproduced leads
+## From the script to a command
 
-These come from reading `deploy/slurm.sh`. Nobody has reproduced them.
+The script had 925 lines and 33 recorded bugs. Many came from Bash itself: its variables replaced exported ones, functions
+travelled to the nodes as text, `awk` parsed JSON, and traps ran only between commands. `tuplelog slurm` keeps its files and its use of Slurm,
+so a directory continues across the change.
 
-- While `is_job_finishing` is set, the time limit is ignored.
-- If `run` is killed during a suspension while `job_id` is empty, its replacement may resume the child jobs.
-- An incomplete suspension requeues without `stop_child_jobs`.
+| Option | Judgement |
+|---|---|
+| The same steps and records, in Rust (chosen) | The 50 scenarios test it nearly unchanged. |
+| One step on each node that starts the server and the agent by reading the records | No limit from `MaxStepCount`. But a node without the file system could not report that its server cannot start, which now shows as the exit of a step. Not built. |
+| The same, with commands on the standard input of `srun` | A protocol of its own, and a node without a network would keep its server. Not built. |
+
+What the design now excludes: the supervisor has no variable in the environment; it asks the cluster through `Admin`, with no child process and no parser; and one `select` drops all
+supervision at SIGTERM or at the loss of the lock, which kills the client. It is twice as long.
+
+48 of the 50 scenarios passed at the first run. The staging directory of `init` was below `slurm/`, which one scenario mounts separately: `mv` copies, and `rename` does not.
+The other failure was the order of two arguments, on which a wrapper of the test relied.
+
+Changed tests: the one about Bash variables is deleted. Four counted or blocked the `sleep` of the script; they now count a debug message, or stop the supervisor with SIGSTOP. The outage during
+`init` covers the whole directory, because the staging directory has moved. Dropped behaviour: a shutdown of the batch host just after the job has failed now requeues, and the next allocation exits with 1.

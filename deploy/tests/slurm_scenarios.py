@@ -12,7 +12,6 @@ from pathlib import Path
 
 from slurm_cluster import (
     END_STATES,
-    SCRIPT,
     SHARD_OPTIONS,
     SlurmCluster,
     get_job,
@@ -36,13 +35,15 @@ KNOWN_BUGS = (
     "polling_job_is_not_requeued_forever",
 )
 KNOWN_BUG_STATUS = 10
-# Longer than FILE_RETRY_TIMEOUT_SECONDS of the script.
+# Longer than FILE_RETRY_TIMEOUT of the supervisor.
 LONG_OUTAGE_SECONDS = 70
 THREE_SERVER_VARIABLES = {
     "TUPLELOG_SERVER_COUNT": "3",
     "TUPLELOG_INIT_OPTIONS": SHARD_OPTIONS,
     "TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS": "20",
 }
+
+PASS_LOG_VARIABLES = {"TUPLELOG_LOG": "info,tuplelog_slurm=debug"}
 
 # Every start of a worker appends "SPACE RANK HOST" to the file "starts".
 PROLOGUE = """
@@ -113,6 +114,19 @@ def wait_for_starts(count: int) -> None:
     wait_until(lambda: len(list_starts()) >= count)
 
 
+def wait_for_passes(count: int) -> None:
+    """Wait for further passes of a supervisor that has PASS_LOG_VARIABLES."""
+    wait_for_output("a pass begins", read_output().count("a pass begins") + count)
+
+
+def stop_supervisor() -> str:
+    """Send SIGSTOP to the only supervisor, and return its process id."""
+    (pid,) = [line.split()[0] for line in list_commands("tuplelog slurm ")]
+    run_shell(f"kill -STOP {pid}")
+    wait_until(lambda: "T (stopped)" in Path(f"/proc/{pid}/status").read_text())
+    return pid
+
+
 def start_job(program: str, process_count: int, *options: str, **variables: str) -> str:
     """Submit a job, and wait for its workers and for `run`."""
     write_job(program, process_count)
@@ -149,7 +163,9 @@ def wrap_command(name: str, script: str) -> None:
     """Make later jobs run the shell `script` before each call of the command `name`."""
     wrapper = Path("bin", name)
     wrapper.parent.mkdir(exist_ok=True)
-    wrapper.write_text(f'#!/bin/bash\nreal={shutil.which(name)}\n{script}\nexec "$real" "$@"\n')
+    wrapper.write_text(
+        f'#!/bin/bash\nreal={shutil.which(name)}\n{script}\nexec -a {name} "$real" "$@"\n'
+    )
     wrapper.chmod(0o755)
     os.environ["PATH"] = f"{wrapper.parent.absolute()}:{os.environ['PATH']}"
 
@@ -178,22 +194,6 @@ def mpiexec_of_worker_stays_on_its_node() -> None:
 def read_environment(node: str) -> dict[str, str]:
     """Return the variables of the worker of ENVIRONMENT_PROGRAM on `node`."""
     return dict(json.loads(Path(f"environment-{node}").read_text()))
-
-
-@register_scenario
-def variables_of_script_do_not_replace_exported_ones() -> None:
-    SlurmCluster(1)
-    # Every lower-case word of the script, and every constant.
-    names = re.findall(r"\b[a-z][a-z_]*\b|(?<=readonly )\w+", Path(SCRIPT).read_text())
-    expected = {name: f"two lines\nof {name}" for name in names}
-    write_job(ENVIRONMENT_PROGRAM, 1)
-    os.environ.update(expected)
-    command = 'echo -n "$end_time" >prepared'
-    complete_job(submit_job(run_options="--env directory", TUPLELOG_PREPARE_COMMAND=command))
-    actual = read_environment("node1")
-    changed = {name: actual.get(name) for name in expected if actual.get(name) != expected[name]}
-    assert not changed, changed
-    assert Path("prepared").read_text() == expected["end_time"]
 
 
 @register_scenario
@@ -356,7 +356,7 @@ def reboot_restarts_only_workers_of_that_node() -> None:
 
 
 @register_scenario
-def agent_returns_after_kill_of_its_shell_loop() -> None:
+def agent_returns_after_kill_of_its_task() -> None:
     SlurmCluster(2)
     wrap_command("tuplelog", '[[ $1 != agent ]] || echo $PPID >>"loops-$SLURMD_NODENAME"')
     job_id = start_job(PROGRAM, 1, "--nodes=2")
@@ -473,13 +473,11 @@ def start_operator_suspension(space: str = "ocean") -> subprocess.Popen[bytes]:
 @register_scenario
 def operator_suspension_is_not_resumed_after_signal() -> None:
     SlurmCluster(1)
-    # Counts the passes of the script, each of which sleeps once in its main process.
-    wrap_command("sleep", "[[ $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] || echo >>passes")
-    job_id = start_job(COOPERATIVE_PROGRAM, 1, TUPLELOG_SUSPEND_TIMEOUT_SECONDS="3600")
+    variables = PASS_LOG_VARIABLES | {"TUPLELOG_SUSPEND_TIMEOUT_SECONDS": "3600"}
+    job_id = start_job(COOPERATIVE_PROGRAM, 1, **variables)
     suspension = start_operator_suspension()
     request_requeue(job_id)
-    pass_count = len(Path("passes").read_text())
-    wait_until(lambda: len(Path("passes").read_text()) >= pass_count + 3)
+    wait_for_passes(3)
     Path("stop").touch()
     suspension.wait()
     job = wait_for_end(job_id)
@@ -500,10 +498,9 @@ def operator_suspension_is_not_resumed_after_preemption() -> None:
 @register_scenario
 def suspension_by_signal_of_preemption_is_resumed() -> None:
     SlurmCluster(1)
-    wrap_command("tuplelog", "case $3 in run) echo $$ $PPID >pids;; job) echo >>lists;; esac")
-    job_id = start_job(PROGRAM, 1)
-    list_count = len(Path("lists").read_text())
-    wait_until(lambda: len(Path("lists").read_text()) >= list_count + 2)
+    wrap_command("tuplelog", "[[ $3 != run ]] || echo $$ $PPID >pids")
+    job_id = start_job(PROGRAM, 1, **PASS_LOG_VARIABLES)
+    wait_for_passes(2)
     # Slurm signals both at once. Here the script handles its signal only at the requeue.
     run_pid, script_pid = Path("pids").read_text().split()
     stop = f"kill -STOP {script_pid}; until grep -q 'T (stopped)' /proc/{script_pid}/status"
@@ -701,8 +698,8 @@ def failing_server_is_restarted_with_backoff() -> None:
     start_time = time.monotonic()
     submit_job()
     wait_for_output("starting server-0", 6)
-    # The intervals are at least 2, 4, 8, 16 and 32 s, on a clock of whole seconds.
-    assert time.monotonic() - start_time >= 61
+    # The intervals are at least 2, 4, 8, 16 and 32 s.
+    assert time.monotonic() - start_time >= 62
 
 
 @register_scenario
@@ -727,12 +724,10 @@ def late_operator_suspension_is_kept() -> None:
     request_requeue(job_id)
     wait_until(lambda: query_cluster("job", "list")[0]["state"] == "suspending")
     # The script must not end the servers before the command has returned.
-    script = list_commands("bash /var/spool/job")
-    pids = " ".join(line.split()[0] for line in script)
-    run_shell(f"kill -STOP {pids} || true")
+    pid = stop_supervisor()
     Path("stop").touch()
     assert query_cluster("job", "suspend", "ocean")["state"] == "suspended"
-    run_shell(f"kill -CONT {pids} || true")
+    run_shell(f"kill -CONT {pid}")
     assert not is_job_resumed_before_end(job_id)
     assert wait_for_end(job_id)["ExitCode"] == "75:0"
 
@@ -774,24 +769,9 @@ def sigterm_to_script_alone_does_not_requeue() -> None:
 @register_scenario
 def run_waits_for_unreadable_cluster_file() -> None:
     SlurmCluster(1)
-    # The file disappears with the query that finds the agent.
-    wrap_command(
-        "tuplelog",
-        """if [[ $3 == node ]]; then
-            nodes=$("$real" "$@") || exit
-            echo "$nodes"
-            [[ $nodes != *'"agent"'* ]] || mv cluster/client.toml hidden
-            exit
-        fi""",
-    )
-    wrap_command(
-        "sleep", "[[ ! -e hidden || $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] || >waits"
-    )
     write_job(PROGRAM, 1)
-    job_id = submit_job()
-    wait_until(Path("waits").exists)
-    Path("waits").unlink()
-    wait_until(lambda: Path("waits").exists() or get_job(job_id).get("JobState") in END_STATES)
+    job_id = submit_job(TUPLELOG_PREPARE_COMMAND="mv cluster/client.toml hidden")
+    wait_for_output('client.toml": No such file or directory (os error 2); retrying', 2)
     Path("hidden").rename("cluster/client.toml")
     complete_job(job_id)
 
@@ -818,17 +798,11 @@ def is_job_resumed_before_end(job_id: str) -> bool:
 @register_scenario
 def shutdown_keeps_recent_operator_suspension() -> None:
     cluster = SlurmCluster(1)
-    # Extends the interval between two passes of the script until the shutdown.
-    wrap_command(
-        "sleep",
-        "[[ ! -e block || $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] ||"
-        " { mv block blocked; set -- infinity; }",
-    )
     job_id = start_job(PROGRAM, 1)
-    Path("block").touch()
-    wait_until(Path("blocked").exists)
+    pid = stop_supervisor()
     query_cluster("job", "suspend", "ocean", "--timeout", "0")
     shut_down_batch_host(cluster)
+    run_shell(f"kill -CONT {pid}")
     assert not is_job_resumed_before_end(job_id)
     assert len(list_starts()) == 1
 
@@ -852,7 +826,7 @@ def long_file_system_outage_after_requeue_does_not_end_chain() -> None:
     wrap_command("scontrol", "[[ $1 != requeue ]] || mount -t tmpfs -o ro tmpfs cluster/slurm")
     job_id = start_job(PROGRAM, 1)
     request_requeue(job_id)
-    wait_for_output("mkdir: ")
+    wait_for_output("cannot create ")
     time.sleep(LONG_OUTAGE_SECONDS)
     cluster.run_in_namespaces("node1", "umount --lazy cluster/slurm")
     complete_job(job_id)
@@ -864,8 +838,8 @@ def file_system_outage_during_init_does_not_end_chain() -> None:
     wrap_command(
         "tuplelog",
         """if [[ $1 == init && ! -e outage ]]; then
-            mount -t tmpfs -o ro tmpfs cluster/slurm && touch outage
-            trap 'umount --lazy cluster/slurm' EXIT
+            mount -t tmpfs -o ro tmpfs cluster && touch outage
+            trap 'umount --lazy cluster' EXIT
             "$real" "$@"
             exit
         fi""",

@@ -1,4 +1,4 @@
-"""Tests slurm.sh on a real Slurm. The scenarios mostly wait, so all selected ones run at once."""
+"""Tests `tuplelog slurm` on a real Slurm. The scenarios mostly wait, so all run at once."""
 
 import os
 import shutil

@@ -33,6 +33,8 @@ pub enum Command {
     Demo,
     /// Run a job to completion, on a temporary local cluster if none is given
     Run(run::Arguments),
+    /// As the script of `sbatch`: run a cluster and a job, and requeue until the job ends
+    Slurm(tuplelog_slurm::Options),
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Local(local::Arguments),
@@ -79,6 +81,8 @@ pub enum Command {
     Completions(completions::Arguments),
     #[command(name = tuplelog_agent::SHIM_SUBCOMMAND, hide = true)]
     Shim,
+    #[command(subcommand, name = tuplelog_slurm::STEP_SUBCOMMAND, hide = true)]
+    SlurmStep(tuplelog_slurm::Step),
     #[command(name = demo::WORKER_SUBCOMMAND, hide = true)]
     DemoWorker,
     #[command(name = tuplelog_bench::GENERATOR_SUBCOMMAND, hide = true)]
@@ -89,6 +93,8 @@ impl Command {
     pub fn execute(self, global: &GlobalOptions) -> anyhow::Result<ExitCode> {
         match self {
             Self::Run(arguments) => run::execute(global, arguments),
+            Self::Slurm(options) => Ok(tuplelog_slurm::run_allocation(options)),
+            Self::SlurmStep(step) => tuplelog_slurm::run_step(step),
             Self::Local(arguments) => local::execute(global, arguments),
             Self::Init(arguments) => init::execute(global, arguments),
             Self::Backup(arguments) => backup::execute(global, arguments),
