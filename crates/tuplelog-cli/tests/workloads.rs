@@ -117,6 +117,15 @@ fn rack_failure_restarts_only_the_lost_workers_and_rejects_a_load_that_ends_firs
             "server_call_cpu_microseconds",
         ],
     );
+    for (key, phase) in [
+        ("start_phases", "preparation"),
+        ("recovery_phases", "detection"),
+        ("recovery_phases", "fences"),
+        ("recovery_phases", "first_new_call"),
+    ] {
+        let row = report[key].as_array().unwrap().iter().find(|row| row["phase"] == phase);
+        assert_positive(row.unwrap_or_else(|| panic!("{key} lacks {phase}")), &["last_seconds"]);
+    }
     // The fault can follow a checkpoint at once. A step is a put, and then two calls that return bytes.
     let get_count = |key: &str| report[key].as_u64().unwrap();
     let has_replayed_read = get_count("replayed_call_count") > get_count("killed_process_count");

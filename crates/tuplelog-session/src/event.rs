@@ -1,5 +1,7 @@
 //! What a session tells its driver.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use tuplelog_protocol::ids::{CheckpointId, Sequence};
 
@@ -43,4 +45,10 @@ pub struct RecoveryStatistics {
     pub replayed_call_count: u64,
     /// The encoded length of the tuples that those calls returned.
     pub replayed_bytes: u64,
+    /// When the control shard confirmed the incarnation.
+    pub claimed_at: Option<Instant>,
+    /// When the first checkpoint arrived, or was known not to exist.
+    pub checkpoint_received_at: Option<Instant>,
+    /// When every tuple shard had first been fenced, and had returned its determinants.
+    pub log_gathered_at: Option<Instant>,
 }

@@ -83,6 +83,7 @@ impl Process {
     pub fn start(context: &mut Context, opened: &Opened) -> Self {
         context.adopt_identity(opened);
         let mut executor = CallExecutor::new(opened);
+        executor.statistics.claimed_at = Some(context.now);
         let supervision = Supervision::start(context, opened);
         let restore = Restore::start(context, &mut executor.fetcher, opened);
         Self {
@@ -672,7 +673,7 @@ impl Process {
 
     fn poll_restore(&mut self, context: &mut Context) -> Result<Option<Event>, Error> {
         if let Some(restore) = &mut self.restore
-            && let Some((source, log)) = restore.poll_result(context, &mut self.executor.fetcher)?
+            && let Some((source, log)) = restore.poll_result(context, &mut self.executor)?
         {
             self.start_replay(context, source, log);
         }

@@ -12,19 +12,23 @@ use tuplelog::{ANY, AsyncProcess, OpenOptions, template, tuple};
 use crate::data::Ledger;
 use crate::measurement::Measurement;
 use crate::plan::Schedule;
+use crate::timeline::Timeline;
 
 /// Identifies a generator: the number of its group, and its rank in the group.
 pub type GeneratorId = (u32, u32);
 
+/// The name of a worker, and its timeline.
+pub type WorkerTimeline = (String, Timeline);
+
 /// What a generator tells the driver.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
-    /// Its workers are open and have put the initial items.
-    Ready(GeneratorId),
+    /// Its workers are open and have put the initial items. The timeline is that of the last.
+    Ready(GeneratorId, WorkerTimeline),
     /// A restarted worker has completed an operation that no earlier incarnation had started.
     Recovered(Recovery),
     /// Its workers have finished.
-    Finished(GeneratorId, Summary),
+    Finished(GeneratorId, Box<Summary>),
     /// A call failed or returned a wrong result.
     Failed(String),
 }
@@ -33,14 +37,7 @@ pub enum Event {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recovery {
     pub worker_name: String,
-    /// When the new process called `open`.
-    pub start_time: SystemTime,
-    /// When `open` returned, with the checkpoint and the determinants.
-    pub open_time: SystemTime,
-    /// When the first new call returned.
-    pub end_time: SystemTime,
-    /// The scheduler's account of the worker's thread, from the start of its process to `end_time`.
-    pub scheduling: Scheduling,
+    pub timeline: Timeline,
     /// When the restored checkpoint was written, and its size.
     pub checkpoint: Option<(SystemTime, usize)>,
     pub replayed_call_count: u64,
@@ -50,24 +47,6 @@ pub struct Recovery {
     pub replay_time: Duration,
     /// The time for which the worker repeated its own computation.
     pub recomputation_time: Duration,
-}
-
-/// How long a thread has run, and how long it has waited for a core.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Scheduling {
-    pub processor_time: Duration,
-    pub run_queue_delay: Duration,
-}
-
-impl Scheduling {
-    /// Returns the times of the main thread of this process.
-    pub fn read() -> Result<Self> {
-        let schedstat = procfs::process::Process::myself()?.schedstat()?;
-        Ok(Self {
-            processor_time: Duration::from_nanos(schedstat.sum_exec_runtime),
-            run_queue_delay: Duration::from_nanos(schedstat.run_delay),
-        })
-    }
 }
 
 /// The results of the workers of one generator.
@@ -80,6 +59,8 @@ pub struct Summary {
     /// The number of steps of each worker, warm-up included.
     pub step_counts: Vec<u64>,
     pub is_restarted: bool,
+    /// The end of the worker that finished last.
+    pub end: WorkerTimeline,
 }
 
 /// One end of the channel.

@@ -193,9 +193,28 @@ fn compute_pareto_quantile(fraction: f64) -> usize {
     (1024.0 * (1.0 - fraction * (1.0 - 4096f64.powf(-SHAPE))).powf(-1.0 / SHAPE)) as usize
 }
 
+/// The distribution of keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum KeyDistribution {
+    /// The exponent is 0.99, so the hottest of 10,000 keys gets about a tenth of the calls.
+    Zipf,
+    /// All keys are equally frequent.
+    Uniform,
+}
+
+impl KeyDistribution {
+    /// Returns a random key below `key_count`.
+    pub fn draw_key(self, rng: &mut Rng, key_count: u32) -> i64 {
+        match self {
+            Self::Zipf => draw_zipf_key(rng, key_count),
+            Self::Uniform => rng.i64(0..key_count.into()),
+        }
+    }
+}
+
 /// Returns a key below `key_count` from a Zipf distribution with exponent 0.99. Key 0 is the most
 /// frequent. It inverts the integral of the density, so it needs no table in each worker.
-pub fn draw_zipf_key(rng: &mut Rng, key_count: u32) -> i64 {
+fn draw_zipf_key(rng: &mut Rng, key_count: u32) -> i64 {
     const POWER: f64 = 1.0 - 0.99;
     let (low, high) = (0.5f64.powf(POWER), (f64::from(key_count) + 0.5).powf(POWER));
     let rank = (low + rng.f64() * (high - low)).powf(1.0 / POWER).round() as i64;

@@ -1,14 +1,14 @@
 //! Runs groups of workers through one measured interval, and verifies what they did.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::channel::{Channel, Event, GeneratorId, Recovery, Summary};
+use crate::channel::{Channel, Event, GeneratorId, Recovery, Summary, WorkerTimeline};
 use crate::data::{Ledger, Selector, TAGS};
 use crate::history::RecordedProcess;
 use crate::launch::Generators;
@@ -58,7 +58,10 @@ pub struct Run<'a> {
     events: mpsc::UnboundedReceiver<Result<(Instant, Event)>>,
     /// Holds the task that receives the events, and aborts it when the run is dropped.
     receiver_task: JoinSet<()>,
-    ready: BTreeSet<GeneratorId>,
+    /// When the generators were started.
+    pub start_time: SystemTime,
+    /// The first start of each generator that is ready.
+    pub ready: BTreeMap<GeneratorId, WorkerTimeline>,
     summaries: BTreeMap<GeneratorId, Summary>,
     measurements: MeasurementSums,
     /// Every recovery so far, with the time at which the driver heard of it.
@@ -78,6 +81,7 @@ impl<'a> Run<'a> {
             groups.iter().map(|group| group.generator_count as usize).sum(),
             sender,
         ));
+        let start_time = SystemTime::now();
         let generators = Generators::start(bench, &groups).await?;
         let mut run = Self {
             bench,
@@ -85,7 +89,8 @@ impl<'a> Run<'a> {
             generators,
             events,
             receiver_task,
-            ready: BTreeSet::new(),
+            start_time,
+            ready: BTreeMap::new(),
             summaries: BTreeMap::new(),
             measurements: BTreeMap::new(),
             recoveries: Vec::new(),
@@ -213,11 +218,11 @@ impl<'a> Run<'a> {
             () = tokio::time::sleep_until(deadline.into()) => return Ok(false),
         };
         match event? {
-            (_, Event::Ready(id)) => drop(self.ready.insert(id)),
+            (_, Event::Ready(id, start)) => drop(self.ready.entry(id).or_insert(start)),
             (received_at, Event::Recovered(recovery)) => {
                 self.recoveries.push((received_at, recovery));
             }
-            (_, Event::Finished(id, summary)) => self.add_summary(id, summary),
+            (_, Event::Finished(id, summary)) => self.add_summary(id, *summary),
             (_, Event::Failed(cause)) => bail!("{}", cause.escape_debug()),
         }
         Ok(true)
@@ -295,6 +300,11 @@ impl Results {
     /// Iterates over the number of steps of each worker, warm-up included.
     pub fn get_step_counts(&self) -> impl Iterator<Item = u64> + Clone {
         self.summaries.values().flat_map(|summary| summary.step_counts.iter().copied())
+    }
+
+    /// Iterates over the end of each generator.
+    pub fn iter_end_timelines(&self) -> impl Iterator<Item = &WorkerTimeline> {
+        self.summaries.values().map(|summary| &summary.end)
     }
 
     /// Returns the report of all workers.

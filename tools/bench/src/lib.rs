@@ -18,6 +18,7 @@ mod plan;
 mod processor_time;
 mod report;
 mod target;
+mod timeline;
 mod usage;
 mod workloads;
 

@@ -40,6 +40,16 @@ impl Latencies {
         self.0.value_at_quantile(quantile) as f64 / 1000.0
     }
 
+    /// Returns the mean latency in milliseconds.
+    pub fn get_mean_ms(&self) -> f64 {
+        self.0.mean() / 1000.0
+    }
+
+    /// Adds the latency of one call.
+    pub fn add_duration(&mut self, duration: Duration) {
+        self.add_samples(duration.as_micros() as u64, 1);
+    }
+
     fn add_samples(&mut self, microseconds: u64, count: u64) {
         self.0.record_n(microseconds, count).expect("the histogram resizes itself");
     }
@@ -77,6 +87,10 @@ pub struct Measurement {
     pub small_latencies: Latencies,
     /// See `small_latencies`.
     pub large_latencies: Latencies,
+    /// The times from making a call to its return, before the disturbance.
+    pub steady_durations: Latencies,
+    /// The longest such time, in milliseconds, of the calls that completed in each second.
+    pub longest_calls_ms: Vec<u64>,
     /// The longest time from making a call to its return.
     pub longest_call: Duration,
     /// When each global sum of an ensemble ended, from the start of the interval, in one member.
@@ -88,6 +102,7 @@ impl Measurement {
     pub fn new(seconds: usize, histogram_count: usize) -> Self {
         Self {
             operation_counts: vec![0; seconds],
+            longest_calls_ms: vec![0; seconds],
             latencies: vec![Latencies::default(); histogram_count],
             ..Self::default()
         }
@@ -102,14 +117,16 @@ impl Measurement {
         if let Some(operation_count) = self.operation_counts.get_mut(second) {
             *operation_count += sample.operation_count;
             self.byte_count += sample.byte_count;
+            let duration_ms = (sample.completed_at - sample.started_at).as_millis() as u64;
+            self.longest_calls_ms[second] = self.longest_calls_ms[second].max(duration_ms);
         }
         let latency = sample.completed_at - sample.intended_at;
         let histogram_index = second.min(self.latencies.len() - 1);
-        self.latencies[histogram_index].add_samples(latency.as_micros() as u64, 1);
+        self.latencies[histogram_index].add_duration(latency);
         let is_small = sample.byte_count <= SMALL_TUPLE_BYTES * sample.operation_count;
         let latencies =
             if is_small { &mut self.small_latencies } else { &mut self.large_latencies };
-        latencies.add_samples(latency.as_micros() as u64, 1);
+        latencies.add_duration(latency);
         self.longest_call = self.longest_call.max(sample.completed_at - sample.started_at);
     }
 
@@ -119,6 +136,8 @@ impl Measurement {
         merge_elements(&mut self.latencies, &other.latencies, Latencies::add_histogram);
         self.small_latencies.add_histogram(&other.small_latencies);
         self.large_latencies.add_histogram(&other.large_latencies);
+        self.steady_durations.add_histogram(&other.steady_durations);
+        merge_elements(&mut self.longest_calls_ms, &other.longest_calls_ms, |a, b| *a = *b.max(a));
         self.byte_count += other.byte_count;
         self.longest_call = self.longest_call.max(other.longest_call);
         if other.cycle_ends.len() > self.cycle_ends.len() {

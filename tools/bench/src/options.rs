@@ -9,7 +9,7 @@ use clap::value_parser;
 use tuplelog_local::CoreAssignment;
 use tuplelog_protocol::limits::{MAX_CHECKPOINT_BYTES, MAX_INLINE_BYTES, MAX_TUPLE_BYTES};
 
-use crate::data::Sizes;
+use crate::data::{KeyDistribution, Sizes};
 use crate::plan::{CheckpointPolicy, Group, Pattern};
 
 /// Worker indexes must fit in 20 bits of an item id.
@@ -143,6 +143,9 @@ pub struct KeyOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub keys: u32,
+    /// How often each key is used
+    #[arg(long, value_name = "DISTRIBUTION", value_enum, default_value_t = KeyDistribution::Zipf)]
+    pub key_distribution: KeyDistribution,
     /// The number of further tuples that stay live throughout the run. The workers put them before
     /// the warm-up, and take and verify them at the end
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
@@ -150,9 +153,9 @@ pub struct KeyOptions {
 }
 
 impl KeyOptions {
-    /// Returns a group of `worker_count` workers that put, read and take at Zipf keys.
+    /// Returns a group of `worker_count` workers that put, read and take at these keys.
     pub fn create_mixed_group(self, common: &CommonOptions, worker_count: u32) -> Group {
-        let pattern = Pattern::Mixed { key_count: self.keys };
+        let pattern = Pattern::Mixed { key_count: self.keys, distribution: self.key_distribution };
         let group = common.create_group("worker", pattern, worker_count);
         Group { initial_item_count: self.keys, backlog_item_count: self.backlog_tuples, ..group }
     }

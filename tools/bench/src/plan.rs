@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::data::Sizes;
+use crate::data::{KeyDistribution, Sizes};
 
 /// The number of steps of an ensemble from one global sum to the next.
 pub const CYCLE_STEP_COUNT: u64 = 10;
@@ -16,8 +16,8 @@ pub const CYCLE_STEP_COUNT: u64 = 10;
 pub enum Pattern {
     /// Puts `batch_length` items and takes as many. Worker `i` uses the key `i % key_count`.
     PutTake { batch_length: u32, key_count: u32 },
-    /// Puts, reads and takes at a key from a Zipf distribution. It never waits for another worker.
-    Mixed { key_count: u32 },
+    /// Puts, reads and takes at a key from `distribution`. It never waits for another worker.
+    Mixed { key_count: u32, distribution: KeyDistribution },
     /// Takes any item with the tag of key 0, and puts a new one with a random key.
     Bag,
     /// Takes the only item with key 0, and puts a new one.

@@ -64,16 +64,12 @@ impl Report {
     }
 }
 
-/// One line per figure. Time series appear only in the JSON.
+/// One line per figure, and a table for each list of objects. Time series appear only in the JSON.
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut write_line = |key: &str, value: &Value| match value.as_f64() {
-            Some(number) if value.is_f64() => {
-                let precision = if number < 1000.0 { 3 } else { 0 };
-                writeln!(formatter, "{key:<40} {number:.precision$}")
-            }
-            _ if value.is_array() => Ok(()),
-            _ => writeln!(formatter, "{key:<40} {value}"),
+        let mut write_line = |key: &str, value: &Value| match value.as_array() {
+            Some(rows) => write_table(formatter, key, rows),
+            None => writeln!(formatter, "{key:<40} {}", format_value(value)),
         };
         write_line("verified", &self.verified.into())?;
         for (key, number) in [
@@ -88,4 +84,34 @@ impl fmt::Display for Report {
         }
         self.details.iter().try_for_each(|(key, value)| write_line(key, value))
     }
+}
+
+fn format_value(value: &Value) -> String {
+    match value.as_f64() {
+        Some(number) if value.is_f64() => {
+            format!("{:.*}", if number < 1000.0 { 3 } else { 0 }, number)
+        }
+        _ => value.to_string(),
+    }
+}
+
+/// Writes nothing unless `rows` are objects.
+fn write_table(formatter: &mut fmt::Formatter<'_>, key: &str, rows: &[Value]) -> fmt::Result {
+    let Some(Value::Object(first_row)) = rows.first() else { return Ok(()) };
+    let mut names = Vec::from_iter(first_row.keys());
+    names.sort_by_key(|&name| !first_row[name].is_string());
+    let columns = names.into_iter().map(|name| {
+        let cells = rows.iter().map(|row| format_value(&row[name]));
+        let cells: Vec<_> = [name.clone()].into_iter().chain(cells).collect();
+        (cells.iter().map(String::len).max().unwrap_or(0), cells)
+    });
+    let columns: Vec<_> = columns.collect();
+    writeln!(formatter, "{key}")?;
+    for index in 0..=rows.len() {
+        for (width, cells) in &columns {
+            write!(formatter, "  {:>width$}", cells[index])?;
+        }
+        writeln!(formatter)?;
+    }
+    Ok(())
 }

@@ -16,6 +16,7 @@ use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery};
 use crate::agent::{AgentEvent, AgentRequest};
 use crate::context::{Context, Purpose};
 use crate::error::Error;
+use crate::execution::executor::CallExecutor;
 use crate::fetch::Fetcher;
 use crate::options::OpenMode;
 use crate::recovery::download::Download;
@@ -192,8 +193,9 @@ impl Restore {
     pub fn poll_result(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        executor: &mut CallExecutor,
     ) -> Result<Option<(Source, GatheredLog)>, Error> {
+        let CallExecutor { fetcher, statistics, .. } = executor;
         if let Some(Step::AwaitingCopy { timeout_at, repeat_at }) = &mut self.step {
             if *timeout_at <= context.now {
                 self.start_download(context, fetcher);
@@ -203,6 +205,10 @@ impl Restore {
         }
         let Some(Step::Gathering(gathering)) = &mut self.step else { return Ok(None) };
         let (gather, source) = &mut **gathering;
+        let is_complete = gather.is_complete();
+        if is_complete {
+            statistics.log_gathered_at.get_or_insert(context.now);
+        }
         if let Source::Durable(data @ None) = source
             && self.opened.checkpoint.is_some()
         {
@@ -211,7 +217,7 @@ impl Restore {
                 return Ok(None);
             }
         }
-        let is_complete = gather.is_complete();
+        statistics.checkpoint_received_at.get_or_insert(context.now);
         let Some(Step::Gathering(gathering)) = self.step.take_if(|_| is_complete) else {
             return Ok(None);
         };
@@ -220,7 +226,7 @@ impl Restore {
             && !gather.contains_restore_point(copy.header.label.part_counts)
         {
             self.request_copy(context, fetcher);
-            return self.poll_result(context, fetcher);
+            return self.poll_result(context, executor);
         }
         Ok(Some((source, gather.into_log())))
     }

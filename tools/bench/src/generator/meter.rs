@@ -2,14 +2,15 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::timer::Timer;
-use crate::channel::{Recovery, Scheduling};
+use crate::channel::Recovery;
 use crate::measurement::{Measurement, Sample};
 use crate::plan::Schedule;
+use crate::timeline::Phase;
 
 /// The measured interval, which the workers of one generator share.
 #[derive(Default)]
@@ -102,6 +103,9 @@ impl Meter {
 
     /// Waits for the turn of the next call. Neither a replay nor the first call after it waits.
     pub async fn start_call(&mut self, is_replayed: bool) -> Call {
+        if let Some(replay) = self.replay.as_mut().filter(|_| !is_replayed) {
+            replay.recovery.timeline.end_phase(Phase::Replay);
+        }
         let mut started_at = Instant::now();
         let mut intended_at = started_at;
         if let Some(pacer) = self.pacer.as_mut().filter(|_| !is_replayed) {
@@ -134,17 +138,20 @@ impl Meter {
         let (operation_count, byte_count) = (count as u64, bytes as u64);
         let sample = Sample { intended_at, started_at, completed_at, operation_count, byte_count };
         if let Some(times) = self.interval.times.get() {
-            self.interval.measurement.borrow_mut().record_sample(times.start, sample);
+            let mut measurement = self.interval.measurement.borrow_mut();
+            measurement.record_sample(times.start, sample);
+            if (times.start..times.disturbance).contains(&completed_at) {
+                measurement.steady_durations.add_duration(completed_at - started_at);
+            }
         }
     }
 
     /// Reports the recovery, if one is in progress.
     pub fn end_recovery(&mut self) {
-        if let Some(Replay { recovery, sender }) = self.replay.take() {
-            // A kernel without CONFIG_SCHED_INFO has no such figures.
-            let scheduling = Scheduling::read().unwrap_or_default();
+        if let Some(Replay { mut recovery, sender }) = self.replay.take() {
+            recovery.timeline.end_phase(Phase::FirstNewCall);
             // The receiver is gone only if the generator is failing.
-            let _ = sender.send(Recovery { end_time: SystemTime::now(), scheduling, ..recovery });
+            let _ = sender.send(recovery);
         }
     }
 

@@ -54,7 +54,7 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
     LocalSet::new().block_on(&runtime, async {
         let group_number = group.number;
         let event = match run_workers(group, options.rank).await {
-            Ok((rank, summary)) => Event::Finished((group_number, rank), summary),
+            Ok((rank, summary)) => Event::Finished((group_number, rank), Box::new(summary)),
             // A newer incarnation continues the work, so this is not a failure of the run.
             Err(error) if is_replaced(&error) => return Err(error),
             Err(error) => Event::Failed(format!("{error:#}")),
@@ -82,9 +82,10 @@ async fn run_workers(group: Group, rank: Option<u32>) -> Result<(u32, Summary)> 
     let rank = rank.unwrap_or_else(|| workers[0].get_index());
     let is_restarted = workers.iter().any(OpenWorker::is_restarted);
     let interval = Rc::new(Interval::default());
+    let start = workers.last().context("the generator has no worker")?.get_start_timeline();
     let join_run = async || {
         let mut channel = Channel::open(&setup.options).await?;
-        channel.send_event(&Event::Ready((setup.group.number, rank))).await?;
+        channel.send_event(&Event::Ready((setup.group.number, rank), start.clone())).await?;
         interval.adopt_schedule(&channel.read_schedule().await?);
         anyhow::Ok(channel)
     };
@@ -110,15 +111,15 @@ async fn run_workers(group: Group, rank: Option<u32>) -> Result<(u32, Summary)> 
         }
         channel.close().await
     };
-    let (states, ()) = tokio::try_join!(join_tasks(tasks), report_recoveries)?;
+    let (results, ()) = tokio::try_join!(join_tasks(tasks), report_recoveries)?;
+    let (states, mut ends): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+    let end = ends.pop().expect("the generator has a worker");
 
     let mut ledger = Ledger::new(setup.group.seed);
     states.iter().for_each(|state| ledger.merge_ledger(&state.ledger));
     let step_counts = states.iter().map(|state| state.step).collect();
-    Ok((
-        rank,
-        Summary { ledger, measurement: interval.measurement.take(), step_counts, is_restarted },
-    ))
+    let measurement = interval.measurement.take();
+    Ok((rank, Summary { ledger, measurement, step_counts, is_restarted, end }))
 }
 
 async fn open_workers(setup: &Rc<Setup>, rank: Option<u32>) -> Result<Vec<OpenWorker>> {

@@ -15,10 +15,11 @@ use super::backlog::{put_backlog, take_backlog};
 use super::checkpoint::{State, decode_checkpoint, generate_checkpoint};
 use super::meter::{CallPacer, Interval, Meter, Replay, Transfer};
 use super::timer::{Timer, consume_processor_time};
-use crate::channel::{Recovery, Scheduling};
+use crate::channel::{Recovery, WorkerTimeline};
 use crate::data::{self, Ledger, Selector, TAGS};
 use crate::history::RecordedProcess;
 use crate::plan::{CheckpointPolicy, Group, Pattern, Shape};
+use crate::timeline::{Phase, Timeline};
 
 const INITIAL_BATCH_LENGTH: usize = 256;
 /// How long after the interval paced workers exit. Thousands of exits and reports at once would
@@ -46,24 +47,34 @@ pub struct OpenWorker {
     process: RecordedProcess,
     state: State,
     recovery: Option<Recovery>,
+    start_timeline: Timeline,
 }
 
 impl OpenWorker {
     /// Opens the worker with `index`, or else the one of its rank, and restores its state or puts its initial items.
     pub async fn open(setup: Rc<Setup>, index: Option<u32>) -> Result<Self> {
         let name = index.map(|index| setup.group.get_worker_name(index));
-        let start_time = SystemTime::now();
+        let mut timeline = Timeline::default();
+        timeline.end_phase(Phase::ProcessStart);
         let history_directory = setup.group.history_directory.as_deref();
         let process =
             RecordedProcess::open(&setup.options, name.as_deref(), history_directory).await?;
+        let statistics = process.recovery_statistics();
+        let (now, time) = (Instant::now(), SystemTime::now());
+        for (phase, instant) in [
+            (Phase::Claim, statistics.claimed_at),
+            (Phase::Restore, statistics.checkpoint_received_at),
+            (Phase::Fences, statistics.log_gathered_at),
+        ] {
+            let instant = instant.context("the open has skipped a phase")?;
+            timeline.set_end_time(phase, time - (now - instant));
+        }
+        timeline.end_phase(Phase::Open);
         let index = index.or(process.rank()).context("the worker has no rank")?;
         let worker_name = process.name().to_owned();
         let mut recovery = Recovery {
             worker_name,
-            start_time,
-            open_time: SystemTime::now(),
-            end_time: start_time,
-            scheduling: Scheduling::default(),
+            timeline: timeline.clone(),
             checkpoint: None,
             replayed_call_count: 0,
             replayed_bytes: 0,
@@ -79,15 +90,20 @@ impl OpenWorker {
         }
         let is_restored = recovery.checkpoint.is_some();
         let recovery = (process.incarnation().0 > 1).then_some(recovery);
-        let mut worker = Self { setup, index, process, state, recovery };
+        let mut worker = Self { setup, index, process, state, recovery, start_timeline: timeline };
         if !is_restored {
             worker.prepare_space().await?;
+            worker.start_timeline.end_phase(Phase::Preparation);
         }
         Ok(worker)
     }
 
     pub fn get_index(&self) -> u32 {
         self.index
+    }
+
+    pub fn get_start_timeline(&self) -> WorkerTimeline {
+        (self.process.name().to_owned(), self.start_timeline.clone())
     }
 
     /// Returns whether an earlier incarnation has run.
@@ -120,14 +136,17 @@ impl OpenWorker {
         Ok(())
     }
 
-    /// Runs steps until the end of `interval`, and returns the final state. If the worker was
-    /// restarted, it sends its recovery to `sender`.
+    /// Runs steps until the end of `interval`, and returns the final state and the timeline of the
+    /// end. If the worker was restarted, it sends its recovery to `sender`.
     pub async fn run_steps(
         self,
         interval: Rc<Interval>,
         sender: UnboundedSender<Recovery>,
-    ) -> Result<State> {
-        let Self { setup, index, process, state, recovery } = self;
+    ) -> Result<(State, WorkerTimeline)> {
+        let Self { setup, index, process, state, mut recovery, .. } = self;
+        if let Some(recovery) = &mut recovery {
+            recovery.timeline.end_phase(Phase::Channel);
+        }
         let pacer = setup.group.rate.map(|rate| {
             let period = Duration::from_secs_f64(f64::from(setup.group.worker_count) / rate);
             let phase = Group::compute_phase(index, period);
@@ -169,12 +188,14 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    async fn run_to_end(mut self) -> Result<State> {
+    async fn run_to_end(mut self) -> Result<(State, WorkerTimeline)> {
         if self.setup.group.pattern == Pattern::Ensemble {
             self.run_ensemble_steps().await?;
         } else if self.state.taken_batch_count.is_none() {
             self.run_independent_steps().await?;
         }
+        let mut timeline = Timeline::default();
+        timeline.end_phase(Phase::LastStep);
         if self.setup.group.has_process_per_worker()
             && self.setup.group.rate.is_some()
             && let Some(end) = self.meter.interval.get_end()
@@ -186,8 +207,10 @@ impl Worker {
             self.check_storm_checkpoint().await?;
         }
         take_backlog(&self.setup.group, self.index, &mut self.process, &mut self.state).await?;
+        timeline.end_phase(Phase::Backlog);
         self.process.finish().await?;
-        Ok(self.state)
+        timeline.end_phase(Phase::Finish);
+        Ok((self.state, (self.process.name().to_owned(), timeline)))
     }
 
     async fn run_independent_steps(&mut self) -> Result<()> {
@@ -234,8 +257,8 @@ impl Worker {
                 self.put_items(key, batch_length as usize).await?;
                 self.take_items(Selector::Key(key), batch_length as usize).await
             }
-            Pattern::Mixed { key_count } => {
-                let key = data::draw_zipf_key(&mut self.rng, key_count);
+            Pattern::Mixed { key_count, distribution } => {
+                let key = distribution.draw_key(&mut self.rng, key_count);
                 self.put_items(key, 1).await?;
                 self.read_item(Selector::Key(key)).await?;
                 self.take_items(Selector::Key(key), 1).await

@@ -2,11 +2,13 @@
 
 mod capacity;
 mod churn;
+mod cluster_monitor;
 mod control;
 mod depth;
 mod ensemble;
 mod lock;
 mod ocean;
+mod phases;
 mod rack;
 mod recovery;
 mod soak;

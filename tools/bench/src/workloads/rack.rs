@@ -6,6 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use tuplelog_local::{LocalCluster, Node, NodeRole, ProcessHandle, Signal, Worker};
 
+use super::phases::WorkerMachines;
 use crate::driver::Bench;
 
 /// The processes of one rack. Without a local cluster, the operator is told what to do to them.
@@ -72,18 +73,18 @@ fn list_nodes<'a>(cluster: &'a LocalCluster, rack: &'a str) -> impl Iterator<Ite
 }
 
 /// Returns the rack to kill and the names of its workers.
-pub async fn choose_rack(bench: &Bench, name: Option<&str>) -> Result<(String, BTreeSet<String>)> {
-    let status = bench.target.admin.get_cluster_status().await?;
+pub async fn choose_rack(
+    bench: &Bench,
+    name: Option<&str>,
+    machines: &WorkerMachines,
+) -> Result<(String, BTreeSet<String>)> {
     let rack = match name {
         Some(name) => name.to_owned(),
         None => bench.target.find_control_leader().await?.rack,
     };
-    let agents = status.agents.iter().map(|agent| &agent.descriptor);
-    let agents: BTreeSet<_> = agents.filter(|agent| agent.rack == rack).map(|a| a.id).collect();
-    let mut processes = bench.target.list_processes().await?;
-    processes.retain(|process| process.agent.is_some_and(|agent| agents.contains(&agent)));
-    ensure!(!processes.is_empty(), "no worker runs in {rack:?}; pass another --rack");
-    Ok((rack, processes.into_iter().map(|process| process.name).collect()))
+    let worker_names = machines.list_workers(&rack);
+    ensure!(!worker_names.is_empty(), "no worker runs in {rack:?}; pass another --rack");
+    Ok((rack, worker_names))
 }
 
 /// Returns `time` in seconds since the Unix epoch.

@@ -11,6 +11,8 @@ use clap::value_parser;
 use tuplelog_local::{CoreAssignment, LocalOptions, Signal};
 use tuplelog_protocol::job::StandbyMode;
 
+use super::cluster_monitor::ClusterMonitor;
+use super::phases::{WorkerMachines, add_phase_table, add_recovery_table};
 use super::rack::{Rack, choose_rack, get_unix_seconds};
 use crate::channel::Recovery;
 use crate::driver::{Bench, Results, Run};
@@ -20,6 +22,7 @@ use crate::options::{CommonOptions, KeyOptions};
 use crate::plan::{CheckpointPolicy, Group, Schedule};
 use crate::processor_time::{JobProcesses, ProcessorUsage};
 use crate::report::Report;
+use crate::timeline::Phase;
 
 /// The rate of one process when 6,400 share 300,000 operations per second.
 const DEFAULT_PROCESS_RATE: f64 = 300_000.0 / 6400.0;
@@ -129,6 +132,10 @@ pub struct Fault {
     is_outage: bool,
     /// From the start of the measured interval to the fault, on a local cluster.
     steady_usage: Option<ProcessorUsage>,
+    /// Present if a rack fails.
+    monitor: Option<ClusterMonitor>,
+    /// Where the workers ran before the failure of a rack.
+    machines: WorkerMachines,
 }
 
 impl Fault {
@@ -140,6 +147,8 @@ impl Fault {
             rack: None,
             is_outage: false,
             steady_usage: None,
+            monitor: None,
+            machines: WorkerMachines::default(),
         }
     }
 
@@ -195,7 +204,8 @@ pub async fn run_rack_fault(
     run: &mut Run<'_>,
     options: &RackOptions,
 ) -> Result<(Schedule, Fault)> {
-    let (rack_name, worker_names) = choose_rack(bench, options.rack.as_deref()).await?;
+    let machines = WorkerMachines::find(&bench.target).await?;
+    let (rack_name, worker_names) = choose_rack(bench, options.rack.as_deref(), &machines).await?;
     let rack = Rack::find(bench.target.local.as_ref(), &rack_name)?;
     let processes = bench.target.local.as_ref().map(JobProcesses::find).transpose()?;
     let take_sample = || processes.as_ref().map(JobProcesses::take_sample).transpose();
@@ -204,6 +214,7 @@ pub async fn run_rack_fault(
         schedule.start_time + Duration::from_secs(schedule.disturbance_second as u64),
     );
     run.wait_until(schedule.get_instant(0)).await?;
+    let monitor = ClusterMonitor::start(bench.target.admin.clone(), rack_name.clone());
     let first_sample = take_sample()?;
     run.wait_until(schedule.get_instant(schedule.disturbance_second)).await?;
     let samples = first_sample.zip(take_sample()?);
@@ -211,6 +222,8 @@ pub async fn run_rack_fault(
         steady_usage: samples.map(|(first, last)| ProcessorUsage::between(&first, &last)),
         rack: Some(rack_name.clone()),
         is_outage: options.outage_seconds.is_some(),
+        monitor: Some(monitor),
+        machines,
         ..Fault::begin(worker_names)
     };
     rack.pause_processes()?;
@@ -272,8 +285,21 @@ pub async fn finish_job(
     if let Some(directory) = &bench.options.history_dir {
         record_kill(directory, fault.time, &fault.worker_names)?;
     }
+    let (start_time, starts) = (run.start_time, run.ready.clone());
     let results = run.finish(schedule).await?;
     let mut report = results.create_report();
+    let recoveries = fault.find_recoveries(&results.recoveries).into_iter().map(|(_, it)| it);
+    add_recovery_table(&mut report, &bench.target, fault.time, recoveries).await?;
+    if let Some(monitor) = &fault.monitor {
+        let repairs = monitor.add_details(&mut report);
+        let repairs = repairs.iter().map(|(shard, timeline)| (shard.as_str(), timeline));
+        add_phase_table(&mut report, "repair", fault.time, repairs);
+        add_phase_table(&mut report, "start", start_time, fault.machines.locate(starts.values()));
+        let end_time = schedule.start_time + Duration::from_secs(schedule.seconds as u64);
+        let ends = results.iter_end_timelines();
+        let ends = ends.filter(|(name, _)| !fault.worker_names.contains(name));
+        add_phase_table(&mut report, "end", end_time, fault.machines.locate(ends));
+    }
     let mut restarted = bench.target.list_processes().await?;
     restarted.retain(|process| process.incarnation.0 > 1);
     let restarted_count = restarted.len();
@@ -322,12 +348,17 @@ fn add_recovery_details(
     add_figure("recovery_overhead", &|elapsed, recovery| {
         elapsed.saturating_sub(recovery.recomputation_time).as_secs_f64()
     });
-    add_figure("process_start", &|_, recovery| get_seconds(recovery.start_time, fault.time));
-    add_figure("replay_start", &|_, recovery| get_seconds(recovery.open_time, fault.time));
-    add_figure("first_new_call", &|_, recovery| get_seconds(recovery.end_time, fault.time));
+    for (name, phase) in [
+        ("process_start", Phase::ProcessStart),
+        ("replay_start", Phase::Open),
+        ("first_new_call", Phase::FirstNewCall),
+    ] {
+        add_figure(name, &|_, recovery| recovery.timeline.get_end_seconds(phase, fault.time));
+    }
+    let get_scheduling = |it: &Recovery| it.timeline.get_scheduling(Phase::FirstNewCall);
     add_figure("replay", &|_, recovery| recovery.replay_time.as_secs_f64());
-    add_figure("recovery_cpu", &|_, recovery| recovery.scheduling.processor_time.as_secs_f64());
-    add_figure("run_queue_delay", &|_, recovery| recovery.scheduling.run_queue_delay.as_secs_f64());
+    add_figure("recovery_cpu", &|_, it| get_scheduling(it).processor_time.as_secs_f64());
+    add_figure("run_queue_delay", &|_, it| get_scheduling(it).run_queue_delay.as_secs_f64());
     add_figure("checkpoint_age", &|_, recovery| {
         recovery.checkpoint.map_or(0.0, |(time, _)| get_seconds(fault.time, time))
     });
@@ -358,4 +389,10 @@ fn add_survivor_details(report: &mut Report, results: &Results, schedule: &Sched
     report.add_detail("survivor_throughput_ratio_to_end", compute_ratio(ALL_SECONDS.end));
     report.add_detail("survivor_stall_seconds_max", survivors.longest_call.as_secs_f64());
     report.add_detail("survivor_ops_by_second", &survivors.operation_counts);
+    report.add_detail("survivor_longest_call_ms_by_second", &survivors.longest_calls_ms);
+    report.add_detail("steady_call_mean_ms", survivors.steady_durations.get_mean_ms());
+    for (name, quantile) in [("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("max", 1.0)] {
+        let duration_ms = survivors.steady_durations.get_quantile_ms(quantile);
+        report.add_detail(&format!("steady_call_{name}_ms"), duration_ms);
+    }
 }
