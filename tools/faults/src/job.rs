@@ -110,6 +110,9 @@ pub struct WorkloadOptions {
     /// The number of spares of each job on each agent
     #[arg(long = "spares", default_value_t = 0)]
     pub spare_count: u32,
+    /// Make some checkpoints directories of 65 MiB, which are streamed
+    #[arg(long = "large-values")]
+    pub has_large_values: bool,
 }
 
 /// `tuplelog run` of the random steps, and the other jobs beside it.
@@ -137,6 +140,9 @@ impl Job {
             command.arg(format!("--spares={}", options.spare_count));
             if options.standby != StandbyMode::Cold {
                 command.arg("--env").arg(format!("{}=1", workload::EARLY_START_VARIABLE));
+            }
+            if options.has_large_values {
+                command.arg("--env").arg(format!("{}=1", workload::LARGE_VALUES_VARIABLE));
             }
             command
         };

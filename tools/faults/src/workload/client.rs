@@ -58,7 +58,7 @@ pub fn create_template(tag: &str, key: Option<i64>) -> Template {
 impl<'a> Client<'a> {
     pub fn open(history: &'a mut HistoryFile, options: &OpenOptions, seed: u64) -> Result<Self> {
         let mut process = options.open()?;
-        let restored = CheckpointFormat::from_rank(&process).restore_state(&process)?;
+        let restored = CheckpointFormat::from_rank(&process).restore_state(&mut process)?;
         let state = match &restored {
             // Padding follows the state.
             Some(bytes) => State::deserialize(&mut serde_json::Deserializer::from_slice(bytes))?,
@@ -392,7 +392,7 @@ fn generate_payload(tag: &str, id: i64) -> Vec<u8> {
     generate_bytes(length, seed)
 }
 
-fn generate_bytes(length: usize, seed: u64) -> Vec<u8> {
+pub fn generate_bytes(length: usize, seed: u64) -> Vec<u8> {
     let mut bytes = vec![0; length];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
     bytes

@@ -33,6 +33,8 @@ use crate::network::get_worker_address;
 
 /// Set in the workers of a job that allows two executions of its program at once.
 pub const EARLY_START_VARIABLE: &str = "MAY_START_EARLY";
+/// Set in the workers of a run with `--large-values`.
+pub const LARGE_VALUES_VARIABLE: &str = "HAS_LARGE_VALUES";
 const RESPONDER_COUNT: u32 = 2;
 /// The number of processes that do not run steps.
 pub const SUPPORT_PROCESS_COUNT: u32 = 1 + RESPONDER_COUNT;
@@ -59,6 +61,10 @@ pub fn build_command(history_directory: &Path, seed: u64, step_rate: u32) -> Res
     let convert = |path: &Path| path.to_str().map(String::from).context("a path is not UTF-8");
     let (program, directory) = (convert(&std::env::current_exe()?)?, convert(history_directory)?);
     Ok(vec![program, "worker".into(), directory, seed.to_string(), step_rate.to_string()])
+}
+
+fn has_large_values() -> bool {
+    std::env::var_os(LARGE_VALUES_VARIABLE).is_some()
 }
 
 /// Returns the file whose creation ends the workload.
