@@ -76,8 +76,14 @@ def list_file_sizes(directories: Iterable[Path]) -> list[int]:
 
 def count_descriptors(process: psutil.Process) -> int:
     """Omits the closed connections that fit into the pool of an agent, which fills for weeks."""
-    closed_count = sum(c.status == psutil.CONN_CLOSE_WAIT for c in process.net_connections("tcp"))
-    return process.num_fds() - min(closed_count, MAX_POOLED_CONNECTION_COUNT)
+    descriptors = set()
+    for path in Path(f"/proc/{process.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            descriptors.add((int(path.name), os.readlink(path).startswith("socket:")))
+    connections = process.net_connections("all")
+    open_sockets = {own.fd for own in connections if own.status != psutil.CONN_CLOSE_WAIT}
+    closed_count = sum(is_socket and fd not in open_sockets for fd, is_socket in descriptors)
+    return len(descriptors) - min(closed_count, MAX_POOLED_CONNECTION_COUNT)
 
 
 def measure_nodes(role: str, nodes: list[Node]) -> dict[str, float]:
