@@ -274,7 +274,7 @@ impl ClientPath {
 fn get_call(message: &ClientMessage) -> Option<&Call> {
     match &message.body {
         ClientMessageBody::Shard(_, Request::Call(call)) => Some(call),
-        ClientMessageBody::Forward(forwarded) => Some(&forwarded.call),
+        ClientMessageBody::Forward(forwarded) => forwarded.request.get_call(),
         _ => None,
     }
 }

@@ -56,6 +56,12 @@ pub struct RouterConfig {
     pub min_forward_timeout: Duration,
     /// The upper limit of that time.
     pub max_forward_timeout: Duration,
+    /// A request to many shards goes through relays if those shards have at least this many leaders.
+    pub min_fan_out_leader_count: usize,
+    /// The most leaders that one of those relays serves, on average.
+    pub fan_out_group_size: usize,
+    /// Such requests go to their leaders directly when no relay has delivered a reply for this long.
+    pub fan_out_timeout: Duration,
     /// The least time between the batches of a forwarder.
     pub forward_batch_interval: Duration,
     /// How long a forwarder awaits a reply. It exceeds `max_forward_timeout`.
@@ -88,6 +94,9 @@ impl Default for RouterConfig {
             relay_duration: Duration::from_secs(5),
             min_forward_timeout: Duration::from_millis(400),
             max_forward_timeout: Duration::from_secs(4),
+            min_fan_out_leader_count: 4,
+            fan_out_group_size: 32,
+            fan_out_timeout: Duration::from_millis(750),
             forward_batch_interval: Duration::from_millis(2),
             forward_expiry_time: Duration::from_secs(5),
             forward_expiry_interval: Duration::from_millis(250),

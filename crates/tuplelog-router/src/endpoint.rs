@@ -38,6 +38,12 @@ pub trait Endpoint {
     /// Learns why a server refused a connection, in addition to [`Self::handle_disconnect`].
     fn handle_connection_refusal(&mut self, _now: Instant, _store: StoreId, _cause: String) {}
 
+    /// Returns whether its driver may close an idle connection now, and if so forgets that. No
+    /// [`Self::handle_disconnect`] follows.
+    fn release_connection(&mut self, _store: StoreId, _channel: Channel) -> bool {
+        false
+    }
+
     /// Does the work that is due. Calling it early is harmless.
     fn handle_timeout(&mut self, now: Instant);
 

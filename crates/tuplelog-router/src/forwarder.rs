@@ -1,4 +1,4 @@
-//! The side of forwarding that runs on a server: it passes calls on to their leaders in batches.
+//! The side of forwarding that runs on a server: it passes calls, fences and gathers on to their leaders in batches.
 //!
 //! It never retries. A client whose forwarded call is lost sends it again. The connection to the leader
 //! outlives the clients, so the forwarder withdraws each blocked call whose reply it can no longer deliver.
@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::ids::{ProcessId, ShardId, StoreId};
 use tuplelog_protocol::message::{
-    Channel, ClientMessage, ClientMessageBody, ForwardedCall, Refusal, Request, RequestId,
+    Channel, ClientMessage, ClientMessageBody, ForwardedRequest, Refusal, Request, RequestId,
     Response, ServerMessage,
 };
 
@@ -19,7 +19,7 @@ use crate::endpoint::{Endpoint, Transmit};
 /// The answer of a leader to a forwarded call.
 #[derive(Debug)]
 pub struct ForwardedReply<T> {
-    /// What was passed to [`Forwarder::forward_call`].
+    /// What was passed to [`Forwarder::forward_request`].
     pub token: T,
     /// The answer.
     pub result: Result<Response, Refusal>,
@@ -76,12 +76,13 @@ impl<T> Forwarder<T> {
         }
     }
 
-    /// Adds `call` to the next batch.
-    pub fn forward_call(&mut self, now: Instant, call: ForwardedCall, token: T) {
-        let ForwardedCall { leader, shard, call } = call;
+    /// Adds `request` to the next batch.
+    pub fn forward_request(&mut self, now: Instant, request: ForwardedRequest, token: T) {
+        let ForwardedRequest { leader, shard, request } = request;
         let number = self.first_number + self.entries.len() as u64;
-        let waiter = call.operation.may_block().then_some((leader, shard, call.header.process));
-        let body = ClientMessageBody::Shard(shard, Request::Call(call));
+        let blocking_call = request.get_call().filter(|call| call.operation.may_block());
+        let waiter = blocking_call.map(|call| (leader, shard, call.header.process));
+        let body = ClientMessageBody::Shard(shard, request.into());
         let message = Arc::new(ClientMessage { id: RequestId(number), body });
         let entry = Entry { token, created_at: now, message: Arc::downgrade(&message), waiter };
         self.entries.push_back(Some(entry));

@@ -7,6 +7,7 @@ mod config;
 mod endpoint;
 mod failure_detector;
 mod forwarder;
+mod gateways;
 mod homes;
 mod links;
 mod pending;

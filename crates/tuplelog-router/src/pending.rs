@@ -8,7 +8,8 @@ use tuplelog_protocol::call::{Call, Operation};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
-    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedCall, Request,
+    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardableRequest, ForwardedRequest,
+    Request, ServerRequest,
 };
 
 use crate::config::RouterConfig;
@@ -85,7 +86,7 @@ impl PendingRequest {
     pub fn get_shard(&self) -> Option<ShardId> {
         match self.message.body {
             ClientMessageBody::Shard(shard, _) => Some(shard),
-            ClientMessageBody::Forward(ForwardedCall { shard, .. }) => Some(shard),
+            ClientMessageBody::Forward(ForwardedRequest { shard, .. }) => Some(shard),
             ClientMessageBody::Server(_) | ClientMessageBody::Path(_) => None,
         }
     }
@@ -145,6 +146,14 @@ impl PendingRequest {
         }
     }
 
+    pub fn is_first_attempt(&self) -> bool {
+        self.failure_count == 0 && self.timeout_count == 0
+    }
+
+    pub fn is_renewal(&self) -> bool {
+        matches!(self.message.body, ClientMessageBody::Server(ServerRequest::RenewLease(..)))
+    }
+
     /// Returns whether the request is a keyed take or read that may block.
     pub fn is_keyed_wait(&self) -> bool {
         let ClientMessageBody::Shard(_, request) = &self.message.body else { return false };
@@ -164,13 +173,23 @@ impl PendingRequest {
         let is_keyed =
             |call: &&Call| !matches!(call.operation, Operation::Attempt(..) | Operation::Park(..));
         let (call, shard) = (self.get_call().filter(is_keyed)?.clone(), self.get_shard()?);
-        let body = ClientMessageBody::Forward(ForwardedCall { leader, shard, call });
+        let request = ForwardableRequest::Call(call);
+        let body = ClientMessageBody::Forward(ForwardedRequest { leader, shard, request });
         Some(Arc::new(ClientMessage { id: self.message.id, body }))
     }
 
-    /// Returns whether the request went out on a connection to `store`.
+    /// Returns the server on whose connection the request went out.
+    pub fn get_receiver(&self) -> Option<StoreId> {
+        self.target.map(|(target, _)| self.relay.unwrap_or(target))
+    }
+
     pub fn is_sent_to(&self, store: StoreId) -> bool {
-        self.target.is_some_and(|(target, _)| self.relay.unwrap_or(target) == store)
+        self.get_receiver() == Some(store)
+    }
+
+    /// Returns whether the request is a fence or a gather that a relay has.
+    pub fn is_fanned_out(&self) -> bool {
+        self.relay.is_some() && self.target.is_some() && self.get_call().is_none()
     }
 
     /// A request that was refused counts as accepted once a repetition has gone unrefused, unless it is queued.

@@ -8,7 +8,8 @@ use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
-    Channel, ClientMessageBody, ForwardedCall, Refusal, Request, RequestId, Response, ServerMessage,
+    Channel, ClientMessageBody, ForwardableRequest, ForwardedRequest, Refusal, Request, RequestId,
+    Response, ServerMessage,
 };
 use tuplelog_router::{Endpoint, Forwarder, Router, Transmit};
 
@@ -211,8 +212,12 @@ fn server_that_is_known_to_be_slow_gets_no_query_within_its_usual_latency() {
 
 fn forward_call(forwarder: &mut Forwarder<char>, now: Instant, token: char) {
     let call = create_call(Operation::Record(None));
-    let call = ForwardedCall { leader: SLOW, shard: ShardId::tuple(0), call };
-    forwarder.forward_call(now, call, token);
+    let call = ForwardedRequest {
+        leader: SLOW,
+        shard: ShardId::tuple(0),
+        request: ForwardableRequest::Call(call),
+    };
+    forwarder.forward_request(now, call, token);
 }
 
 fn collect_batch(forwarder: &mut Forwarder<char>, now: Instant) -> Vec<RequestId> {
@@ -257,8 +262,12 @@ fn forwarder_withdraws_a_blocked_call_when_its_client_disconnects_or_the_call_ex
     let mut forwarder = Forwarder::new(now, 0);
     for token in ['a', 'b', 'c'] {
         let call = create_call(Operation::Wait(Default::default()));
-        let call = ForwardedCall { leader: SLOW, shard: ShardId::tuple(0), call };
-        forwarder.forward_call(now, call, token);
+        let call = ForwardedRequest {
+            leader: SLOW,
+            shard: ShardId::tuple(0),
+            request: ForwardableRequest::Call(call),
+        };
+        forwarder.forward_request(now, call, token);
     }
     forward_call(&mut forwarder, now, 'b');
     let ids = collect_batch(&mut forwarder, now);

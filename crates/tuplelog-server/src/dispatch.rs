@@ -12,7 +12,7 @@ use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{
-    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedCall, Refusal, Request, Role,
+    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedRequest, Refusal, Request, Role,
     ServerMessage, ServerRequest,
 };
 use tuplelog_service::{ConnectionId, Origin};
@@ -27,7 +27,7 @@ pub enum Destination {
     /// The same for a chunk fetch, which adds nothing to the log and so does not wait.
     Fetch(usize, EngineInput),
     /// To the forwarder.
-    Forwarder(Origin, ForwardedCall),
+    Forwarder(Origin, ForwardedRequest),
     /// To [`Dispatcher::handle_request`].
     Coordinator(Origin, ServerRequest),
     /// To the datagram path of the connection.

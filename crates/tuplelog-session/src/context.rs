@@ -9,7 +9,9 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::health::Reporter;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId};
 use tuplelog_protocol::job::AssignmentId;
-use tuplelog_protocol::message::{Refusal, Request, RequestId, Response, ServerRequest};
+use tuplelog_protocol::message::{
+    ForwardableRequest, Refusal, Request, RequestId, Response, ServerRequest,
+};
 use tuplelog_router::{Router, Stall};
 
 use crate::agent::AgentRequest;
@@ -258,6 +260,15 @@ impl Context {
             _ => self.router.send(self.now, shard, request),
         };
         self.pending.insert(id, PendingRequest { shard, purpose, unanswered_since, sequence });
+    }
+
+    /// Sends the fence or the gather `request` to each of `shards`, through relays if that saves connections.
+    pub fn send_gathers(&mut self, shards: &[ShardId], request: &ForwardableRequest) {
+        let ids = self.router.send_to_shards(self.now, shards, request);
+        let (unanswered_since, sequence) = (Some(self.now), None);
+        self.pending.extend(ids.into_iter().zip(shards).map(|(id, &shard)| {
+            (id, PendingRequest { shard, purpose: Purpose::Gather, unanswered_since, sequence })
+        }));
     }
 
     pub fn send_control(&mut self, request: ControlRequest, purpose: Purpose) {

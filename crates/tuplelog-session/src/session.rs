@@ -521,6 +521,15 @@ impl Endpoint for Session {
         self.stall_monitor.record_connection_refusal(now, cause);
     }
 
+    fn release_connection(&mut self, store: StoreId, channel: Channel) -> bool {
+        let Context { router, rollback_detector, .. } = &mut self.context;
+        let is_released = router.forget_unused_connection(store, channel);
+        if is_released {
+            rollback_detector.record_disconnect(store, channel);
+        }
+        is_released
+    }
+
     fn handle_timeout(&mut self, now: Instant) {
         self.advance(now, |context| context.router.handle_timeout(now));
         if self.is_withdrawing() {

@@ -117,6 +117,17 @@ impl<T: Clone + Default> SessionTable<T> {
         (update.from..update.to).contains(&self.feed_cursor)
     }
 
+    /// Drops the checkpoints of `update` that applying it would ignore, because their process has no row
+    /// and does not retain them. A row that an unapplied entry creates then counts as created after the update.
+    pub fn filter_feed(&self, mut update: FeedUpdate) -> FeedUpdate {
+        let ranges = update.finished.iter().filter(|range| !range.is_empty());
+        let finished: RangeSet<u64> = ranges.cloned().collect();
+        update.checkpoints.retain(|(process, _)| {
+            self.sessions.contains_key(process) || finished.contains(&process.0)
+        });
+        update
+    }
+
     /// Returns whether the feed has reported that `process` finished.
     pub fn is_finished(&self, process: ProcessId) -> bool {
         self.finished_processes.contains(&process.0)

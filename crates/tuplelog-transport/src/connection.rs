@@ -73,6 +73,11 @@ impl Connection {
         }
     }
 
+    /// Returns whether the handshake has resumed a TLS session, and so needed no signature.
+    pub fn is_resumed(&self) -> bool {
+        self.tls.is_resumed()
+    }
+
     /// Registers the socket with the runtime of the calling thread instead of its original one.
     pub fn move_to_current_runtime(self) -> io::Result<Self> {
         Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })

@@ -21,8 +21,11 @@ use tuplelog_protocol::message::Role;
 
 use crate::agent_verifier::AgentVerifier;
 use crate::error::ClusterFileError;
+use crate::ticketer::Ticketer;
 
 pub(crate) const ROLES: [Role; 3] = [Role::Client, Role::Agent, Role::Server];
+/// The TLS library keeps 8 session tickets for the name of the servers, and 8 for that of the agents.
+const MAX_TICKET_COUNT: usize = 16;
 /// Starts the line of a renewed authority file that has the id of its cluster.
 pub(crate) const CLUSTER_ID_PREFIX: &str = "Cluster id: ";
 
@@ -114,7 +117,7 @@ impl Credentials {
         let role = read_role(&certificate)
             .ok_or_else(|| describe_error(credential_path, "the certificate names no role"))?;
         let (client_config, agent_client_config, server_config) =
-            build_configs(Arc::new(roots), certificate, read_pem(credential_path)?)
+            build_configs(&authority_id, Arc::new(roots), certificate, read_pem(credential_path)?)
                 .map_err(|cause| describe_error(credential_path, cause))?;
         if fs::metadata(credential_path).is_ok_and(|file| file.permissions().mode() & 0o004 != 0) {
             tracing::warn!(path = ?credential_path, "every user can read the credential; chmod 600");
@@ -144,6 +147,7 @@ pub(crate) fn read_cluster_id(path: &Path) -> Result<String, ClusterFileError> {
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
 fn build_configs(
+    authority_id: &str,
     roots: Arc<RootCertStore>,
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
@@ -157,8 +161,8 @@ fn build_configs(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots.clone())
         .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-    // Every server has the same name, so a ticket would mostly be offered to the wrong one.
-    client.resumption = Resumption::disabled();
+    client.resumption = Resumption::in_memory_sessions(MAX_TICKET_COUNT);
+    let ticketer = Arc::new(Ticketer::new(authority_id, &key));
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
     let mut agent_client = client.clone();
     agent_client.dangerous().set_certificate_verifier(Arc::new(AgentVerifier(verifier.clone())));
@@ -166,7 +170,7 @@ fn build_configs(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(vec![certificate], key)?;
-    server.send_tls13_tickets = 0;
+    server.ticketer = ticketer;
     Ok((client, agent_client, server))
 }
 

@@ -42,6 +42,7 @@ mod shared_memory;
 mod shim_socket;
 mod short_record;
 mod socket;
+mod ticketer;
 mod tls;
 mod trusted_directory;
 
@@ -54,7 +55,7 @@ pub use credential_files::renew_credentials;
 pub use datagram::{DatagramRequest, DatagramServer};
 pub use dialer::Dialer;
 pub use directory_lock::DirectoryLock;
-pub use driver::{Driver, ReadyList};
+pub use driver::{Driver, IdleConfig, ReadyList};
 pub use empty_directory::{
     INCOMPLETE_RESTORE_NAME, check_restore_completion, create_empty_directory, list_entries,
 };

@@ -63,6 +63,10 @@ impl Tls {
         self.common_state().peer_certificates()?.first()
     }
 
+    pub fn is_resumed(&self) -> bool {
+        self.common_state().handshake_kind() == Some(rustls::HandshakeKind::Resumed)
+    }
+
     fn wants_write(&self) -> bool {
         self.common_state().wants_write()
     }

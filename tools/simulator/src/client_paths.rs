@@ -61,8 +61,12 @@ impl ClientPaths {
     ) {
         let (now, config) = (environment.now, environment.scenario.path);
         while let Some(transmit) = endpoint.poll_transmit() {
-            if let ClientMessageBody::Shard(_, request) = &transmit.message.body {
-                inspect_request(request);
+            match &transmit.message.body {
+                ClientMessageBody::Shard(_, request) => inspect_request(request),
+                ClientMessageBody::Forward(forwarded) => {
+                    inspect_request(&forwarded.request.clone().into())
+                }
+                ClientMessageBody::Server(_) | ClientMessageBody::Path(_) => {}
             }
             match transmit.channel {
                 _ if environment.is_heartbeat_lost(from.node, &transmit.message) => {}

@@ -410,8 +410,11 @@ impl Server {
             Destination::Engine(index, input) => process.engines[index].requests.push_back(input),
             Destination::Fetch(index, input) => self.deliver_input(environment, index, input),
             Destination::Forwarder(origin, call) => {
-                environment.increment_count("forwarded call");
-                process.forwarder.forward_call(environment.now, call, origin);
+                environment.increment_count(match call.request.get_call() {
+                    Some(_) => "forwarded call",
+                    None => "forwarded fence or gather",
+                });
+                process.forwarder.forward_request(environment.now, call, origin);
             }
             Destination::Coordinator(origin, request) => {
                 let Process { dispatcher, coordinator, .. } = process;

@@ -15,7 +15,9 @@ use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId, StoreId};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::key::TemplateKey;
-use tuplelog_protocol::message::{ClientMessage, ClientMessageBody, ForwardedCall, RequestId};
+use tuplelog_protocol::message::{
+    ClientMessage, ClientMessageBody, ForwardableRequest, ForwardedRequest, RequestId,
+};
 
 use crate::backlog::wait_for_status;
 use crate::limits::{connect, run_raw_client};
@@ -316,7 +318,8 @@ fn take_that_a_relay_has_forwarded_ends_with_the_connection_of_its_client() {
         while cluster.get_json("status --timeout 60")["waiter_count"] != 1 {
             for server in &stores {
                 let leader = StoreId(u64::from_str_radix(&server.store, 16).unwrap());
-                let call = ForwardedCall { leader, shard: ShardId::tuple(0), call: call.clone() };
+                let request = ForwardableRequest::Call(call.clone());
+                let call = ForwardedRequest { leader, shard: ShardId::tuple(0), request };
                 let body = ClientMessageBody::Forward(call);
                 connection.queue(&ClientMessage { id: RequestId(1), body }).unwrap();
             }

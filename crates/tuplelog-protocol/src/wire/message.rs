@@ -73,21 +73,51 @@ pub enum ClientMessageBody {
     Shard(ShardId, Request),
     /// A request that any server answers by itself.
     Server(ServerRequest),
-    /// A call that the server passes on to a leader. It relays the reply if that comes soon.
-    Forward(ForwardedCall),
+    /// A request that the server passes on to a leader. It relays the reply if that comes soon.
+    Forward(ForwardedRequest),
     /// Controls the datagram path of the connection. It has no reply, so its id is unused.
     Path(PathRequest),
 }
 
-/// A call for another server than the one that receives it.
+/// A request for another server than the one that receives it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ForwardedCall {
+pub struct ForwardedRequest {
     /// The server that is believed to lead `shard`.
     pub leader: StoreId,
-    /// A tuple shard.
+    /// A tuple or chunk shard.
     pub shard: ShardId,
-    /// The call. Every role may send one, so the credential of the relay gains its sender nothing.
-    pub call: Call,
+    /// What `leader` gets.
+    pub request: ForwardableRequest,
+}
+
+/// The requests that a server forwards. Each stands for the [`Request`] of its name. Every role may send
+/// those, so the credential of the relay gains their sender nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`Request` describes the variants")]
+pub enum ForwardableRequest {
+    Call(Call),
+    Fence(Fence),
+    Gather { process: ProcessId, start: DeterminantPosition },
+}
+
+impl ForwardableRequest {
+    /// Returns the call that this request carries.
+    pub fn get_call(&self) -> Option<&Call> {
+        match self {
+            Self::Call(call) => Some(call),
+            Self::Fence(_) | Self::Gather { .. } => None,
+        }
+    }
+}
+
+impl From<ForwardableRequest> for Request {
+    fn from(request: ForwardableRequest) -> Self {
+        match request {
+            ForwardableRequest::Call(call) => Self::Call(call),
+            ForwardableRequest::Fence(fence) => Self::Fence(fence),
+            ForwardableRequest::Gather { process, start } => Self::Gather { process, start },
+        }
+    }
 }
 
 /// A request that any server answers by itself.

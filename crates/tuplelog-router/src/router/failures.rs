@@ -16,13 +16,16 @@ impl Router {
         silent_stores.into_iter().for_each(|(store, _)| self.abandon_server(now, store));
     }
 
-    /// Suspects `store`, and moves its fetches elsewhere: no query tests a suspected server, so
+    /// Suspects `store`, and moves its fetches and fan-outs elsewhere: no query tests a suspected server, so
     /// they would wait for their full timeout.
     pub(super) fn abandon_server(&mut self, now: Instant, store: StoreId) {
         self.detector.suspect_server(&self.config, now, store);
         self.relays.exclude_relay(store);
-        for request in self.pending.values_mut() {
-            if request.is_sent_to(store) && !request.needs_leader() {
+        self.gateways.remove_server(store);
+        for request in self.pending.values_mut().filter(|request| request.is_sent_to(store)) {
+            if request.is_fanned_out() {
+                (request.target, request.send_at) = (None, now);
+            } else if !request.needs_leader() {
                 request.send_at = now;
             }
         }

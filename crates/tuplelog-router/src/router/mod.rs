@@ -5,6 +5,7 @@
 //! server who leads. The request is sent again when the term changes or the connection breaks.
 
 mod failures;
+mod fan_out;
 mod forwarding;
 mod heartbeats;
 mod links;
@@ -28,6 +29,7 @@ use self::queries::RouteQueries;
 use crate::config::RouterConfig;
 use crate::endpoint::{Endpoint, Transmit};
 use crate::failure_detector::FailureDetector;
+use crate::gateways::Gateways;
 use crate::homes::Homes;
 use crate::links::LinkMonitor;
 use crate::pending::{PendingRequest, Stall};
@@ -50,12 +52,16 @@ pub struct Completion {
 #[derive(Debug)]
 pub struct Router {
     config: RouterConfig,
+    seed: u64,
     last_number: u64,
     pending: BTreeMap<u64, PendingRequest>,
     routes: Routes,
     relays: Relays,
     queries: RouteQueries,
     detector: FailureDetector,
+    gateways: Gateways,
+    /// When a relay last delivered the reply to a fence or a gather, if no timeout reflects that yet.
+    fan_out_reply_at: Option<Instant>,
     homes: Homes,
     links: LinkMonitor,
     failure_reports: Option<FailureReports>,
@@ -82,12 +88,15 @@ impl Router {
     pub fn with_config(seed: u64, config: RouterConfig) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
         Self {
+            seed,
             last_number: UNTRACKED_NUMBER,
             pending: BTreeMap::new(),
             routes: Routes::new(random.u32(..) as usize),
             relays: Relays::default(),
             queries: RouteQueries::new(&config),
             detector: FailureDetector::default(),
+            gateways: Gateways::default(),
+            fan_out_reply_at: None,
             homes: Homes::new(seed),
             links: LinkMonitor::new(config.probes),
             failure_reports: None,
@@ -138,6 +147,20 @@ impl Router {
         if self.pending.remove(&id.0).is_none() {
             self.completions.retain(|completion| completion.id != id);
         }
+    }
+
+    /// Forgets the connection to `store` and returns `true`, unless a request still depends on it.
+    pub fn forget_unused_connection(&mut self, store: StoreId, channel: Channel) -> bool {
+        let is_follower = self.queries.connected_followers.contains(&store);
+        let needs_connection = |request: &PendingRequest| {
+            request.get_channel() == channel
+                && (request.is_sent_to(store) || is_follower && request.is_keyed_wait())
+        };
+        let is_released = !self.pending.values().any(needs_connection);
+        if is_released && channel == Channel::Interactive {
+            self.queries.connected_followers.remove(&store);
+        }
+        is_released
     }
 
     /// Returns the next answered request.
@@ -277,19 +300,21 @@ impl Router {
         request.relay = None;
         request.target = match request.get_shard() {
             Some(shard) if request.needs_leader() => self.routes.get_leader(shard),
-            Some(shard) => {
-                let is_first_attempt = request.failure_count == 0 && request.timeout_count == 0;
-                (is_first_attempt
-                    .then(|| {
-                        self.routes.choose_responsive_replica(
-                            &self.detector,
-                            shard,
-                            request.prefers_leader,
-                        )
-                    })
-                    .flatten())
-                .or_else(|| self.routes.choose_replica(&self.detector, now, shard))
-                .zip(Some(Term(0)))
+            Some(shard) => (request
+                .is_first_attempt()
+                .then(|| {
+                    self.routes.choose_responsive_replica(
+                        &self.detector,
+                        shard,
+                        request.prefers_leader,
+                    )
+                })
+                .flatten())
+            .or_else(|| self.routes.choose_replica(&self.detector, now, shard))
+            .zip(Some(Term(0))),
+            None if request.is_renewal() && request.is_first_attempt() => {
+                let choose_server = || self.routes.choose_server(&self.detector, now);
+                self.gateways.take_turn(choose_server).zip(Some(Term(0)))
             }
             None => self.routes.choose_server(&self.detector, now).zip(Some(Term(0))),
         };
@@ -366,6 +391,15 @@ impl Router {
                 None
             }
             result => {
+                if request.is_fanned_out() {
+                    self.fan_out_reply_at = Some(now);
+                }
+                match result {
+                    Ok(Response::LeaseRenewed { .. }) => self.gateways.add_server(from),
+                    // The other gateway may be cut off from the control leader too.
+                    _ if request.is_renewal() => self.gateways = Gateways::default(),
+                    _ => {}
+                }
                 if request.needs_leader() {
                     self.queries.record_latency(&self.config, now - request.created_at);
                     self.record_leader_latency(now, &request);
@@ -453,6 +487,7 @@ impl Endpoint for Router {
     }
 
     fn handle_timeout(&mut self, now: Instant) {
+        self.extend_fan_out_timeouts();
         self.expire_query(now);
         self.abandon_silent_servers(now);
         self.handle_link_timeout(now);

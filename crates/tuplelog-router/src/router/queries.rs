@@ -132,7 +132,10 @@ impl Router {
                 request.query_at = now + request.get_query_interval(&self.config, now);
                 shards.extend(request.get_shard());
                 let list = if request.needs_leader() { &mut targets } else { &mut fetch_targets };
-                list.push(request.target.map(|(store, _)| store));
+                list.push(match request.is_fanned_out() {
+                    true => request.relay,
+                    false => request.target.map(|(store, _)| store),
+                });
             }
         }
         let is_trusted = |target: &Option<StoreId>| {
@@ -182,6 +185,9 @@ impl Router {
         routes: Vec<ShardRoute>,
     ) {
         self.queries.hedge_at = None;
+        if self.routes.get(ShardId::CONTROL).is_none() {
+            self.gateways.offer_first_server(from);
+        }
         if let Some((_, sent_at)) = self.queries.unanswered_query.take_if(|query| query.0 == from) {
             self.queries.query_timeout = (4 * (now - sent_at))
                 .max(3 * self.queries.query_timeout / 4)

@@ -28,7 +28,7 @@ pub(super) async fn forward_calls(
                 // The driver keeps a link for each store, so a client may not invent one.
                 ForwarderMessage::Call(call, _) if dialer.get_address(call.leader).is_none() => {}
                 ForwarderMessage::Call(call, sender) => {
-                    forwarder.forward_call(Instant::now(), call, sender)
+                    forwarder.forward_request(Instant::now(), call, sender)
                 }
                 ForwarderMessage::Disconnected(connection) => {
                     forwarder.withdraw_calls(|(origin, _)| origin.connection == connection)

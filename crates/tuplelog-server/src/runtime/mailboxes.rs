@@ -9,7 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tuplelog_protocol::admission::Reservation;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
-use tuplelog_protocol::message::{Channel, ForwardedCall, Role, ServerMessage, ServerRequest};
+use tuplelog_protocol::message::{Channel, ForwardedRequest, Role, ServerMessage, ServerRequest};
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_transport::{Connection, Incoming};
 
@@ -62,7 +62,7 @@ pub(super) enum NetworkMessage {
 }
 
 pub(super) enum ForwarderMessage {
-    Call(ForwardedCall, ForwardOrigin),
+    Call(ForwardedRequest, ForwardOrigin),
     Disconnected(ConnectionId),
 }
 

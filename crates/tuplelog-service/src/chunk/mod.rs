@@ -45,7 +45,9 @@ impl ChunkService {
                 ChunkCommand::Discard(request)
             }
             Request::Fence(fence) => ChunkCommand::Fence(fence),
-            Request::ApplyFeed(update) => ChunkCommand::ApplyFeed(update),
+            Request::ApplyFeed(update) => {
+                ChunkCommand::ApplyFeed(leader.state().sessions().filter_feed(update))
+            }
             Request::ReleaseChunks(chunks) => ChunkCommand::Release(chunks),
             Request::ReleaseAbandonedChunks(chunks) => {
                 let sessions = leader.state().sessions();

@@ -107,6 +107,7 @@ impl TupleService {
                 leader.propose(TupleCommand::Revoke(revocation), Some(origin));
             }
             Request::ApplyFeed(update) => {
+                let update = leader.state().sessions().filter_feed(update);
                 leader.propose(TupleCommand::ApplyFeed(update), Some(origin));
             }
             Request::AcknowledgeReleases(end) => {

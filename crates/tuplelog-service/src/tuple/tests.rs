@@ -325,3 +325,18 @@ fn relay_withdraws_a_call_unless_its_process_has_sent_it_again() {
         assert_eq!(shard.replica.state.is_waiting(ProcessId(SPACE.0)), is_sent_again);
     }
 }
+
+#[test]
+fn feed_entry_has_only_the_checkpoints_of_rows_and_of_finished_processes() {
+    let mut shard = Shard::new();
+    shard.put_tuples(SPACE, "item", 1);
+    let list_checkpoints =
+        |ids: &[u64]| Vec::from_iter(ids.iter().map(|&id| (ProcessId(id), Default::default())));
+    let update = FeedUpdate { finished: vec![3..4, 7..9], ..FeedUpdate::default() };
+
+    let checkpoints = list_checkpoints(&[SPACE.0, 2, 3, 4]);
+    shard.send_request(Request::ApplyFeed(FeedUpdate { checkpoints, ..update.clone() }));
+
+    let expected = FeedUpdate { checkpoints: list_checkpoints(&[SPACE.0, 3]), ..update };
+    assert_eq!(shard.replica.proposals[0].0, TupleCommand::ApplyFeed(expected));
+}

@@ -1,13 +1,14 @@
 //! The second step of recovery: fencing every shard, and collecting the log of the process.
 
 use std::collections::BTreeMap;
+use std::mem;
 
 use tuplelog_protocol::call::{
     CheckpointMark, Determinant, DeterminantPosition, Fence, Gathered, LastCall, MatchBody,
 };
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, ShardKind};
-use tuplelog_protocol::message::{Refusal, Request, Response};
+use tuplelog_protocol::message::{ForwardableRequest, Refusal, Request, Response};
 use tuplelog_protocol::peer::CallPartCounts;
 
 use crate::context::{Context, Purpose, reject_response};
@@ -96,15 +97,23 @@ impl Gather {
         let request = match gather.round {
             Round::Fence if incarnation == Incarnation(1) => return gather,
             _ if context.options.mode == OpenMode::ReadOnly => return gather,
-            Round::Fence => {
-                Request::Fence(Fence { space, process, incarnation, checkpoint: trim_point })
-            }
-            _ => Request::Gather { process, start: END_OF_LOG },
+            Round::Fence => ForwardableRequest::Fence(Fence {
+                space,
+                process,
+                incarnation,
+                checkpoint: trim_point,
+            }),
+            _ => ForwardableRequest::Gather { process, start: END_OF_LOG },
         };
-        for shard in opened.space.shards() {
-            gather.pending_count += 1;
-            context.send(shard, request.clone(), Purpose::Gather);
-        }
+        let has_needed_row = |shard: &ShardId| match (gather.round, shard.kind) {
+            (Round::Fence, _) | (_, ShardKind::Tuple) => true,
+            // Such a row shows only a put that no tuple shard has. That promotes a standby, which then fences (R23).
+            (_, ShardKind::Chunk) => !context.is_standby(),
+            // The rows of a checkpoint shard have no call (R4).
+            (_, ShardKind::Checkpoint | ShardKind::Control) => false,
+        };
+        let shards = Vec::from_iter(opened.space.shards().filter(has_needed_row));
+        gather.request_pages(context, &shards, &request);
         gather
     }
 
@@ -186,9 +195,9 @@ impl Gather {
         }
         if self.is_complete() {
             self.round = Round::ReadDeterminants { frontier: self.log.get_frontier() };
-            for shard in std::mem::take(&mut self.tuple_shards) {
-                self.request_page(context, shard, self.get_first_position());
-            }
+            let (shards, start) = (mem::take(&mut self.tuple_shards), self.get_first_position());
+            let request = ForwardableRequest::Gather { process: context.process, start };
+            self.request_pages(context, &shards, &request);
         }
     }
 
@@ -223,6 +232,17 @@ impl Gather {
         }
     }
 
+    fn request_pages(
+        &mut self,
+        context: &mut Context,
+        shards: &[ShardId],
+        request: &ForwardableRequest,
+    ) {
+        self.pending_count += shards.len();
+        context.send_gathers(shards, request);
+    }
+
+    /// A long log does not pass through a relay.
     fn request_page(&mut self, context: &mut Context, shard: ShardId, start: DeterminantPosition) {
         self.pending_count += 1;
         context.send(shard, Request::Gather { process: context.process, start }, Purpose::Gather);

@@ -19,7 +19,8 @@ use tuplelog_protocol::call::DeterminantPosition;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, RecoveryProgress};
 use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, StoreId};
 use tuplelog_protocol::message::{
-    Channel, ClientMessageBody, Request, RequestId, Response, ServerMessage, ServerRequest,
+    Channel, ClientMessageBody, ForwardableRequest, Request, RequestId, Response, ServerMessage,
+    ServerRequest,
 };
 use tuplelog_router::{Endpoint, Transmit};
 
@@ -98,6 +99,8 @@ pub(crate) struct RollbackDetector {
     repetition_count: u32,
     /// The latest transmission of each write that waits for the check.
     deferred_writes: VecDeque<Transmit>,
+    /// The highest id that any of them has had.
+    max_deferred_id: RequestId,
     /// When the cancelled ones among them were last dropped.
     pruned_at: Option<Instant>,
     /// When the first of them was deferred.
@@ -356,13 +359,15 @@ impl Context {
             if detector.check.is_some() {
                 // The router has redirected this write, and may have cancelled others. Looking each
                 // up for each fence of a recovery would take quadratic time.
-                let keeps_cancelled =
-                    detector.pruned_at.replace(self.now) == Some(self.now) && !is_verified;
-                detector.deferred_writes.retain(|earlier| {
-                    let id = earlier.message.id;
-                    id != transmit.message.id
-                        && (keeps_cancelled || self.router.get_stall(id).is_some())
-                });
+                let keeps_cancelled = detector.pruned_at.replace(self.now) == Some(self.now)
+                    && (!is_verified || transmit.message.id > detector.max_deferred_id);
+                if !keeps_cancelled || transmit.message.id <= detector.max_deferred_id {
+                    detector.deferred_writes.retain(|earlier| {
+                        let id = earlier.message.id;
+                        id != transmit.message.id
+                            && (keeps_cancelled || self.router.get_stall(id).is_some())
+                    });
+                }
                 detector
                     .deferred_since
                     .take_if(|_| is_verified && detector.deferred_writes.is_empty());
@@ -370,6 +375,7 @@ impl Context {
             if is_verified {
                 return Some(transmit);
             }
+            detector.max_deferred_id = detector.max_deferred_id.max(transmit.message.id);
             detector.deferred_writes.push_back(transmit);
             detector.deferred_since.get_or_insert(self.now);
             if detector.check.is_none() {
@@ -422,7 +428,9 @@ fn is_write(body: &ClientMessageBody) -> bool {
                     | Request::FlushChunk(..)
             )
         }
-        ClientMessageBody::Forward(_) => true,
+        ClientMessageBody::Forward(forwarded) => {
+            !matches!(forwarded.request, ForwardableRequest::Gather { .. })
+        }
         ClientMessageBody::Server(_) | ClientMessageBody::Path(_) => false,
     }
 }

@@ -15,7 +15,9 @@ use tuplelog_protocol::{template, tuple};
 use tuplelog_session::{Call, Durability, Endpoint, Error, Event};
 
 use crate::payloads::accept_chunks;
-use crate::script::{Script, Sent, create_opened, create_options, create_take, inline, is_report};
+use crate::script::{
+    SERVER, Script, Sent, create_opened, create_options, create_take, inline, is_report,
+};
 
 pub fn create_lock_take() -> Call {
     create_take(template!["lock", ANY], None)
@@ -393,4 +395,41 @@ fn fences_of_a_recovery_ask_their_server_for_its_uptime_once() {
     script.reply(&open, ControlResponse::Opened(create_opened(2)).into());
     assert!(script.take_matching(|request| matches!(request, Request::Fence(_))).is_empty());
     assert_eq!(script.uptime_request_count, 1);
+}
+
+#[test]
+fn fences_go_to_a_new_relay_only_if_the_servers_still_have_the_open() {
+    for (stored_incarnation, expected_count) in [(2, 4), (1, 0)] {
+        let mut script = Script::new(create_options());
+        let open = script.take_request();
+        let routes = create_opened(1).space.shards().zip(100..).map(|(shard, id)| ShardRoute {
+            shard,
+            term: Term(2),
+            leader: Some(StoreId(id)),
+            replicas: vec![StoreId(id)],
+        });
+        let announcement = ServerMessage::LeadersChanged(routes.collect());
+        script.session.handle_message(script.now, SERVER, announcement);
+        script.break_connection();
+        script.reply(&open, ControlResponse::Opened(create_opened(2)).into());
+        let check = script.take_request();
+
+        script.reply(&check, ControlResponse::Opened(create_opened(stored_incarnation)).into());
+
+        let relayed = std::iter::from_fn(|| script.session.poll_transmit())
+            .filter(|it| matches!(it.message.body, ClientMessageBody::Forward(_)));
+        assert_eq!(relayed.count(), expected_count);
+    }
+}
+
+#[test]
+fn connection_that_was_closed_as_idle_is_verified_again() {
+    let mut script = Script::open();
+    assert!(script.session.release_connection(SERVER, Channel::Interactive));
+
+    script.start_call(Call::Put(vec![tuple!["item", 1]]));
+
+    let check = script.take_request();
+    assert!(matches!(check.get_control_request(), ControlRequest::DescribeById { .. }));
+    assert!(!script.session.release_connection(SERVER, Channel::Interactive));
 }

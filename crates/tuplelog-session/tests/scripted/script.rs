@@ -30,7 +30,7 @@ pub const SHORTFALL: Shortfall = Shortfall {
 pub const TUPLE_SHARD_COUNT: usize = 3;
 pub const PROCESS: ProcessId = ProcessId(7);
 pub const HOME_SHARD: ShardId = ShardId::tuple(1);
-const SERVER: StoreId = StoreId(1);
+pub const SERVER: StoreId = StoreId(1);
 
 /// A request to a shard.
 #[derive(Clone, Debug)]

@@ -66,6 +66,8 @@ pub(super) enum Delivery {
 pub(super) struct Link {
     pub store: StoreId,
     pub channel: Channel,
+    /// When it was last given a message.
+    pub used_at: Instant,
     path_id: PathId,
     state: State,
     messages: VecDeque<Arc<ClientMessage>>,
@@ -74,10 +76,16 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(store: StoreId, channel: Channel, path_id: PathId, waker: Waker) -> Self {
+    pub fn new(
+        now: Instant,
+        store: StoreId,
+        channel: Channel,
+        path_id: PathId,
+        waker: Waker,
+    ) -> Self {
         let (messages, backoff) = Default::default();
         let state = State::Closed { retry_at: None };
-        Self { store, channel, path_id, state, messages, backoff, waker }
+        Self { store, channel, used_at: now, path_id, state, messages, backoff, waker }
     }
 
     /// A datagram is sent at once, without touching the connection or any queue.
@@ -87,6 +95,7 @@ impl Link {
         message: Arc<ClientMessage>,
         sockets: &DatagramSockets,
     ) -> Delivery {
+        self.used_at = now;
         if let State::Open(link) = &mut self.state
             && let Some(route) = link.route
             && let Some(datagram) = link.path.seal_call(now, &message)

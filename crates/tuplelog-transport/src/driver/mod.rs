@@ -1,6 +1,7 @@
 //! Runs a sans-IO [`Endpoint`] on real connections, in the task of whoever polls it.
 
 mod datagrams;
+mod idle_links;
 mod link;
 mod outage;
 mod ready_list;
@@ -23,6 +24,7 @@ use tuplelog_protocol::message::Channel;
 use tuplelog_router::{Endpoint, Transmit};
 
 use self::datagrams::DatagramSockets;
+pub use self::idle_links::IdleConfig;
 use self::link::{Delivery, Disconnect, Link};
 pub use self::ready_list::ReadyList;
 use self::ready_list::Source;
@@ -48,6 +50,10 @@ pub struct Driver<E> {
     endpoint: E,
     /// It opens the connections.
     pub dialer: Dialer,
+    /// It applies from the next new connection on.
+    pub idle_config: IdleConfig,
+    /// When to close the idle connections next. The check needs no wakeup of its own, because a worker renews its lease.
+    idle_check_at: Option<Instant>,
     links: Vec<Link>,
     link_indexes: FxHashMap<(StoreId, Channel), usize>,
     /// The indexes of the links that may have a timeout, which spares a scan of all for each call.
@@ -76,6 +82,8 @@ impl<E: Endpoint> Driver<E> {
         ready_list.create_waker(Source::External).wake();
         Self {
             endpoint,
+            idle_config: IdleConfig::default(),
+            idle_check_at: None,
             links: Vec::new(),
             link_indexes: FxHashMap::default(),
             timed_link_indexes: SmallVec::new(),
@@ -155,6 +163,9 @@ impl<E: Endpoint> Driver<E> {
                 }
             }
         }
+        if self.idle_check_at.is_some_and(|check_at| check_at <= now) {
+            self.close_idle_links(now);
+        }
         self.arm_timer();
         self.ready_list.register_task(context.waker());
         self.permanent_error.take().map_or(Ok(()), Err)
@@ -177,7 +188,7 @@ impl<E: Endpoint> Driver<E> {
             let index = *self.link_indexes.entry((store, channel)).or_insert(self.links.len());
             if index == self.links.len() {
                 let waker = self.ready_list.create_waker(Source::Link(index));
-                self.links.push(Link::new(store, channel, PathId(index as u64), waker));
+                self.links.push(Link::new(now, store, channel, PathId(index as u64), waker));
             }
             match self.links[index].send_message(now, message, &self.datagrams) {
                 Delivery::Sent => self.track_timeout(index),
@@ -222,6 +233,9 @@ impl<E: Endpoint> Driver<E> {
         let missing_bytes = link.get_missing_bytes();
         let handle_message = |message| self.endpoint.handle_message(now, store, message);
         let result = link.poll(now, &self.dialer, &mut self.datagrams, handle_message);
+        if !was_open && link.is_open() {
+            self.idle_check_at.get_or_insert(now + self.idle_config.timeout);
+        }
         if link.get_missing_bytes().is_some_and(|bytes| Some(bytes) != missing_bytes) {
             self.endpoint.handle_partial_message(now);
         }
@@ -290,6 +304,17 @@ impl<E: Endpoint> Driver<E> {
             link.close();
             self.endpoint.handle_disconnect(now, link.store, link.channel);
         }
+    }
+
+    #[cold]
+    fn close_idle_links(&mut self, now: Instant) {
+        for link in self.idle_config.list_idle_links(now, &mut self.links) {
+            if self.endpoint.release_connection(link.store, link.channel) {
+                link.close();
+            }
+        }
+        let has_surplus = self.idle_config.has_surplus(&self.links);
+        self.idle_check_at = has_surplus.then(|| now + self.idle_config.timeout);
     }
 
     fn report_servers(&mut self, now: Instant) {

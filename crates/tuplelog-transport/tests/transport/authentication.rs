@@ -5,7 +5,7 @@ use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::message::Role;
 use tuplelog_transport::{ClusterFile, ConnectError, Dialer, Listener, Publication, Purpose};
 
-use crate::support::{Cluster, OTHER_STORE, REQUESTS, STORE, connect_pair};
+use crate::support::{Cluster, OTHER_STORE, REQUESTS, STORE, await_bounded, connect_pair};
 
 const REPLICATION: Purpose = Purpose::Replication { from: OTHER_STORE, lane: 3 };
 
@@ -99,4 +99,28 @@ async fn only_the_requested_agent_is_accepted_as_that_agent() {
         let (dialed, _) = connect(cluster.create_dialer(role), 1).await;
         assert!(matches!(dialed, Err(ConnectError::OtherCluster)), "{role}: {dialed:?}");
     }
+}
+
+#[tokio::test]
+async fn session_is_resumed_with_its_role_at_another_server_but_not_under_another_authority() {
+    let (cluster, other_cluster) = (Cluster::create(), Cluster::create());
+    let dialer = cluster.create_dialer("agent");
+    let (listeners, _publications): (Vec<_>, Vec<_>) =
+        [STORE, OTHER_STORE].into_iter().map(|store| cluster.listen(store)).unzip();
+    let address = listeners[0].local_address();
+    for (listener, (store, expected)) in
+        listeners.into_iter().zip([(STORE, false), (OTHER_STORE, true)])
+    {
+        let accept = async { listener.accept().await.handshake().await };
+        let (dialed, accepted) =
+            await_bounded(async { tokio::join!(dialer.connect(store, REQUESTS), accept) }).await;
+        let accepted = accepted.unwrap().unwrap();
+        assert_eq!((dialed.unwrap().is_resumed(), accepted.role), (expected, Role::Agent));
+    }
+
+    fs::copy(cluster.get_path("server.pem"), other_cluster.get_path("server.pem")).unwrap();
+    let other_dialer = other_cluster.create_dialer("server");
+    let listener = Listener::bind(&other_dialer, STORE, address).unwrap();
+    let (dialed, accepted) = connect_pair(&dialer, &listener, REQUESTS).await;
+    assert!(dialed.is_err() && accepted.is_err());
 }

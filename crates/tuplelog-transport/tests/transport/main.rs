@@ -5,4 +5,5 @@ mod cluster_client;
 mod cluster_files;
 mod discovery;
 mod frames;
+mod idle_connections;
 mod support;

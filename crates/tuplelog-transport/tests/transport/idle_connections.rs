@@ -1,0 +1,83 @@
+use std::collections::BTreeSet;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::ids::{ShardId, StoreId};
+use tuplelog_protocol::message::{
+    Channel, ClientMessage, ClientMessageBody, Request, RequestId, ServerMessage, ServerRequest,
+};
+use tuplelog_router::{Endpoint, Transmit};
+use tuplelog_transport::{Driver, IdleConfig};
+
+use crate::support::{Cluster, await_bounded};
+
+const BLOCKED_STORE: StoreId = StoreId(1);
+
+#[derive(Default)]
+struct Client {
+    transmits: Vec<Transmit>,
+    unanswered_stores: BTreeSet<StoreId>,
+    connected_stores: BTreeSet<StoreId>,
+}
+
+impl Endpoint for Client {
+    fn handle_servers(&mut self, _: Instant, _: Vec<StoreId>) {}
+
+    fn handle_message(&mut self, _: Instant, from: StoreId, _: ServerMessage) {
+        self.unanswered_stores.remove(&from);
+    }
+
+    fn handle_disconnect(&mut self, _: Instant, store: StoreId, _: Channel) {
+        panic!("the connection to {store} failed");
+    }
+
+    fn release_connection(&mut self, store: StoreId, _: Channel) -> bool {
+        !self.unanswered_stores.contains(&store) && self.connected_stores.remove(&store)
+    }
+
+    fn handle_timeout(&mut self, _: Instant) {}
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+
+    fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.transmits.pop()
+    }
+}
+
+fn send_request(client: &mut Client, store: StoreId, body: ClientMessageBody) {
+    let message = Arc::new(ClientMessage { id: RequestId(1), body });
+    client.transmits.push(Transmit { store, channel: Channel::Interactive, message });
+    client.unanswered_stores.insert(store);
+    client.connected_stores.insert(store);
+}
+
+async fn complete_request(driver: &mut Driver<Client>, store: StoreId) {
+    send_request(driver.endpoint_mut(), store, ClientMessageBody::Server(ServerRequest::GetUptime));
+    await_bounded(poll_fn(|context| {
+        driver.poll(context).unwrap();
+        let is_unanswered = driver.endpoint().unanswered_stores.contains(&store);
+        if is_unanswered { Poll::Pending } else { Poll::Ready(()) }
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn idle_connections_close_except_the_latest_and_those_with_a_request() {
+    let cluster = Cluster::create();
+    let _servers = Vec::from_iter((1..=6).map(|id| cluster.start_server(StoreId(id), 1)));
+    let mut driver = Driver::new(cluster.create_dialer("client"), Client::default());
+    driver.idle_config = IdleConfig { timeout: Duration::ZERO, min_connection_count: 2 };
+    complete_request(&mut driver, BLOCKED_STORE).await;
+    let blocked_request = ClientMessageBody::Shard(ShardId::tuple(0), Request::ListReleases);
+    send_request(driver.endpoint_mut(), BLOCKED_STORE, blocked_request);
+
+    for id in [2, 3, 4, 5, 6, 2] {
+        complete_request(&mut driver, StoreId(id)).await;
+    }
+
+    assert_eq!(driver.endpoint().connected_stores, [BLOCKED_STORE, StoreId(2), StoreId(6)].into());
+}
