@@ -132,6 +132,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [One `sbatch` for a whole job](slurm.md)
 - [Metrics](metrics.md)
 - [Renewing credentials, and agents as listeners](credential-renewal.md)
+- [Credentials that are read-only, or for one space](restricted-credentials.md)
 - [A restore is a new cluster](backup-and-restore.md)
 - [The context of the submitter](submitter-context.md)
 

@@ -5,6 +5,7 @@
 mod abandoned_chunks;
 mod client;
 pub mod loss;
+mod peer_checkpoints;
 mod propagation;
 pub mod status;
 

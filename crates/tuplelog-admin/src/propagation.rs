@@ -14,7 +14,7 @@ use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId};
 use tuplelog_protocol::inspect::{Inspection, JobSummary, ProcessFilter, ProcessState, Report};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
-use tuplelog_protocol::message::Request;
+use tuplelog_protocol::message::{Request, Role};
 use tuplelog_transport::RequestError;
 
 use crate::{Admin, AdminError};
@@ -34,6 +34,8 @@ impl Admin {
         report_delay: DelayReporter,
     ) -> Result<(), AdminError> {
         match job.state {
+            // It only follows the job, and whoever has stopped that does this.
+            _ if self.dialer.cluster().role() == Role::Reader => Ok(()),
             JobState::Cancelled => self.wait_for_feed(report_delay).await,
             JobState::Suspended | JobState::Failed => {
                 let admin = self.with_timeout(Duration::MAX);

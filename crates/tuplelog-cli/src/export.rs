@@ -4,14 +4,16 @@ use std::fs::Permissions;
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
 use tempfile::NamedTempFile;
-use tuplelog::{OpenOptions, Variables};
+use tuplelog::{Bytes, OpenOptions, Variables};
 use tuplelog_admin::{Admin, DEFAULT_TIMEOUT};
 use tuplelog_protocol::ids::{ShardId, TupleId};
-use tuplelog_protocol::inspect::ProcessSummary;
+use tuplelog_protocol::inspect::{ProcessState, ProcessSummary};
 use tuplelog_protocol::key::TemplateKey;
 
 use crate::npz::NpzWriter;
@@ -85,28 +87,73 @@ pub enum CheckpointFormat {
     Raw,
 }
 
-/// Writes the durable checkpoint of `process`. Returns the sequence number of its last call.
-pub async fn export_checkpoint(
+/// Which checkpoint `process export` has written.
+#[derive(Serialize)]
+pub struct ExportedCheckpoint<'a> {
+    file: &'a Path,
+    /// The sequence number of its last call.
+    checkpoint_sequence: u64,
+    /// False if only the memory of agents has it.
+    is_durable: bool,
+    /// The time since an agent got it, or else since the servers committed it.
+    age_seconds: Option<u64>,
+}
+
+/// Writes the newest checkpoint of `process` that an agent or the servers have.
+pub async fn export_checkpoint<'a>(
+    admin: &Admin,
     cluster_path: &Path,
-    ProcessSummary { space, name, stream, .. }: &ProcessSummary,
+    process: &ProcessSummary,
     format: CheckpointFormat,
-    path: &Path,
-) -> anyhow::Result<u64> {
-    let mut output = OutputFile::create(path)?;
+    file: &'a Path,
+) -> anyhow::Result<ExportedCheckpoint<'a>> {
+    let ProcessSummary { space, name, stream, checkpoint_time, .. } = process;
+    let output = OutputFile::create(file)?;
+    if process.state != ProcessState::Finished
+        && let opened = admin.describe_process(space, name, stream.index).await?
+        && let Some((copy, age)) = admin.fetch_peer_checkpoint(&opened).await?
+    {
+        write_checkpoint(output, name, &copy.data, format)?;
+        let (checkpoint_sequence, age_seconds) =
+            (copy.header.label.last_call.sequence.0, Some(age.as_secs()));
+        return Ok(ExportedCheckpoint {
+            file,
+            checkpoint_sequence,
+            is_durable: false,
+            age_seconds,
+        });
+    }
     let options = OpenOptions::new().cluster(cluster_path).space(space).name(name).external(true);
     let process =
         options.stream(stream.index).read_only(true).deadline(DEFAULT_TIMEOUT).open_async().await?;
-    let data = (process.share_restored_checkpoint())
-        .with_context(|| format!("process {name:?} has no durable checkpoint"))?;
+    let data = (process.share_restored_checkpoint()).with_context(|| {
+        format!("process {name:?} has no durable checkpoint, and no agent has a copy")
+    })?;
     if process.has_restored_directory() {
-        process.export_restored_directory(path).await?;
+        process.export_restored_directory(file).await?;
         rustix::fs::syncfs(output.file.as_file())?;
-        return Ok(process.recovery_statistics().checkpoint_sequence.0);
+    } else {
+        write_checkpoint(output, name, &data, format)?;
     }
+    let age = checkpoint_time.map(|time| (UNIX_EPOCH + time).elapsed().unwrap_or_default());
+    Ok(ExportedCheckpoint {
+        file,
+        checkpoint_sequence: process.recovery_statistics().checkpoint_sequence.0,
+        is_durable: true,
+        age_seconds: age.map(|age| age.as_secs()),
+    })
+}
+
+fn write_checkpoint(
+    mut output: OutputFile<'_>,
+    name: &str,
+    data: &Bytes,
+    format: CheckpointFormat,
+) -> anyhow::Result<()> {
     match format {
-        CheckpointFormat::Raw => output.file.write_all(&data)?,
+        CheckpointFormat::Raw => output.file.write_all(data)?,
         CheckpointFormat::Npz => {
-            let variables = Variables::decode(&data).ok().with_context(|| {
+            let variables = Variables::decode(data).ok().with_context(|| {
                 format!("the checkpoint of {name:?} has no named variables; pass --format raw")
             })?;
             let mut archive = NpzWriter::new(BufWriter::new(output.file.as_file()));
@@ -114,6 +161,5 @@ pub async fn export_checkpoint(
             archive.finish_archive()?;
         }
     }
-    output.persist()?;
-    Ok(process.recovery_statistics().checkpoint_sequence.0)
+    output.persist()
 }

@@ -12,8 +12,8 @@ use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{
-    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedRequest, Refusal, Request, Role,
-    ServerMessage, ServerRequest,
+    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedRequest, Refusal, Request,
+    RequestId, Role, ServerMessage, ServerRequest,
 };
 use tuplelog_service::{ConnectionId, Origin};
 
@@ -43,12 +43,21 @@ pub fn dispatch_frame(
     role: Role,
     frame: &Bytes,
 ) -> Result<Destination, DecodeError> {
-    let message = match role {
+    Ok(dispatch_message(layout, connection, role, decode_frame(role, frame)?))
+}
+
+/// Decodes a `frame` of a peer with `role`.
+pub fn decode_frame(role: Role, frame: &Bytes) -> Result<ClientMessage, DecodeError> {
+    match role {
         // A heartbeat grows with the cluster.
-        Role::Server => codec::decode(frame)?,
-        Role::Client | Role::Agent => codec::decode_bounded(frame)?,
-    };
-    Ok(dispatch_message(layout, connection, role, message))
+        Role::Server => codec::decode(frame),
+        Role::Client | Role::Agent | Role::Reader | Role::Writer => codec::decode_bounded(frame),
+    }
+}
+
+/// Returns the reply that refuses the request `id`.
+pub fn build_refusal(id: RequestId, refusal: Refusal) -> ServerMessage {
+    ServerMessage::Reply { id, reservation: Reservation::default(), result: Err(refusal) }
 }
 
 /// Like [`dispatch_frame`], for a `message` that is already decoded.
@@ -60,15 +69,10 @@ pub fn dispatch_message(
 ) -> Destination {
     let ClientMessage { id, body } = message;
     let origin = Origin { connection, request: id };
+    if !body.get_requirement().allows_role(role) {
+        return Destination::Refused(build_refusal(id, Refusal::Forbidden(role)));
+    }
     match body {
-        ClientMessageBody::Shard(_, request) if !request.is_allowed_for(role) => {
-            let result = Err(Refusal::Forbidden(role));
-            Destination::Refused(ServerMessage::Reply {
-                id,
-                reservation: Reservation::default(),
-                result,
-            })
-        }
         ClientMessageBody::Shard(shard, request @ Request::FetchChunk(..)) => Destination::Fetch(
             layout.get_index(shard),
             EngineInput::Request(origin, shard, request),

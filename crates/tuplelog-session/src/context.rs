@@ -414,7 +414,9 @@ impl Context {
                 last_sequence: sequence,
                 cause: DivergenceCause::DifferentCall,
             },
-            Refusal::Forbidden(_) => Error::Authentication(refusal.to_string()),
+            Refusal::Forbidden(_) | Refusal::OutsideSpace(_) => {
+                Error::Authentication(refusal.to_string())
+            }
             _ => Error::Refused(refusal.to_string()),
         }
     }

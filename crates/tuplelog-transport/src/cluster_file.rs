@@ -16,9 +16,10 @@ use tuplelog_protocol::message::Role;
 
 use crate::config_value::{self, deserialize_path, expand_home};
 use crate::credential_files::{AUTHORITY_FILE, FileContents, generate_credential_files};
-use crate::credentials::{Credentials, ROLES, get_role_name};
+use crate::credentials::{Credentials, ROLES, get_role_name, read_pem, read_text};
 use crate::empty_directory::check_restore_completion;
 use crate::error::ClusterFileError;
+use crate::restricted::Restriction;
 use crate::trusted_directory::{
     check_file_permissions, check_permissions, create_trusted_directory,
 };
@@ -28,6 +29,8 @@ const BOOTSTRAP_TOKEN_FILE: &str = "bootstrap-token";
 /// Under any umask, no other user may replace the files of a cluster or hide its servers.
 pub(crate) const DIRECTORY_MODE: u32 = 0o755;
 const CLIENT_FILE: &str = "client.toml";
+const CERTIFICATE_BEGIN: &str = "-----BEGIN CERTIFICATE-----";
+const CERTIFICATE_END: &str = "-----END CERTIFICATE-----";
 const SHARD_COUNTS: RangeInclusive<u32> = 1..=MAX_SHARD_COUNT;
 /// A worker renews its lease every 2.25 s at most, so a shorter lease would expire without a fault.
 const LEASES: RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from_hours(24);
@@ -188,14 +191,16 @@ pub fn create_cluster_files(
     if let Some((path, ..)) = files.iter().find(|(path, ..)| path.exists()) {
         return Err(ClusterFileError::AlreadyExists { path: path.clone() });
     }
-    write_files(directory, &files)
+    create_trusted_directory(directory, DIRECTORY_MODE)
+        .and_then(|_| {
+            create_trusted_directory(&directory.join(RENDEZVOUS_DIRECTORY), DIRECTORY_MODE)
+        })
+        .and_then(|_| write_files(directory, &files))
         .map_err(|cause| ClusterFileError::Write { path: directory.to_owned(), cause })?;
     Ok(ClusterPaths::new(directory))
 }
 
 fn write_files(directory: &Path, files: &[FileContents]) -> io::Result<()> {
-    create_trusted_directory(directory, DIRECTORY_MODE)?;
-    create_trusted_directory(&directory.join(RENDEZVOUS_DIRECTORY), DIRECTORY_MODE)?;
     for (path, mode, text) in files {
         let mut file = fs::File::options().write(true).create_new(true).mode(*mode).open(path)?;
         file.write_all(text.as_bytes())?;
@@ -267,6 +272,51 @@ impl ClusterFile {
         }
         let rendezvous = self.get_rendezvous_directory().filter(|_| self.role() == Role::Server);
         rendezvous.map_or(Ok(()), |directory| check_permissions(&directory, DIRECTORY_MODE))
+    }
+
+    /// Writes a cluster file with a new credential to `directory`, and returns its path. This must be the
+    /// file of the servers, whose key signs that.
+    pub fn issue_credential(
+        &self,
+        restriction: &Restriction,
+        directory: &Path,
+    ) -> Result<PathBuf, ClusterFileError> {
+        let server_path = self.path.with_file_name(&self.document.credential);
+        let server_text = read_text(&server_path)?;
+        let end =
+            server_text.find(CERTIFICATE_END).expect("the loaded credential has a certificate");
+        let start = server_text.find(CERTIFICATE_BEGIN).expect("that has a first line");
+        let credential = restriction.issue_credential(&read_pem(&server_path)?)?
+            + &server_text[start..end]
+            + CERTIFICATE_END
+            + "\n";
+        let document = Document {
+            authority: AUTHORITY_FILE.into(),
+            credential: "client.pem".into(),
+            rendezvous_directory: self.get_rendezvous_directory(),
+            seeds: self.seeds().to_vec(),
+            client_file: None,
+            settings: None,
+        };
+        let path = directory.join(CLIENT_FILE);
+        let text = toml::to_string(&document).map_err(|cause| describe_invalid(&path, cause))?;
+        let authority = read_text(&self.path.with_file_name(&self.document.authority))?;
+        let files = [
+            (directory.join(&document.authority), 0o644, authority),
+            (directory.join(&document.credential), 0o600, credential),
+            (
+                path.clone(),
+                0o644,
+                format!("# The credential of this file is {restriction:?}.\n{text}"),
+            ),
+        ];
+        if let Some((path, ..)) = files.iter().find(|(path, ..)| path.exists()) {
+            return Err(ClusterFileError::AlreadyExists { path: path.clone() });
+        }
+        create_trusted_directory(directory, DIRECTORY_MODE)
+            .and_then(|_| write_files(directory, &files))
+            .map_err(|cause| ClusterFileError::Write { path: directory.to_owned(), cause })?;
+        Ok(path)
     }
 
     /// The absolute path of this file.

@@ -199,6 +199,11 @@ impl Connection {
         credentials::read_role(self.tls.peer_certificate()?)
     }
 
+    /// Returns the space to which the verified certificate of the peer limits it, if it does.
+    pub fn read_peer_space(&self) -> Option<String> {
+        crate::Restriction::read(self.tls.peer_certificate()?)?.into_space()
+    }
+
     /// Reads once. After a short read tokio clears the readiness, so no further system call is
     /// spent on learning that the socket is empty.
     fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionError>> {

@@ -21,6 +21,7 @@ use tuplelog_protocol::message::Role;
 
 use crate::agent_verifier::AgentVerifier;
 use crate::error::ClusterFileError;
+use crate::restricted::{PeerVerifier, Restriction};
 use crate::ticketer::Ticketer;
 
 pub(crate) const ROLES: [Role; 3] = [Role::Client, Role::Agent, Role::Server];
@@ -35,6 +36,8 @@ pub(crate) fn get_role_name(role: Role) -> &'static str {
         Role::Client => "client",
         Role::Agent => "agent",
         Role::Server => "server",
+        Role::Reader => "reader",
+        Role::Writer => "writer",
     }
 }
 
@@ -46,11 +49,14 @@ pub(crate) fn get_certificate_name(role: Role) -> ServerName<'static> {
 
 /// Returns the role that `certificate` names. The caller checks who signed it.
 pub(crate) fn read_role(certificate: &CertificateDer<'_>) -> Option<Role> {
+    if let Some(restriction) = Restriction::read(certificate) {
+        return Some(restriction.get_role());
+    }
     let parsed = ParsedCertificate::try_from(certificate).ok()?;
     ROLES.into_iter().find(|&role| verify_server_name(&parsed, &get_certificate_name(role)).is_ok())
 }
 
-/// A new certificate authority. Its key is never stored, so nobody can issue further credentials.
+/// A new certificate authority. Its key is never stored, so nobody can issue further credentials of a node.
 pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
 
 impl Authority {
@@ -78,12 +84,15 @@ impl Authority {
 }
 
 /// Not the default of rcgen, P-384, with which a handshake takes ten times as long.
-fn generate_key() -> Result<KeyPair, rcgen::Error> {
+pub(crate) fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ED25519)
 }
 
 /// The validity period is so wide that neither clock skew nor expiry can stop a run.
-fn create_parameters(subject: &str, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+pub(crate) fn create_parameters(
+    subject: &str,
+    names: Vec<String>,
+) -> Result<CertificateParams, rcgen::Error> {
     let mut parameters = CertificateParams::new(names)?;
     parameters.distinguished_name.push(DnType::CommonName, subject);
     parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
@@ -113,11 +122,13 @@ impl Credentials {
         let mut roots = RootCertStore::empty();
         roots.add(authority).map_err(|cause| describe_error(authority_path, cause))?;
 
-        let certificate: CertificateDer = read_pem(credential_path)?;
-        let role = read_role(&certificate)
+        let chain = CertificateDer::pem_slice_iter(read_text(credential_path)?.as_bytes())
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|cause| describe_error(credential_path, cause))?;
+        let role = read_role(&read_pem(credential_path)?)
             .ok_or_else(|| describe_error(credential_path, "the certificate names no role"))?;
         let (client_config, agent_client_config, server_config) =
-            build_configs(&authority_id, Arc::new(roots), certificate, read_pem(credential_path)?)
+            build_configs(&authority_id, Arc::new(roots), chain, read_pem(credential_path)?)
                 .map_err(|cause| describe_error(credential_path, cause))?;
         if fs::metadata(credential_path).is_ok_and(|file| file.permissions().mode() & 0o004 != 0) {
             tracing::warn!(path = ?credential_path, "every user can read the credential; chmod 600");
@@ -149,7 +160,7 @@ pub(crate) fn read_cluster_id(path: &Path) -> Result<String, ClusterFileError> {
 fn build_configs(
     authority_id: &str,
     roots: Arc<RootCertStore>,
-    certificate: CertificateDer<'static>,
+    chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 ) -> Result<(ClientConfig, ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
     let provider = Arc::new(CryptoProvider {
@@ -160,25 +171,25 @@ fn build_configs(
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots.clone())
-        .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        .with_client_auth_cert(chain.clone(), key.clone_key())?;
     client.resumption = Resumption::in_memory_sessions(MAX_TICKET_COUNT);
     let ticketer = Arc::new(Ticketer::new(authority_id, &key));
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
     let mut agent_client = client.clone();
     agent_client.dangerous().set_certificate_verifier(Arc::new(AgentVerifier(verifier.clone())));
-    let mut server = ServerConfig::builder_with_provider(provider)
+    let mut server = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(verifier)
-        .with_single_cert(vec![certificate], key)?;
+        .with_client_cert_verifier(Arc::new(PeerVerifier { authority: verifier, provider }))
+        .with_single_cert(chain, key)?;
     server.ticketer = ticketer;
     Ok((client, agent_client, server))
 }
 
-fn read_pem<T: PemObject>(path: &Path) -> Result<T, ClusterFileError> {
+pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<T, ClusterFileError> {
     T::from_pem_slice(read_text(path)?.as_bytes()).map_err(|cause| describe_error(path, cause))
 }
 
-fn read_text(path: &Path) -> Result<String, ClusterFileError> {
+pub(crate) fn read_text(path: &Path) -> Result<String, ClusterFileError> {
     let text = fs::read_to_string(path).map_err(|cause| describe_error(path, cause))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }

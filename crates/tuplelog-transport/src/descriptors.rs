@@ -59,7 +59,7 @@ pub(crate) fn check_descriptor(
         SocketUse::Handshake => 1,
         SocketUse::Connection(Role::Server) => 2,
         SocketUse::Connection(Role::Agent) => 3,
-        SocketUse::Connection(Role::Client) => 4,
+        SocketUse::Connection(Role::Client | Role::Reader | Role::Writer) => 4,
     };
     let kept_count = FILE_COUNT.min(limit / 4) + margin_count / 4 * margin_quarter_count;
     match (socket.as_raw_fd() as usize) < limit - kept_count {

@@ -195,6 +195,11 @@ impl<D: Clone> CheckpointStore<D> {
         self.context.copies.find_entry(query).map(|entry| entry.copy.clone())
     }
 
+    /// Returns when this store got the copy that [`Self::find_copy`] returns.
+    pub fn find_arrival_time(&self, query: &CopyQuery) -> Option<Instant> {
+        Some(self.context.copies.find_entry(query)?.stored_at)
+    }
+
     /// Returns the data of the newest copy of `process` in this store.
     pub fn get_data(&self, process: ProcessId) -> Option<D> {
         self.context.copies.iterate_entries(process).last().map(|entry| entry.copy.data.clone())

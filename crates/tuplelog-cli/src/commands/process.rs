@@ -37,7 +37,7 @@ pub enum Arguments {
         #[arg(long)]
         contents: bool,
     },
-    /// Write the durable checkpoint of a process to a file; a finished process keeps its last one
+    /// Write the newest checkpoint of a process to a file, and print its age; a finished process keeps its last one
     Export {
         #[command(flatten)]
         reference: StreamReference,
@@ -181,9 +181,10 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Export { reference, file, format } => {
             let process = reference.process.find_stream(&admin, reference.stream).await?;
-            let sequence =
-                export_checkpoint(&global.get_cluster_path()?, &process, format, &file).await?;
-            global.print_record(&json!({ "file": file, "checkpoint_sequence": sequence }))?;
+            let cluster_path = global.get_cluster_path()?;
+            global.print_record(
+                &export_checkpoint(&admin, &cluster_path, &process, format, &file).await?,
+            )?;
         }
         Arguments::Replay { reference, command } => {
             let process = reference.find_logged_stream(&admin, 0).await?;

@@ -46,6 +46,7 @@ mod placement;
 mod read_errors;
 mod recovery_deadline;
 mod replays;
+mod restricted_credentials;
 mod resumes;
 mod running_jobs;
 mod shell_calls;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::StallReport;
+use crate::authorization::ScopedId;
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, ServerHeartbeat};
@@ -121,7 +122,7 @@ pub enum ControlRequest {
     ReportSpares(AgentId, Vec<SpareReport>),
     /// Agents only. The response is `HolderPlan`. It is not logged.
     ReportCopies(CopyReport),
-    /// Agents only. The response is `Holders`: those that may have a peer checkpoint of `process`.
+    /// The response is `Holders`: those that may have a peer checkpoint of `process`.
     LocateCopies { process: ProcessId },
 
     /// Submits a job once per `token`. The response is `Job`.
@@ -143,6 +144,8 @@ pub enum ControlRequest {
     CompleteSpaceCopy { source: SpaceId, target: SpaceId },
     /// The response is `Jobs`: the next page by id after this one. See `LIST_PAGE_BYTES`.
     ListJobs(Option<JobId>),
+    /// The same for the jobs of one space.
+    ListJobsOfSpace { space: String, after: Option<JobId> },
     /// The response is `Strings`, for at most `MAX_PAGE_LENGTH` digests.
     ResolveDigests(Vec<StringDigest>),
     /// The response is `Events`: one page, from the event with the number `start` or the oldest one.
@@ -162,6 +165,10 @@ pub enum ControlRequest {
     DeleteIdleSpace { space: SpaceId },
     /// The response is `Spaces`: the next page by id after this one. See `LIST_PAGE_BYTES`.
     ListSpaces(Option<SpaceId>),
+    /// The response is `Spaces`, with the space of this name if it exists.
+    FindSpace(String),
+    /// The response is `Scope`. A node asks this for a peer whose credential is for one space.
+    CheckScope { space: String, ids: Vec<ScopedId> },
     /// Changes how the replicas of a server are placed.
     ChangeServer { store: StoreId, change: ServerChange },
     /// Changes whether an agent gets processes.
@@ -225,6 +232,8 @@ pub enum ControlResponse {
     Processes(Vec<ProcessSummary>),
     /// Spaces.
     Spaces(Vec<Space>),
+    /// The id of the space of a `CheckScope` if that exists, and whether each of the ids belongs to it.
+    Scope(Option<SpaceId>, Vec<bool>),
     /// Servers, agents and shards.
     Status(ClusterStatus),
     /// The request had no effect, because its space may have been deleted since the version that it

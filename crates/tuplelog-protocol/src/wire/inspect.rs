@@ -234,6 +234,8 @@ pub struct ProcessSummary {
     pub standby_agent: Option<AgentId>,
     /// Its last committed checkpoint.
     pub checkpoint: Option<CheckpointManifest>,
+    /// When that was committed, since the Unix epoch. Control formats before 10 do not have this.
+    pub checkpoint_time: Option<Duration>,
     /// Its newest checkpoint that an agent other than its own has reported.
     pub held_checkpoint: Option<CopyHeader>,
     /// The last `Replaying` report of its current incarnation.

@@ -34,6 +34,17 @@ pub enum Role {
     Agent,
     /// A server.
     Server,
+    /// A client that changes nothing. Its credential may also limit it to one space.
+    Reader,
+    /// A client that uses one space, and has no command run.
+    Writer,
+}
+
+impl Role {
+    /// Returns whether `credentials issue` has created the credential.
+    pub fn is_restricted(self) -> bool {
+        matches!(self, Self::Reader | Self::Writer)
+    }
 }
 
 /// Which of the two connections to a server a message uses, so that a chunk never delays a tuple.
@@ -90,8 +101,8 @@ pub struct ForwardedRequest {
     pub request: ForwardableRequest,
 }
 
-/// The requests that a server forwards. Each stands for the [`Request`] of its name. Every role may send
-/// those, so the credential of the relay gains their sender nothing.
+/// The requests that a server forwards. Each stands for the [`Request`] of its name. The relay checks
+/// the credential of their sender, because the leader sees only that of the relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "`Request` describes the variants")]
 pub enum ForwardableRequest {
@@ -163,6 +174,8 @@ pub enum Request {
     ListMatches { process: ProcessId, position: DeterminantPosition, offset: u64 },
     /// Any replica of a tuple shard: returns `Payloads` for a prefix of these tuples, at least one.
     FetchTuples(Vec<TupleId>, FetchMode),
+    /// The same, but a tuple of another space has no payload.
+    FetchTuplesOfSpace(SpaceId, Vec<TupleId>, FetchMode),
 
     /// Chunk shards: stores a chunk.
     StoreChunk(StoreChunk),
@@ -262,111 +275,19 @@ impl Request {
 
     /// Returns whether any replica may answer, rather than only the leader.
     pub fn is_fetch(&self) -> bool {
-        matches!(self, Self::FetchTuples(..) | Self::FetchChunk(..))
+        matches!(self, Self::FetchTuples(..) | Self::FetchTuplesOfSpace(..) | Self::FetchChunk(..))
     }
 
     /// Returns the mode of this request, if it is a fetch that a shard of `kind` serves.
     pub fn get_fetch_mode(&self, kind: ShardKind) -> Option<FetchMode> {
         match *self {
-            Self::FetchTuples(_, mode) if kind == ShardKind::Tuple => Some(mode),
+            Self::FetchTuples(_, mode) | Self::FetchTuplesOfSpace(_, _, mode)
+                if kind == ShardKind::Tuple =>
+            {
+                Some(mode)
+            }
             Self::FetchChunk(_, mode) if kind.stores_chunks() => Some(mode),
             _ => None,
-        }
-    }
-
-    /// Returns whether a peer with `role` may send this request. Every variant is listed, so that a
-    /// new one is not open to clients by default.
-    pub fn is_allowed_for(&self, role: Role) -> bool {
-        match self {
-            Self::ApplyFeed(_)
-            | Self::ListReleases
-            | Self::InHistory(_)
-            | Self::ReleaseChunks(_)
-            | Self::WithdrawCall(_)
-            | Self::AcknowledgeReleases(_) => role == Role::Server,
-            Self::Control(request) => request.is_allowed_for(role),
-            Self::Call(_)
-            | Self::AwaitCapacity(_)
-            | Self::PutChunk(..)
-            | Self::Watch(_)
-            | Self::DeclineHint { .. }
-            | Self::Probe(_)
-            | Self::ListMatches { .. }
-            | Self::FetchTuples(..)
-            | Self::StoreChunk(_)
-            | Self::FlushChunk(..)
-            | Self::DiscardChunks(_)
-            | Self::ReleaseAbandonedChunks(_)
-            | Self::FetchChunk(..)
-            | Self::Fence(_)
-            | Self::Revoke(_)
-            | Self::Gather { .. }
-            | Self::Inspect(_) => true,
-        }
-    }
-}
-
-impl ControlRequest {
-    fn is_allowed_for(&self, role: Role) -> bool {
-        match self {
-            Self::ServerHeartbeat(_) | Self::ReportLiveness(_) | Self::GetFeed { .. } => {
-                role == Role::Server
-            }
-            Self::PollAssignments { .. }
-            | Self::ReportExit(..)
-            | Self::ReportGangMachine(_)
-            | Self::ReportSpares(..)
-            | Self::ReportCopies(_)
-            | Self::LocateCopies { .. } => role == Role::Agent,
-            Self::Open(..)
-            | Self::CheckProgram(_)
-            | Self::OpenStream(_)
-            | Self::DescribeStandby(_)
-            | Self::AwaitReplayBarrier(..)
-            | Self::OfferHandover(_)
-            | Self::SkipVerification { .. }
-            | Self::DeleteIdleSpace { .. }
-            | Self::Describe { .. }
-            | Self::DescribeById { .. }
-            | Self::Promote(_)
-            | Self::ReportRecovery { .. }
-            | Self::AdmitFlush(_)
-            | Self::ReportStall(_)
-            | Self::ReportProgress(_)
-            | Self::CommitCheckpoint { .. }
-            | Self::CompleteCheckpoint { .. }
-            | Self::DiscardCheckpoint { .. }
-            | Self::PollDirective(_)
-            | Self::PollReports(_)
-            | Self::JoinGroup(_)
-            | Self::GetEnsemble { .. }
-            | Self::WatchEnsemble { .. }
-            | Self::ScaleJob { .. }
-            | Self::Spawn { .. }
-            | Self::Finish { .. }
-            | Self::ForceFinish { .. }
-            | Self::SubmitJob { .. }
-            | Self::ChangeJob { .. }
-            | Self::BranchJob(_)
-            | Self::CompleteSpaceCopy { .. }
-            | Self::DeleteJob { .. }
-            | Self::UpdateJob { .. }
-            | Self::ListJobs(_)
-            | Self::ListJobEvents { .. }
-            | Self::GetJobSpec { .. }
-            | Self::ReportStrings(_)
-            | Self::ReportSlowRecovery(_)
-            | Self::ResolveDigests(_)
-            | Self::ListProcesses { .. }
-            | Self::CreateSpace { .. }
-            | Self::SetSpaceLimits { .. }
-            | Self::DeleteSpace { .. }
-            | Self::ListSpaces(_)
-            | Self::ChangeServer { .. }
-            | Self::ChangeAgent { .. }
-            | Self::DeclareDead(_)
-            | Self::RestartProcess { .. }
-            | Self::GetStatus => true,
         }
     }
 }
@@ -479,6 +400,8 @@ pub enum Refusal {
     Divergence { sequence: Sequence },
     #[error("the {0:?} credential does not allow this request")]
     Forbidden(Role),
+    #[error("the credential is only for space {0:?}")]
+    OutsideSpace(String),
     #[error("{0}")]
     NotFound(String),
     #[error("{0}")]
@@ -519,4 +442,6 @@ pub enum BusyCause {
     StandbyReplaying,
     #[error("its new leader waits for a blocked take that matches the put to be repeated")]
     AwaitingTaker,
+    #[error("the server asks the control shard whether the credential covers the request")]
+    CheckingCredential,
 }

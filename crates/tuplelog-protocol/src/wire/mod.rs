@@ -3,6 +3,7 @@
 //! of its subject.
 
 pub mod admission;
+pub mod authorization;
 pub mod call;
 pub mod chunk;
 pub mod cluster;

@@ -180,7 +180,7 @@ pub enum AgentMessage {
     ResumeSharing,
 }
 
-/// From an agent to a holder. Each has one [`HolderResponse`], in order.
+/// From an agent to a holder; a client may only find and read a copy. Each has one [`HolderResponse`], in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HolderRequest {
     /// A whole copy, in one round trip. The response is `Stored`, `Full` or `Corrupt`. A connection that
@@ -204,9 +204,12 @@ pub enum HolderRequest {
 pub enum HolderResponse {
     Done,
     Full,
-    Stored { cpu_time: Duration },
+    Stored {
+        cpu_time: Duration,
+    },
     Corrupt,
-    Found(Option<CopyHeader>),
+    /// The copy, and for how long the holder has had it.
+    Found(Option<(CopyHeader, Duration)>),
     Data(Payload),
 }
 

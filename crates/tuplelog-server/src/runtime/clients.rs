@@ -17,7 +17,9 @@ use tuplelog_protocol::admission::Reservation;
 use tuplelog_protocol::datagram::PathId;
 use tuplelog_protocol::message::{Channel, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
-use tuplelog_transport::{Connection, ConnectionError, DatagramRequest, DatagramServer, ReadyList};
+use tuplelog_transport::{
+    ClusterClient, Connection, ConnectionError, DatagramRequest, DatagramServer, Dialer, ReadyList,
+};
 
 use super::call_rate::CallRateMeter;
 use super::handshakes::admit_connection;
@@ -25,8 +27,9 @@ use super::intake::{Intake, Submission};
 use super::mailboxes::{Mailboxes, NetworkMessage};
 use super::metrics::Metrics;
 use super::pacing::{Progress, RoundPacer};
+use super::space_guard::SpaceGuard;
 use super::upload::Upload;
-use crate::dispatch::set_reservation;
+use crate::dispatch::{decode_frame, set_reservation};
 
 /// A connection is not read while it has this many bytes of unsent replies.
 const READ_PAUSE_BYTES: usize = 8 << 20;
@@ -45,6 +48,8 @@ pub(super) type Replies = Vec<(ConnectionId, ServerMessage)>;
 struct Client {
     connection: Connection,
     role: Role,
+    /// Present if its credential is for one space.
+    space_guard: Option<Box<SpaceGuard>>,
     channel: Channel,
     /// Adds the connection to the ready list.
     waker: Waker,
@@ -78,6 +83,9 @@ pub(super) struct Clients {
     call_rate_meter: Option<CallRateMeter>,
     metrics: Arc<Metrics>,
     reservation: Reservation,
+    dialer: Dialer,
+    /// Exists once a connection has had a space guard.
+    control: Option<ClusterClient>,
 }
 
 impl Clients {
@@ -88,6 +96,7 @@ impl Clients {
         datagrams: Option<DatagramServer>,
         call_rate_meter: Option<CallRateMeter>,
         metrics: Arc<Metrics>,
+        dialer: Dialer,
     ) -> Self {
         Self {
             index,
@@ -103,6 +112,8 @@ impl Clients {
             call_rate_meter,
             metrics,
             reservation: Reservation::default(),
+            dialer,
+            control: None,
         }
     }
 
@@ -203,9 +214,15 @@ impl Clients {
         };
         let id = self.next_id;
         self.next_id.0 += self.mailboxes.count_network_threads() as u64;
+        let space_guard = connection.read_peer_space().map(|space| {
+            let control =
+                self.control.get_or_insert_with(|| ClusterClient::new(self.dialer.clone()));
+            Box::new(SpaceGuard::new(space, control.clone()))
+        });
         let client = Client {
             connection,
             role,
+            space_guard,
             channel,
             waker: self.ready_list.create_waker(id),
             upload: Upload::default(),
@@ -253,7 +270,8 @@ impl Clients {
                 datagrams.forget_request(path_id, message.id);
                 continue;
             }
-            match self.intake.submit_message(id, client.role, message, datagram_bytes) {
+            let credential = (client.role, client.space_guard.as_deref_mut());
+            match self.intake.submit_message(id, credential, message, datagram_bytes) {
                 // Only the connection controls its path.
                 Submission::Submitted | Submission::Path(_) => {}
                 Submission::Refused(reply) => self.replies.push((id, reply)),
@@ -287,7 +305,11 @@ impl Clients {
                 }
             };
             received_bytes += frame.len();
-            match self.intake.submit_frame(id, client.role, &frame)? {
+            let (message, credential) = (
+                decode_frame(client.role, &frame)?,
+                (client.role, client.space_guard.as_deref_mut()),
+            );
+            match self.intake.submit_message(id, credential, message, frame.len()) {
                 Submission::Submitted => {}
                 Submission::Refused(reply) => self.replies.push((id, reply)),
                 // A server forwards calls in batches, which take fewer packets on a connection.

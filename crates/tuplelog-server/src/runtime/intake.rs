@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::message::{ClientMessage, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
@@ -16,7 +14,8 @@ use super::mailboxes::{
     CoordinatorMessage, EngineMessage, ForwarderMessage, Mailboxes, RequestBatch,
 };
 use super::pacing::RoundPacer;
-use crate::dispatch::{Destination, dispatch_frame, dispatch_message};
+use super::space_guard::SpaceGuard;
+use crate::dispatch::{Destination, build_refusal, dispatch_message};
 use crate::engine::EngineInput;
 
 /// What a request costs a budget besides its frame.
@@ -47,23 +46,18 @@ impl Intake {
         Self { mailboxes, batches, has_submitted: false }
     }
 
-    pub fn submit_frame(
-        &mut self,
-        connection: ConnectionId,
-        role: Role,
-        frame: &Bytes,
-    ) -> Result<Submission, DecodeError> {
-        let destination = dispatch_frame(self.mailboxes.layout, connection, role, frame)?;
-        Ok(self.submit_to(destination, frame.len()))
-    }
-
+    /// Every request of a client passes through here, from its connection or its datagram path.
     pub fn submit_message(
         &mut self,
         connection: ConnectionId,
-        role: Role,
-        message: ClientMessage,
+        (role, space_guard): (Role, Option<&mut SpaceGuard>),
+        mut message: ClientMessage,
         encoded_bytes: usize,
     ) -> Submission {
+        if let Some(Err(refusal)) = space_guard.map(|guard| guard.check_message(&mut message.body))
+        {
+            return Submission::Refused(build_refusal(message.id, refusal));
+        }
         let destination = dispatch_message(self.mailboxes.layout, connection, role, message);
         self.submit_to(destination, encoded_bytes)
     }

@@ -33,6 +33,7 @@ mod pacing;
 mod peers;
 mod read_errors;
 mod record_file;
+mod space_guard;
 mod stall_gate;
 mod stop_record;
 mod stopped_store;
@@ -229,6 +230,7 @@ fn run_store(
                 datagrams,
                 meter.clone(),
                 Arc::clone(&metrics),
+                dialer.clone(),
             );
             if index < data_thread_count {
                 let engine = tuple_engines.next();

@@ -75,6 +75,9 @@ impl ControlService {
             | Request::DescribeById { .. }
             | Request::DescribeStandby(_)
             | Request::ListJobs(_)
+            | Request::ListJobsOfSpace { .. }
+            | Request::FindSpace(_)
+            | Request::CheckScope { .. }
             | Request::ListJobEvents { .. }
             | Request::GetJobSpec { .. }
             | Request::GetEnsemble { .. }
@@ -270,6 +273,17 @@ impl ControlService {
             ),
             ControlRequest::GetEnsemble { space, group } => {
                 ControlResponse::Ensemble(state.build_ensemble_view(space, &group))
+            }
+            ControlRequest::ListJobsOfSpace { space, after } => ControlResponse::Jobs(
+                self.expired_processes.add_to_jobs(state, state.list_space_job_page(&space, after)),
+            ),
+            ControlRequest::FindSpace(name) => {
+                ControlResponse::Spaces(Vec::from_iter(state.find_space(&name).cloned()))
+            }
+            ControlRequest::CheckScope { space, ids } => {
+                let space = state.find_space(&space).map(|space| space.id);
+                let is_inside = |id| space.is_some_and(|space| state.is_in_space(id, space));
+                ControlResponse::Scope(space, ids.into_iter().map(is_inside).collect())
             }
             ControlRequest::GetJobSpec { job } => {
                 ControlResponse::JobSpec(state.get_job_spec(job)?)

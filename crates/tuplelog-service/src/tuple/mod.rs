@@ -413,10 +413,15 @@ impl Service for TupleService {
     }
 
     fn resolve_fetch(state: &TupleState, request: &Request) -> Vec<Option<PayloadId>> {
-        let Request::FetchTuples(tuples, _) = request else { return Vec::new() };
+        let (space, tuples) = match request {
+            Request::FetchTuples(tuples, _) => (None, tuples),
+            Request::FetchTuplesOfSpace(space, tuples, _) => (Some(*space), tuples),
+            _ => return Vec::new(),
+        };
         let mut total_bytes = 0;
         let payloads = tuples.iter().take(MAX_PAGE_LENGTH).map_while(|&tuple| {
-            let length = state.get_payload_length(tuple);
+            let length = (state.get_payload_length(tuple))
+                .filter(|_| space.is_none() || state.get_space(tuple) == space);
             total_bytes += length.unwrap_or(0) as usize;
             let payload = length.map(|_| TupleState::get_payload_id(tuple));
             (total_bytes <= MAX_INLINE_BYTES).then_some(payload)

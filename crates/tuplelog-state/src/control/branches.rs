@@ -155,6 +155,7 @@ impl ControlState {
                 copy.state = LogState::Closed;
             }
             if let Some(original) = original {
+                copy.checkpoint_time = original.checkpoint_time;
                 copy.has_ever_suspended = original.has_ever_suspended;
                 copy.asking_incarnation = original.asking_incarnation.min(copy.incarnation);
             }

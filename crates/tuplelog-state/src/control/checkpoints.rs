@@ -81,8 +81,9 @@ impl ControlState {
     }
 
     fn replace_part(&mut self, id: ProcessId, manifest: CheckpointManifest) {
-        let (log, mark) = (self.get_log_mut(id), manifest.mark);
-        log.checkpoint = Some(manifest);
+        let (unix_time, mark) = (self.unix_time, manifest.mark);
+        let log = self.get_log_mut(id);
+        (log.checkpoint, log.checkpoint_time) = (Some(manifest), Some(unix_time));
         // A first incarnation reports nothing, and has the frontier 0.
         let frontier = match log.replay {
             Some(RecoveryProgress::Replaying { frontier, .. }) => frontier,

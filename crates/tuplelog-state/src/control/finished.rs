@@ -1,9 +1,11 @@
 //! The compact records of finished processes, and the deletion of their jobs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::chunk::CheckpointManifest;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId, SpaceId};
 use tuplelog_protocol::job::StreamPosition;
 use tuplelog_protocol::message::Refusal;
@@ -23,6 +25,9 @@ pub(super) struct FinishedProcess {
     pub job: Option<JobId>,
     /// The last committed checkpoint of a stream whose worker has succeeded, or of an external process.
     pub checkpoint: Option<Box<CheckpointManifest>>,
+    /// See `ProcessSummary::checkpoint_time`.
+    #[serde(with = "AddedIn::<10>")]
+    pub checkpoint_time: Option<Duration>,
 }
 
 impl FinishedProcess {
@@ -59,6 +64,7 @@ impl ControlState {
             incarnation: log.incarnation,
             job: log.job,
             checkpoint: checkpoint.map(Box::new),
+            checkpoint_time: log.checkpoint_time,
         };
         self.tables.finished.insert(id, record);
     }

@@ -1,11 +1,13 @@
 //! Logs: what the control shard knows of each stream of a worker, and of each external process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::RecoveryProgress;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{
     CheckpointId, Digest, Incarnation, JobId, ProcessId, Sequence, SpaceId,
 };
@@ -56,6 +58,9 @@ pub(super) struct Log {
     pub has_ever_suspended: bool,
     /// The last incarnation that has asked `is_suspend_requested`.
     pub asking_incarnation: Incarnation,
+    /// See `ProcessSummary::checkpoint_time`.
+    #[serde(with = "AddedIn::<10>")]
+    pub checkpoint_time: Option<Duration>,
 }
 
 /// What the opener of a log is doing.
@@ -96,6 +101,7 @@ impl Log {
             groups,
             has_ever_suspended: false,
             asking_incarnation: Incarnation(0),
+            checkpoint_time: None,
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use std::collections::BTreeSet;
 
+use tuplelog_protocol::authorization::ScopedId;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::context::SubmitterContext;
@@ -159,6 +160,28 @@ impl ControlState {
         take_page(ids.filter_map(|&id| self.summarize_job(id).ok()))
     }
 
+    /// The same for the jobs of the space `name`.
+    pub fn list_space_job_page(&self, name: &str, after: Option<JobId>) -> Vec<JobSummary> {
+        let space = self.tables.spaces.find_id(name);
+        let jobs = self.tables.jobs.records.iter();
+        let jobs = jobs.filter(|(id, job)| Some(**id) > after && Some(job.space) == space);
+        take_page(jobs.filter_map(|(&id, _)| self.summarize_job(id).ok()))
+    }
+
+    /// Returns the space `name`, if it exists.
+    pub fn find_space(&self, name: &str) -> Option<&Space> {
+        Some(&self.tables.spaces.records[&self.tables.spaces.find_id(name)?].space)
+    }
+
+    /// Returns whether `id` exists, and belongs to the existing `space`.
+    pub fn is_in_space(&self, id: ScopedId, space: SpaceId) -> bool {
+        match id {
+            ScopedId::Space(id) => id == space,
+            ScopedId::Job(id) => self.tables.jobs.get(id).is_ok_and(|job| job.space == space),
+            ScopedId::Process(id) => self.tables.spaces.records[&space].process_ids.contains(&id.0),
+        }
+    }
+
     /// Returns every job.
     pub fn list_jobs(&self) -> Vec<JobSummary> {
         self.tables.jobs.records.keys().filter_map(|&id| self.summarize_job(id).ok()).collect()
@@ -267,6 +290,7 @@ impl ControlState {
             standby_agent: process.get_standby().map(|(agent, _)| agent),
             epoch: process.epoch(),
             checkpoint: log.checkpoint,
+            checkpoint_time: log.checkpoint_time,
             held_checkpoint: None,
             replay: log.replay,
             last_failure: failures.and_then(|failures| failures.last_failure.as_deref()).cloned(),
@@ -294,6 +318,7 @@ impl ControlState {
             standby_agent: None,
             epoch: AssignmentEpoch::default(),
             checkpoint: process.checkpoint.as_deref().copied(),
+            checkpoint_time: process.checkpoint_time,
             held_checkpoint: None,
             replay: None,
             last_failure: None,

@@ -203,6 +203,11 @@ impl TupleState {
         PayloadId(tuple.0)
     }
 
+    /// Returns the space of `tuple`, if it is live or pinned.
+    pub fn get_space(&self, tuple: TupleId) -> Option<SpaceId> {
+        Some(self.store.get(tuple)?.space())
+    }
+
     /// Returns the length of the payload of `tuple`, if this shard stores one.
     pub fn get_payload_length(&self, tuple: TupleId) -> Option<u32> {
         self.store.get_payload_length(tuple)

@@ -3,7 +3,9 @@ use std::net::IpAddr;
 
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::message::Role;
-use tuplelog_transport::{ClusterFile, ConnectError, Dialer, Listener, Publication, Purpose};
+use tuplelog_transport::{
+    ClusterFile, ConnectError, Dialer, Listener, Publication, Purpose, Restriction,
+};
 
 use crate::support::{Cluster, OTHER_STORE, REQUESTS, STORE, await_bounded, connect_pair};
 
@@ -23,6 +25,28 @@ async fn listener_learns_the_role_and_the_purpose() {
         dialed.unwrap();
         let accepted = accepted.unwrap().unwrap();
         assert_eq!((accepted.role, accepted.purpose), (role, purpose));
+    }
+}
+
+#[tokio::test]
+async fn restricted_credential_counts_only_if_the_servers_of_the_cluster_have_signed_it() {
+    let (cluster, other_cluster) = (Cluster::create(), Cluster::create());
+    let (listener, _publication) = cluster.listen(STORE);
+    let restriction = Restriction::Space("Süd 1".into());
+    for (signer, name, is_valid) in
+        [(&cluster, "server", true), (&cluster, "agent", false), (&other_cluster, "server", false)]
+    {
+        let directory = tempfile::tempdir().unwrap();
+        let signer = ClusterFile::load(signer.get_path(&format!("{name}.toml"))).unwrap();
+        signer.issue_credential(&restriction, directory.path()).unwrap();
+        fs::copy(directory.path().join("client.pem"), cluster.get_path("client.pem")).unwrap();
+
+        let (_, accepted) =
+            connect_pair(&cluster.create_dialer("client"), &listener, REQUESTS).await;
+
+        let peer =
+            accepted.ok().flatten().map(|peer| (peer.role, peer.connection.read_peer_space()));
+        assert_eq!(peer, is_valid.then(|| (Role::Writer, Some("Süd 1".into()))), "{name}");
     }
 }
 

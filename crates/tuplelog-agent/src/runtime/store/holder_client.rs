@@ -146,7 +146,7 @@ impl HolderClient {
         query: CopyQuery,
     ) -> Result<(Connection, Option<CopyHeader>), TransferError> {
         match self.start_exchange(holder, HolderRequest::Find(query)).await? {
-            (connection, HolderResponse::Found(header)) => Ok((connection, header)),
+            (connection, HolderResponse::Found(copy)) => Ok((connection, copy.unzip().0)),
             _ => Err(TransferError::UnexpectedMessage),
         }
     }

@@ -1,4 +1,4 @@
-//! Answers the requests of other agents.
+//! Answers the requests of other agents, and of clients that export a copy.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,10 +7,13 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tuplelog_protocol::codec::{self, Payload};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::peer::{CopyHeader, HolderRequest, HolderResponse};
 use tuplelog_transport::{
-    Accepted, Connection, ConnectionError, Listener, Purpose, SharedBytes, measure_cpu_time,
+    Accepted, ClusterClient, Connection, ConnectionError, Dialer, Listener, Purpose, SharedBytes,
+    measure_cpu_time,
 };
 
 use super::cache::BufferCache;
@@ -24,38 +27,77 @@ pub(super) async fn accept_agents(
     store: SharedStore,
     cache: Arc<BufferCache>,
     bulk: Handle,
+    dialer: Dialer,
 ) {
     loop {
         let incoming = listener.accept().await;
-        let (store, cache, bulk) = (store.clone(), cache.clone(), bulk.clone());
+        let (store, cache, bulk, dialer) =
+            (store.clone(), cache.clone(), bulk.clone(), dialer.clone());
         tokio::spawn(async move {
-            if let Ok(Some(Accepted {
-                connection,
-                role: Role::Agent,
-                purpose: Purpose::PeerCheckpoints,
-            })) = incoming.handshake().await
-                && let Err(cause) = dispatch_connection(connection, store, cache, bulk).await
+            if let Ok(Some(Accepted { connection, role, purpose: Purpose::PeerCheckpoints })) =
+                incoming.handshake().await
+                && let Some(access) =
+                    determine_access(role, connection.read_peer_space(), dialer).await
+                && let Err(cause) =
+                    dispatch_connection(connection, access, store, cache, bulk).await
             {
-                tracing::debug!(%cause, "a connection from another agent ended");
+                tracing::debug!(%cause, "a connection for peer checkpoints ended");
             }
         });
+    }
+}
+
+/// What the credential of a peer allows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Access {
+    ReadAndStore,
+    Read,
+    ReadSpace(SpaceId),
+}
+
+impl Access {
+    fn allows_request(self, request: &HolderRequest) -> bool {
+        match request {
+            HolderRequest::StoreSmall(..)
+            | HolderRequest::Store(_)
+            | HolderRequest::Write(_)
+            | HolderRequest::Commit => self == Self::ReadAndStore,
+            HolderRequest::Find(query) => !matches!(self, Self::ReadSpace(id) if id != query.space),
+            HolderRequest::Read => true,
+        }
+    }
+}
+
+/// Returns `None` if the credential is for a space that the control shard does not confirm.
+async fn determine_access(role: Role, space: Option<String>, dialer: Dialer) -> Option<Access> {
+    let Some(space) = space else {
+        return Some(if role == Role::Agent { Access::ReadAndStore } else { Access::Read });
+    };
+    let client = ClusterClient::new(dialer);
+    let response = client.request_control(ControlRequest::FindSpace(space));
+    match timeout(RECEPTION_TIMEOUT, response).await {
+        Ok(Ok(Some(ControlResponse::Spaces(spaces)))) => {
+            Some(Access::ReadSpace(spaces.first()?.id))
+        }
+        _ => None,
     }
 }
 
 /// Serves `connection` on the runtime that its first request calls for.
 async fn dispatch_connection(
     mut connection: Connection,
+    access: Access,
     store: SharedStore,
     cache: Arc<BufferCache>,
     bulk: Handle,
 ) -> Result<(), TransferError> {
     let request = codec::decode(&connection.receive().await?)?;
     if matches!(request, HolderRequest::StoreSmall(..)) {
-        return serve_agent(connection, request, &store, &cache).await;
+        return serve_agent(connection, access, request, &store, &cache).await;
     }
     let task = bulk.spawn(async move {
         let connection = connection.move_to_current_runtime().map_err(ConnectionError::from)?;
-        serve_agent(connection, request, &store, &cache).await
+        serve_agent(connection, access, request, &store, &cache).await
     });
     // The task is cancelled when the agent stops.
     task.await.unwrap_or(Ok(()))
@@ -63,6 +105,7 @@ async fn dispatch_connection(
 
 async fn serve_agent(
     mut connection: Connection,
+    access: Access,
     mut request: HolderRequest,
     store: &SharedStore,
     cache: &BufferCache,
@@ -70,6 +113,7 @@ async fn serve_agent(
     let mut unread = Bytes::new();
     loop {
         let response = match request {
+            _ if !access.allows_request(&request) => return Err(TransferError::UnexpectedMessage),
             HolderRequest::StoreSmall(header, Payload(data)) => {
                 let write_data = async {
                     let mut writer = cache.start_copy(header)?;
@@ -84,8 +128,12 @@ async fn serve_agent(
                 store_copy(store, header, receive_data(&mut connection, cache, header)).await?
             }
             HolderRequest::Find(query) => {
-                let copy = store.update(|store, _| store.find_copy(&query));
-                let (header, data) = copy.map(|copy| (copy.header, copy.data.into())).unzip();
+                let found = store.update(|store, now| {
+                    let (copy, time) =
+                        store.find_copy(&query).zip(store.find_arrival_time(&query))?;
+                    Some(((copy.header, now - time), copy.data.into()))
+                });
+                let (header, data) = found.unzip();
                 unread = data.unwrap_or_default();
                 HolderResponse::Found(header)
             }

@@ -198,7 +198,7 @@ impl StoreTasks {
             store: SharedStore(Arc::new((Mutex::new(store), Notify::new()))),
             cache: Arc::new(BufferCache::new()),
             small_client: Arc::new(HolderClient::new(dialer.clone(), link.clone())),
-            bulk_client: Arc::new(HolderClient::new(dialer, link)),
+            bulk_client: Arc::new(HolderClient::new(dialer.clone(), link)),
             bulk,
             workers: Workers::default(),
         };
@@ -211,6 +211,7 @@ impl StoreTasks {
                 store.clone(),
                 cache.clone(),
                 bulk,
+                dialer,
             ));
         }
         tokio::spawn(workers.accept_workers(worker_listener, store, watchdog));

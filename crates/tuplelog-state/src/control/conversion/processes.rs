@@ -76,7 +76,15 @@ impl ControlState {
     ) {
         self.add_name(id, space, name);
         let (name, stream) = (Arc::clone(name), None);
-        let record = FinishedProcess { space, name, stream, incarnation, job, checkpoint: None };
+        let record = FinishedProcess {
+            space,
+            name,
+            stream,
+            incarnation,
+            job,
+            checkpoint: None,
+            checkpoint_time: None,
+        };
         self.tables.finished.insert(id, record);
         if let Some(job) = job.map(|job| self.get_job_mut(job)) {
             job.process_ids.insert(get_id_range(id));
@@ -103,6 +111,7 @@ impl ControlState {
         let has_old_rules = !tables.spaces.records[&row.space].space.has_atomic_long_batches;
         let is_further_handle = row.worker.is_some_and(|worker| worker != id);
         let log = Log {
+            checkpoint_time: None,
             space: row.space,
             name: Arc::clone(&row.name),
             worker: None,
