@@ -70,6 +70,9 @@ typedef enum {
   TUPLELOG_TYPE_BYTES = 5,
   // An n-dimensional numeric array.
   TUPLELOG_TYPE_ARRAY = 6,
+  // A masked array, an array of times or an xarray object of the Python client, which the wildcard of
+  // arrays matches. Its `data` is opaque, and can be passed on.
+  TUPLELOG_TYPE_COMPOSITE = 7,
 } tuplelog_type;
 
 // The type of the elements of an array. A complex number is its real part, then its imaginary part.
@@ -192,6 +195,16 @@ typedef struct {
   // How long an unavailable cluster may hold up a call before it fails, or 0 for no limit.
   double deadline_seconds;
 } tuplelog_options;
+
+// The indexes that a slice has of one dimension. All must exist.
+typedef struct {
+  // The first index, counted from 0.
+  uint64_t start;
+  // The number of indexes.
+  uint64_t count;
+  // The distance between them, which is at least 1.
+  uint64_t step;
+} tuplelog_range;
 
 #ifdef __cplusplus
 extern "C" {
@@ -612,6 +625,41 @@ tuplelog_status tuplelog_suspend_file(tuplelog_process *process, const char *pat
 
 // Like `tuplelog_suspend`, with the tree below the directory `path`.
 tuplelog_status tuplelog_suspend_directory(tuplelog_process *process, const char *path);
+
+// Puts the tuple of `fields` and one more: the bytes of the closed file `path`, which may have any
+// length. A replay must find the same contents.
+tuplelog_status tuplelog_put_file(tuplelog_process *process,
+                                  const tuplelog_field *fields,
+                                  size_t field_count,
+                                  const char *path);
+
+// Takes a tuple whose fields match the template of `fields`, and are followed by bytes. Replaces the
+// file `path` with those, atomically. `matches` gets the other fields, and is empty after
+// `timeout_seconds`. A replay writes the file again.
+tuplelog_status tuplelog_take_file(tuplelog_process *process,
+                                   const tuplelog_field *fields,
+                                   size_t field_count,
+                                   const char *path,
+                                   double timeout_seconds,
+                                   tuplelog_matches *matches);
+
+// Like `tuplelog_take_file`, but the tuple stays in the space.
+tuplelog_status tuplelog_read_file(tuplelog_process *process,
+                                   const tuplelog_field *fields,
+                                   size_t field_count,
+                                   const char *path,
+                                   double timeout_seconds,
+                                   tuplelog_matches *matches);
+
+// Like `tuplelog_read`, but reduces each field whose wildcard is `TUPLELOG_TYPE_ARRAY` to `ranges`, one
+// for each of its first dimensions. Only the chunks that the result needs are downloaded.
+tuplelog_status tuplelog_read_slice(tuplelog_process *process,
+                                    const tuplelog_field *fields,
+                                    size_t field_count,
+                                    const tuplelog_range *ranges,
+                                    size_t range_count,
+                                    double timeout_seconds,
+                                    tuplelog_matches *matches);
 
 #ifdef __cplusplus
 }  // extern "C"

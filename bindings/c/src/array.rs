@@ -117,7 +117,7 @@ pub unsafe extern "C" fn tuplelog_copy_array(
             )
         };
         if field.field_type != TypeCode::Array as u32 || data.len() != stored.measure_bytes() {
-            return Err(reject_argument("the field is not an array"));
+            return Err(reject_argument("the field is not an array of plain elements"));
         }
         if (stored.element_type, stored.shape) != (expected.element_type, expected.shape) {
             return Err(reject_argument(format!(

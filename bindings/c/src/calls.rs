@@ -38,7 +38,7 @@ pub(crate) unsafe fn run_with_template<T: IntoIterator<Item = Tuple>>(
     })
 }
 
-fn convert_timeout(timeout_seconds: f64) -> Result<Option<Duration>> {
+pub(crate) fn convert_timeout(timeout_seconds: f64) -> Result<Option<Duration>> {
     convert_seconds(timeout_seconds, "timeout_seconds")
 }
 

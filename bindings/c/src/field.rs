@@ -6,7 +6,8 @@ use std::ptr;
 
 use tuplelog::limits::{MAX_FIELD_COUNT, MAX_TUPLE_BYTES};
 use tuplelog::{
-    Array, Bytes, ElementType, FieldType, Pattern, Result, ResultLayout, Template, Tuple, Value,
+    Array, Bytes, Composite, ElementType, FieldType, Pattern, Result, ResultLayout, Template,
+    Tuple, Value,
 };
 
 use crate::array::{ELEMENT_TYPES, Layout, ORDERS};
@@ -33,16 +34,20 @@ pub enum TypeCode {
     Bytes = 5,
     /// An n-dimensional numeric array.
     Array = 6,
+    /// A masked array, an array of times or an xarray object of the Python client, which the wildcard of
+    /// arrays matches. Its `data` is opaque, and can be passed on.
+    Composite = 7,
 }
 
 /// By [`TypeCode`].
-const FIELD_TYPES: [Option<FieldType>; 7] = [
+const FIELD_TYPES: [Option<FieldType>; 8] = [
     None,
     Some(FieldType::Int),
     Some(FieldType::Float),
     Some(FieldType::Bool),
     Some(FieldType::Str),
     Some(FieldType::Bytes),
+    Some(FieldType::Array),
     Some(FieldType::Array),
 ];
 
@@ -123,6 +128,10 @@ impl Field {
                 rank: array.shape().len(),
                 ..Self::new(TypeCode::Array)
             },
+            Value::Composite(composite) => {
+                *value = composite.encode().into();
+                Self { field_type: TypeCode::Composite as u32, ..Self::borrow_value(value) }
+            }
         }
     }
 
@@ -158,6 +167,9 @@ impl Field {
             FieldType::Bool => Value::Bool(self.integer != 0),
             FieldType::Str => decode_text(data, "a string field")?.into(),
             FieldType::Bytes => convert_data(data).into(),
+            FieldType::Array if self.field_type == TypeCode::Composite as u32 => {
+                Composite::decode(&convert_data(data))?.into()
+            }
             FieldType::Array => {
                 let Layout { element_type, order, shape } = layout;
                 Array::new(element_type, order, shape.to_vec(), convert_data(data))?.into()
@@ -170,7 +182,9 @@ impl Field {
         // SAFETY: the contract is the same.
         let Layout { element_type, shape, .. } = unsafe { self.borrow_layout() }?;
         Ok(self.get_type()?.map(|field_type| match field_type {
-            FieldType::Array => ResultLayout::Array(element_type, shape.to_vec()),
+            FieldType::Array if self.field_type != TypeCode::Composite as u32 => {
+                ResultLayout::Array(element_type, shape.to_vec())
+            }
             FieldType::Str if self.integer > 0 => ResultLayout::BoundedStr(self.integer as usize),
             _ if matches!(element_type, ElementType::Int32 | ElementType::Float32) => {
                 ResultLayout::Scalar32(field_type)

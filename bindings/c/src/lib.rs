@@ -24,3 +24,4 @@ mod status;
 mod stdio;
 mod suspension;
 mod thread_state;
+mod transfers;

@@ -15,6 +15,8 @@ mod host_program;
 mod publish;
 #[path = "installed/streams.rs"]
 mod streams;
+#[path = "installed/transfers.rs"]
+mod transfers;
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};

@@ -7,6 +7,7 @@ module tuplelog
   use tuplelog_ensembles
   use tuplelog_errors
   use tuplelog_output
+  use tuplelog_transfers
   use tuplelog_tuples
   use tuplelog_int32_arrays
   use tuplelog_int64_arrays
@@ -31,6 +32,7 @@ module tuplelog
   public :: tuplelog_suspend_file
   public :: tuplelog_checkpoint_directory, tuplelog_restore_directory, tuplelog_suspend_directory
   public :: tuplelog_create_staging_path, tuplelog_publish
+  public :: tuplelog_put_file, tuplelog_take_file, tuplelog_read_file, tuplelog_read_slice
   public :: tuplelog_start_exchange, tuplelog_wait_exchange
   public :: tuplelog_update_members, tuplelog_list_members, tuplelog_take_from, tuplelog_read_from
   public :: tuplelog_report_progress

@@ -3,7 +3,7 @@
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use pyo3::types::{PyBytes, PyDict, PyMapping};
+use pyo3::types::{PyBytes, PyDict, PyList, PyMapping};
 use tuplelog::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog::{
     ArgumentError, ArrayLayout, ArrayView, Bytes, CheckpointBuffer, CheckpointBuilder, ElementType,
@@ -30,6 +30,8 @@ enum Variable {
     Value(Value),
     /// The elements are read later.
     Array(ArrayLayout),
+    /// A `Composite` of `_composites.py` with this many bytes. It is converted once it has its views.
+    Composite(u64),
 }
 
 fn get_helpers(py: Python<'_>) -> &Bound<'_, PyModule> {
@@ -70,11 +72,12 @@ fn extract_variables(
         let (key, object): (Object<'_>, Object<'_>) = item.extract()?;
         let name: String = (key.extract())
             .map_err(|_| PyTypeError::new_err(format!("variable name {key:?} is not a str")))?;
-        let variable = extract_variable(helpers, &object)
+        let (variable, object) = extract_variable(helpers, object)
             .map_err(|error| add_context(py, error, format_args!("variable {name:?}")))?;
         length = length.saturating_add(match &variable {
             Variable::Value(value) => value.content_length() as u64,
             Variable::Array(layout) => layout.measure_bytes(),
+            Variable::Composite(length) => *length,
         });
         if length > MAX_CHECKPOINT_BYTES {
             let (subject, limit) = ("checkpoint", MAX_CHECKPOINT_BYTES);
@@ -88,6 +91,14 @@ fn extract_variables(
     }
     let views: Vec<Option<StridedView>> =
         get_module(py, "tuplelog._views").call_method1("list_views", (&objects,))?.extract()?;
+    for ((name, variable), object) in variables.iter_mut().zip(&objects) {
+        if let Variable::Composite(array_bytes) = *variable {
+            let value = extract_field(object, MAX_CHECKPOINT_BYTES)
+                .map_err(|error| add_context(py, error, format_args!("variable {name:?}")))?;
+            length += value.content_length() as u64 - array_bytes;
+            *variable = Variable::Value(value);
+        }
+    }
     check_variables(helpers, &variables, &objects)?;
     // Only the builder can tell whether the headers exceed the limit.
     let may_exceed_limit =
@@ -99,6 +110,7 @@ fn extract_variables(
             Variable::Value(value) => {
                 builder.add_value(&name, value).map_err(|error| convert_error(py, &error))?;
             }
+            Variable::Composite(_) => unreachable!("it has been converted"),
             Variable::Array(layout) => {
                 let view = view.map(|(memory_index, offset, strides, is_big_endian)| {
                     ArrayView::Strided { memory_index, offset, strides, is_big_endian }
@@ -122,7 +134,7 @@ fn check_variables(
     let (py, mut builder) = (helpers.py(), CheckpointBuilder::new());
     for ((name, variable), object) in variables.iter().zip(objects) {
         let result = match variable {
-            Variable::Value(_) => builder.add_value(name, false),
+            Variable::Value(_) | Variable::Composite(_) => builder.add_value(name, false),
             Variable::Array(layout) => {
                 if layout.element_type == ElementType::Bool {
                     (helpers.call_method1("check_bools", (object,))).map_err(|error| {
@@ -138,12 +150,22 @@ fn check_variables(
     Ok(())
 }
 
-fn extract_variable(helpers: &Bound<'_, PyModule>, object: &Object<'_>) -> PyResult<Variable> {
-    let description = helpers.call_method1("describe_variable", (object,))?;
-    if description.is_none() {
-        return extract_field(object, MAX_CHECKPOINT_BYTES).map(Variable::Value);
+/// Returns the variable, and the object that has its arrays.
+fn extract_variable<'py>(
+    helpers: &Bound<'_, PyModule>,
+    object: Object<'py>,
+) -> PyResult<(Variable, Object<'py>)> {
+    let composites = get_module(object.py(), "tuplelog._composites");
+    if composites.call_method1("is_composite", (&object,))?.is_truthy()? {
+        let composite = composites.call_method1("Composite", (object,))?;
+        return Ok((Variable::Composite(composite.getattr("nbytes")?.extract()?), composite));
     }
-    extract_layout(&description).map(Variable::Array)
+    let description = helpers.call_method1("describe_variable", (&object,))?;
+    let variable = match description.is_none() {
+        true => Variable::Value(extract_field(&object, MAX_CHECKPOINT_BYTES)?),
+        false => Variable::Array(extract_layout(&description)?),
+    };
+    Ok((variable, object))
 }
 
 /// Calls `append` with a function that copies `pieces`, an iterator of buffers, to its argument.
@@ -173,8 +195,15 @@ fn copy_pieces(pieces: &Object<'_>, mut destination: &mut [u8]) -> PyResult<()> 
 pub fn convert_variables<'py>(py: Python<'py>, checkpoint: &Bytes) -> PyResult<Bound<'py, PyDict>> {
     let variables = Variables::decode(checkpoint).map_err(|error| convert_error(py, &error))?;
     let (dictionary, views) = (PyDict::new(py), PyDict::new(py));
+    let descriptions = PyDict::new(py);
     for (name, value) in variables.iter() {
         let object = match value {
+            Value::Composite(composite) => {
+                descriptions.set_item(name, &composite.description)?;
+                let arrays =
+                    composite.arrays.iter().map(|array| convert_to_owning_array(py, array));
+                PyList::new(py, arrays.collect::<PyResult<Vec<_>>>()?)?.into_any()
+            }
             Value::Array(array) => convert_to_owning_array(py, array)?,
             value => convert_value(py, value)?,
         };
@@ -187,8 +216,7 @@ pub fn convert_variables<'py>(py: Python<'py>, checkpoint: &Bytes) -> PyResult<B
             views.set_item(name, (memory_index, offset, strides, is_big_endian))?;
         }
     }
-    if !views.is_empty() {
-        get_module(py, "tuplelog._views").call_method1("restore_views", (&dictionary, views))?;
-    }
+    get_module(py, "tuplelog._views")
+        .call_method1("restore_variables", (&dictionary, views, descriptions))?;
     Ok(dictionary)
 }

@@ -16,7 +16,8 @@ use pyo3::types::{
 };
 use tuplelog::limits::MAX_TUPLE_BYTES;
 use tuplelog::{
-    Array, ArrayLayout, Bytes, ElementType, FieldType, Order, Pattern, Template, Tuple, Value,
+    Array, ArrayLayout, Bytes, Composite, ElementType, FieldType, Order, Pattern, Template, Tuple,
+    Value,
 };
 
 use crate::blocking::share_memory;
@@ -75,7 +76,7 @@ impl AsRef<[u8]> for ExportedMemory {
     fn as_ref(&self) -> &[u8] {
         // SAFETY: `_view` is private and never released, so its exporter keeps these `length`
         // contiguous bytes allocated. As with `socket.send`, the caller must not modify them from
-        // another thread during the call, and the client has encoded them before the call returns.
+        // another thread during the call, and the client has copied them before the call returns.
         unsafe { std::slice::from_raw_parts(self.address as *const u8, self.length) }
     }
 }
@@ -108,7 +109,15 @@ pub fn extract_field(object: &Bound<'_, PyAny>, limit_bytes: u64) -> PyResult<Va
         return Ok(value);
     }
     let reduced = import_helper!(object.py(), "reduce_field").call1((object, limit_bytes))?;
-    extract_builtin(&reduced)?.map_or_else(|| extract_array(&reduced), Ok)
+    if let Some(value) = extract_builtin(&reduced)? {
+        return Ok(value);
+    }
+    if reduced.len()? == 2 {
+        return extract_array(&reduced).map(Value::Array);
+    }
+    let (description, is_elementwise, arrays): (_, _, Vec<Bound<'_, PyAny>>) = reduced.extract()?;
+    let arrays = arrays.iter().map(extract_array).collect::<PyResult<_>>()?;
+    Ok(Composite { description, is_elementwise, arrays }.into())
 }
 
 fn is_exact_builtin(object: &Bound<'_, PyAny>) -> bool {
@@ -147,11 +156,11 @@ pub fn extract_layout(description: &Bound<'_, PyAny>) -> PyResult<ArrayLayout> {
     Ok(ArrayLayout { element_type: *element_type, order, shape, view: None })
 }
 
-fn extract_array(parts: &Bound<'_, PyAny>) -> PyResult<Value> {
+fn extract_array(parts: &Bound<'_, PyAny>) -> PyResult<Array> {
     let (description, memory): (Bound<'_, PyAny>, Bound<'_, PyAny>) = parts.extract()?;
     let ArrayLayout { element_type, order, shape, .. } = extract_layout(&description)?;
     let array = Array::new(element_type, order, shape, borrow_memory(&memory)?);
-    array.map(Value::Array).map_err(|error| PyValueError::new_err(error.to_string()))
+    array.map_err(|error| PyValueError::new_err(error.to_string()))
 }
 
 pub fn extract_path(object: &Bound<'_, PyAny>) -> PyResult<PathBuf> {
@@ -282,7 +291,12 @@ impl BorrowsArrays for Template {
 }
 
 fn copy_array(value: &mut Value) {
-    if let Value::Array(array) = value {
+    let arrays = match value {
+        Value::Array(array) => std::slice::from_mut(array),
+        Value::Composite(composite) => &mut composite.arrays[..],
+        _ => &mut [],
+    };
+    for array in arrays {
         let (shape, data) = (array.shape().to_vec(), Bytes::copy_from_slice(array.data()));
         *array = Array::new(array.element_type(), array.order(), shape, data)
             .expect("the copy has the length of a valid array");
@@ -297,6 +311,11 @@ pub fn convert_value<'py>(py: Python<'py>, value: &Value) -> PyResult<Bound<'py,
         Value::Str(text) => PyString::new(py, text).into_any(),
         Value::Bytes(bytes) => PyBytes::new(py, bytes).into_any(),
         Value::Array(array) => convert_array(py, array)?,
+        Value::Composite(composite) => {
+            let arrays = composite.arrays.iter().map(|array| convert_array(py, array));
+            let arguments = (&composite.description, arrays.collect::<PyResult<Vec<_>>>()?);
+            get_module(py, "tuplelog._composites").call_method1("decode_composite", arguments)?
+        }
     })
 }
 

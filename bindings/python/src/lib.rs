@@ -13,6 +13,7 @@ mod group;
 mod keyboard_interrupts;
 mod modules;
 mod process;
+mod slices;
 mod stdio;
 mod warnings;
 

@@ -9,11 +9,12 @@ use pyo3::prelude::*;
 
 use crate::finalization::register_finalization_handler;
 
-const MODULE_NAMES: [&str; 11] = [
+const MODULE_NAMES: [&str; 12] = [
     "_signal",
     "logging",
     "sys",
     "tuplelog._checkpoints",
+    "tuplelog._composites",
     "tuplelog._errors",
     "tuplelog._fields",
     "tuplelog._imports",

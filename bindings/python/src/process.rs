@@ -22,6 +22,7 @@ use crate::finalization::register_finalization_handler;
 use crate::group::{Group, convert_rank};
 use crate::keyboard_interrupts::InterruptMonitor;
 use crate::modules::get_module;
+use crate::slices::extract_selections;
 use crate::stdio::flush_standard_streams;
 
 type Object<'py> = Bound<'py, PyAny>;
@@ -319,7 +320,7 @@ impl Process {
     /// Remove and return a match of `template`, or return None after `timeout` seconds.
     #[pyo3(signature = (template, timeout=None))]
     fn take<'py>(&self, template: &Object<'py>, timeout: Option<f64>) -> OptionalTuple<'py> {
-        let timeout = timeout.map(|seconds| convert_seconds("timeout", seconds)).transpose()?;
+        let timeout = convert_timeout(timeout)?;
         self.run_selection(template, |process, template| match timeout {
             Some(timeout) => process.take_timeout(template, timeout),
             None => process.take(template).map(Some),
@@ -329,7 +330,7 @@ impl Process {
     /// Return a match of `template` without removing it, or None after `timeout` seconds.
     #[pyo3(signature = (template, timeout=None))]
     fn read<'py>(&self, template: &Object<'py>, timeout: Option<f64>) -> OptionalTuple<'py> {
-        let timeout = timeout.map(|seconds| convert_seconds("timeout", seconds)).transpose()?;
+        let timeout = convert_timeout(timeout)?;
         self.run_selection(template, |process, template| match timeout {
             Some(timeout) => process.read_timeout(template, timeout),
             None => process.read(template).map(Some),
@@ -560,6 +561,58 @@ impl Process {
         let (py, template) = (template.py(), extract_template(template)?);
         let max_count = max_count.map(convert_max_count).transpose()?;
         self.run_batch(py, move |process| process.read_all(&template, max_count))
+    }
+
+    /// Put the tuple of `fields` and one more: the bytes of the closed file `path`, of any length.
+    fn put_file(
+        &self,
+        fields: &Object<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+    ) -> PyResult<()> {
+        let (py, fields) = (fields.py(), extract_tuple(fields)?);
+        self.run_call(py, |process| process.put_file(fields, path))
+    }
+
+    /// Take a tuple whose fields match `template`, and are followed by bytes.
+    ///
+    /// Replace the file `path` with those, atomically. Return the other fields, or None after
+    /// `timeout` seconds.
+    #[pyo3(signature = (template, path, timeout=None))]
+    fn take_file<'py>(
+        &self,
+        template: &Object<'py>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+        timeout: Option<f64>,
+    ) -> OptionalTuple<'py> {
+        let timeout = convert_timeout(timeout)?;
+        self.run_selection(template, |process, template| process.take_file(template, path, timeout))
+    }
+
+    /// Like `take_file`, but the tuple stays in the space.
+    #[pyo3(signature = (template, path, timeout=None))]
+    fn read_file<'py>(
+        &self,
+        template: &Object<'py>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+        timeout: Option<f64>,
+    ) -> OptionalTuple<'py> {
+        let timeout = convert_timeout(timeout)?;
+        self.run_selection(template, |process, template| process.read_file(template, path, timeout))
+    }
+
+    /// Like `read`, but return `field[index]` for each field whose wildcard is `numpy.ndarray`.
+    ///
+    /// Only the chunks that the result needs are downloaded. `index` has ints and slices, as in
+    /// `numpy.s_[3, 10:20]`.
+    #[pyo3(signature = (template, index, timeout=None))]
+    fn read_slice<'py>(
+        &self,
+        template: &Object<'py>,
+        index: &Object<'py>,
+        timeout: Option<f64>,
+    ) -> OptionalTuple<'py> {
+        let (selections, timeout) = (extract_selections(index)?, convert_timeout(timeout)?);
+        self.run_selection(template, |process, it| process.read_slice(it, &selections, timeout))
     }
 
     /// Log `value`, and return the value of the first execution of this call.
@@ -818,6 +871,10 @@ fn convert_values<'py>(py: Python<'py>, values: Vec<Value>) -> PyResult<Bound<'p
 
 fn convert_operation(name: &str) -> PyResult<Reduction> {
     name.parse::<Reduction>().map_err(|error| PyValueError::new_err(error.to_string()))
+}
+
+fn convert_timeout(timeout: Option<f64>) -> PyResult<Option<Duration>> {
+    timeout.map(|seconds| convert_seconds("timeout", seconds)).transpose()
 }
 
 fn convert_seconds(parameter: &str, seconds: f64) -> PyResult<Duration> {

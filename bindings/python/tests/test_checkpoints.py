@@ -48,7 +48,7 @@ def test_refused_checkpoint_leaves_the_previous_one(
     process: Process, open_process: Opener, tmp_path: Path
 ) -> None:
     process.checkpoint(b"previous", wait=True)
-    invalid_mappings: list[Any] = [{"u": [1]}, {"u": numpy.ma.array([1])}, {("u",): 1}]
+    invalid_mappings: list[Any] = [{"u": [1]}, {"u": numpy.ma.array(["a"])}, {("u",): 1}]
     for mapping in invalid_mappings:
         with pytest.raises(TypeError, match=r"variable.*u"):
             process.checkpoint(mapping)
@@ -376,8 +376,8 @@ def test_strided_buffer_is_stored_in_row_major_order(
 @pytest.mark.parametrize(
     "call",
     [
-        "start_exchange([('halo', array[: 1 << 30])], [])",
-        "start_exchange([('halo', array[::2])], [])",
+        "start_exchange([('halo', array[: 3 << 30], array[: 3 << 30])], [])",
+        "start_exchange([('halo', array[::-1])], [])",
         "checkpoint({'u': array[: 3 << 30], 'v': array[3 << 30 :]})",
         "checkpoint({'u': array[::-1]})",
     ],

@@ -74,8 +74,8 @@ def test_generator_may_refill_one_array(process: Process) -> None:
     assert [row[0] for _, row in process.take_many(("row", ANY), 9)] == [0, 1, 2]
 
 
-def test_largest_tuple_is_accepted(process: Process) -> None:
-    payload = struct.pack("<4I", 1, 2, 3, 4) * (4 << 20)
+def test_tuple_of_many_chunks_is_accepted(process: Process) -> None:
+    payload = struct.pack("<4I", 1, 2, 3, 4) * ((4 << 20) + 1)
     process.put((payload,))
     is_intact = process.take((bytes,)) == (payload,)
     assert is_intact
@@ -93,7 +93,7 @@ INVALID_CALLS: list[tuple[Callable[[Any], object], type[Exception], str]] = [
     (lambda process: process.put_many([(1,), (1, 2**63)]), ValueError, "^item 1: field 1: "),
     (lambda process: process.take(("a", None)), TypeError, "^field 1: .*tuplelog.ANY"),
     (lambda process: process.put((GRID.astype("f2"),)), TypeError, "dtype f2"),
-    (lambda process: process.put((numpy.ma.array(GRID),)), TypeError, "mask"),
+    (lambda process: process.put((numpy.ma.masked,)), TypeError, "mask"),
     (lambda process: process.take((list,)), TypeError, "not a wildcard"),
     (lambda process: process.take((1,), "1"), TypeError, "real number"),
     (lambda process: process.checkpoint("text"), TypeError, "bytes-like"),
@@ -102,7 +102,7 @@ INVALID_CALLS: list[tuple[Callable[[Any], object], type[Exception], str]] = [
     (lambda process: process.put((0,) * 65), ValueError, "65 fields"),
     (lambda process: process.put((2**63,)), ValueError, "64 signed bits"),
     (lambda process: process.put(("\ud800",)), ValueError, "surrogate"),
-    (lambda process: process.put((bytes((64 << 20) + 1),)), ValueError, "67108865.*67108864"),
+    (lambda process: process.put((bytes((4 << 30) + 1),)), ValueError, "4294967297.*4294967296"),
     (lambda process: process.take((1,), -1), ValueError, "timeout is -1"),
     (lambda process: process.read((1,), math.nan), ValueError, "timeout is NaN"),
     (lambda process: process.take_many((1,), -1), ValueError, "max_count is -1"),

@@ -46,7 +46,6 @@ REFUSED_VALUES: dict[str, Any] = {
     "bytes of an object array": numpy.frombuffer(OBJECTS, "u1")[8:],
     "bytes of a view of an object array": numpy.frombuffer(OBJECTS.data, "u1"),
     "record with an object": numpy.zeros(2, [("step", "i8"), ("name", "O")]),
-    "masked array": MASKED,
     "view of a masked array": memoryview(pickle.PickleBuffer(memoryview(MASKED))),
     "array subclass": numpy.ones(3).view(ArrayWithUnit),
     "float subclass": FloatWithUnit(1.5),

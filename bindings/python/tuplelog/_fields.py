@@ -6,6 +6,7 @@ NumPy is imported only when a field is not of a built-in type, so that other wor
 import enum
 from typing import Any, Final
 
+from tuplelog._composites import Composite, is_composite
 from tuplelog._imports import import_module
 from tuplelog._self_contained import check_array_base, check_attributes, view_buffer
 
@@ -27,7 +28,10 @@ ANY: Final = Wildcard.ANY
 
 
 def reduce_field(value: object, limit_bytes: int) -> object:
-    """Return `value` as a built-in field, or as the description and a bytes view of an array."""
+    """Return `value` as a built-in field, or as the description and a bytes view of an array.
+
+    For a composite, return the three fields of `tuplelog::Composite`.
+    """
     if isinstance(value, bytearray | memoryview):
         with view_buffer(value) as view:
             check_length("the value", view.nbytes, limit_bytes)
@@ -36,6 +40,12 @@ def reduce_field(value: object, limit_bytes: int) -> object:
         raise TypeError(f"{value!r} is a wildcard; it is allowed only in a template")
 
     numpy = import_module("numpy")
+    if is_composite(value):
+        value = Composite(value)
+    if isinstance(value, Composite):
+        check_length("the value", value.nbytes, limit_bytes)
+        arrays = [reduce_field(array, limit_bytes) for array in value.arrays]
+        return value.format_description(), value.is_elementwise, arrays
     if isinstance(value, numpy.ndarray):
         _, is_column_major, _ = description = describe_array(value)
         check_length("the array", value.nbytes, limit_bytes)
@@ -46,7 +56,7 @@ def reduce_field(value: object, limit_bytes: int) -> object:
         return value.item()
     raise TypeError(
         f"a field cannot be of type {type(value).__name__}; "
-        "it must be int, float, bool, str, bytes or a NumPy array of numbers or bools"
+        "it must be int, float, bool, str, bytes, a NumPy array or time, or an xarray object"
     )
 
 
@@ -76,7 +86,8 @@ def check_array_wildcard(wildcard: type) -> None:
     if wildcard is not numpy.ndarray:
         raise TypeError(
             f"{wildcard!r} is not a wildcard; "
-            "use int, float, bool, str, bytes, numpy.ndarray or tuplelog.ANY"
+            "use int, float, bool, str, bytes, tuplelog.ANY, or numpy.ndarray, which also matches "
+            "masked arrays, NumPy times and xarray objects"
         )
 
 

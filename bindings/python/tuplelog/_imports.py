@@ -30,5 +30,5 @@ os.register_at_fork(
     after_in_child=_IMPORT_LOCK.release,
 )
 # The interpreter empties `sys.modules` before it calls the `__del__` of global objects.
-for _name in ("ctypes", "numpy"):
+for _name in ("cftime", "ctypes", "json", "numpy", "pandas", "xarray"):
     atexit.register(get_imported_module, _name)

@@ -2,7 +2,18 @@ from collections.abc import Iterable, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
 from types import TracebackType
-from typing import Any, Literal, NoReturn, Self, SupportsIndex, TypeAlias, TypeVar, final, overload
+from typing import (
+    Any,
+    Literal,
+    NoReturn,
+    Protocol,
+    Self,
+    SupportsIndex,
+    TypeAlias,
+    TypeVar,
+    final,
+    overload,
+)
 
 import numpy
 from numpy.typing import NDArray
@@ -13,13 +24,18 @@ __all__ = ["Group", "Process", "__version__", "open"]
 __version__: str
 
 _Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
-_Field: TypeAlias = int | float | bool | str | _Buffer | numpy.number[Any] | numpy.bool_
+_Field: TypeAlias = int | float | bool | str | _Buffer | numpy.generic | _XarrayObject
+_Index: TypeAlias = SupportsIndex | slice
 _Tuple: TypeAlias = tuple[_Field, ...] | list[Any]
 _Template: TypeAlias = tuple[_Field | type | Wildcard, ...] | list[Any]
 _Match: TypeAlias = tuple[Any, ...]
 _Operation: TypeAlias = Literal["sum", "product", "min", "max", "and", "or"]
 _Operand = TypeVar("_Operand", bool, int, float, NDArray[Any])
 _Recorded = TypeVar("_Recorded", bool, int, float, str, bytes, NDArray[Any])
+
+class _XarrayObject(Protocol):
+    @property
+    def sizes(self) -> Mapping[Any, int]: ...
 
 def open(
     cluster: str | PathLike[str] | None = None,
@@ -112,6 +128,31 @@ class Process:
     ) -> Any: ...
     def take_many(self, template: _Template, max_count: int) -> list[_Match]: ...
     def read_all(self, template: _Template, max_count: int | None = None) -> list[_Match]: ...
+    def put_file(self, fields: _Tuple, path: str | PathLike[str]) -> None: ...
+    @overload
+    def take_file(
+        self, template: _Template, path: str | PathLike[str], timeout: None = None
+    ) -> _Match: ...
+    @overload
+    def take_file(
+        self, template: _Template, path: str | PathLike[str], timeout: float
+    ) -> _Match | None: ...
+    @overload
+    def read_file(
+        self, template: _Template, path: str | PathLike[str], timeout: None = None
+    ) -> _Match: ...
+    @overload
+    def read_file(
+        self, template: _Template, path: str | PathLike[str], timeout: float
+    ) -> _Match | None: ...
+    @overload
+    def read_slice(
+        self, template: _Template, index: _Index | tuple[_Index, ...], timeout: None = None
+    ) -> _Match: ...
+    @overload
+    def read_slice(
+        self, template: _Template, index: _Index | tuple[_Index, ...], timeout: float
+    ) -> _Match | None: ...
     def record(self, value: _Recorded) -> _Recorded: ...
     def spawn(
         self, name: str, command: Sequence[str | PathLike[str]], stream_count: int = 1

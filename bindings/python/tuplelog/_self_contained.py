@@ -45,6 +45,8 @@ def check_attributes(value: object) -> None:
 
 def check_mapping_attributes(mapping: object) -> None:
     """Raise TypeError if `mapping` is a dict or a UserDict with attributes beside its items."""
+    if (xarray := get_imported_module("xarray")) and isinstance(mapping, xarray.Dataset):
+        raise TypeError('a Dataset would be restored as a dict; store {"name": dataset}')
     if type(mapping) is dict or not isinstance(mapping, dict | UserDict):
         return
     attributes = {}

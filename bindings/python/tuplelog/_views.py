@@ -8,6 +8,7 @@ import contextlib
 import mmap
 from typing import Any, Final, NamedTuple
 
+from tuplelog._composites import Composite, decode_composite, parse_description
 from tuplelog._imports import get_imported_module, import_module
 
 _ALIGNMENT: Final = 64
@@ -43,7 +44,19 @@ class _SharedMapping(mmap.mmap):
 
 
 def list_views(values: list[Any]) -> list[View | None]:
-    """Return the view of each array that a new contiguous array would not replace exactly."""
+    """Return the view of each array that a new contiguous array would not replace exactly.
+
+    A `Composite` among `values` gets the views of its own arrays.
+    """
+    composites = [value for value in values if isinstance(value, Composite)]
+    views = _list_array_views(values + [array for it in composites for array in it.arrays])
+    remaining_views = iter(views[len(values) :])
+    for composite in composites:
+        composite.views = [next(remaining_views) for _ in composite.arrays]
+    return views[: len(values)]
+
+
+def _list_array_views(values: list[Any]) -> list[View | None]:
     views: list[View | None] = [None] * len(values)
     numpy = get_imported_module("numpy")
     extents = sorted(
@@ -138,10 +151,24 @@ def _compute_dense_limit(arrays: list[Any]) -> int:
     return _MAX_GAP_BYTES + _MAX_EXPANSION * sum(int(array.nbytes) for array in arrays)
 
 
-def restore_views(variables: dict[str, Any], views: dict[str, tuple[Any, ...]]) -> None:
+def restore_variables(
+    variables: dict[Any, Any], views: dict[Any, tuple[Any, ...]], descriptions: dict[str, str]
+) -> None:
+    """Give `variables` their `views`, and replace the list of arrays of each composite by that."""
+    for name, text in descriptions.items():
+        variables |= {(name, index): array for index, array in enumerate(variables[name])}
+        views |= {(name, index): it for index, it in enumerate(parse_description(text)[1]) if it}
+    if views:
+        _restore_views(variables, views)
+    for name, text in descriptions.items():
+        arrays = [variables.pop((name, index)) for index in range(len(variables[name]))]
+        variables[name] = decode_composite(text, arrays)
+
+
+def _restore_views(variables: dict[Any, Any], views: dict[Any, tuple[Any, ...]]) -> None:
     """Replace each of `variables` that is in `views` by an equal array with that view."""
     numpy = import_module("numpy")
-    memories: dict[int, dict[str, View]] = {}
+    memories: dict[int, dict[Any, View]] = {}
     for name, fields in views.items():
         memories.setdefault(View(*fields).memory_index, {})[name] = View(*fields)
     for memory_index, named_views in memories.items():

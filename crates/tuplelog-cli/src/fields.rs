@@ -5,9 +5,12 @@ use std::io::Read;
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use tuplelog_protocol::limits::MAX_TUPLE_BYTES;
+use tuplelog::Selection;
 use tuplelog_protocol::tuple::{Pattern, Tuple};
-use tuplelog_protocol::value::{FieldType, Value};
+use tuplelog_protocol::value::{Array, FieldType, Value};
+
+/// The argument `file:PATH` is read into memory.
+const MAX_FILE_FIELD_BYTES: usize = 64 << 20;
 
 /// Parses a wildcard (`any`, or the name of a type) or a value.
 pub fn parse_pattern(text: &str) -> anyhow::Result<Pattern> {
@@ -48,12 +51,27 @@ pub fn parse_value(text: &str) -> anyhow::Result<Value> {
 /// Stops at the limit, since the file may be a pipe or a device without an end.
 fn read_file(path: &str) -> anyhow::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    File::open(path)?.take(MAX_TUPLE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+    File::open(path)?.take(MAX_FILE_FIELD_BYTES as u64 + 1).read_to_end(&mut bytes)?;
     ensure!(
-        bytes.len() <= MAX_TUPLE_BYTES,
-        "the file exceeds the limit of {MAX_TUPLE_BYTES} bytes for a tuple; split it"
+        bytes.len() <= MAX_FILE_FIELD_BYTES,
+        "the file exceeds the limit of {MAX_FILE_FIELD_BYTES} bytes for `file:`; use --file"
     );
     Ok(bytes)
+}
+
+/// Parses an int or a slice of NumPy, such as `3`, `10:20` or `::2`.
+pub fn parse_selection(text: &str) -> anyhow::Result<Selection> {
+    let parse_part = |part: Option<&str>, default| {
+        part.map(str::trim).filter(|part| !part.is_empty()).map_or(Ok(default), str::parse::<i64>)
+    };
+    if !text.contains(':') {
+        return Ok(Selection::Index(text.trim().parse()?));
+    }
+    let mut parts = text.splitn(3, ':');
+    let (start, stop) = (parse_part(parts.next(), 0)?, parse_part(parts.next(), i64::MAX)?);
+    let step = parse_part(parts.next(), 1)?;
+    ensure!(step > 0, "the step is {step}; it must be at least 1");
+    Ok(Selection::Clipped { start, stop, step: step.unsigned_abs() })
 }
 
 /// Formats `tuple` with the contents of its bytes and arrays, which `Display` leaves out.
@@ -63,6 +81,10 @@ pub fn format_contents(tuple: &Tuple) -> String {
         Value::Array(array) => {
             format!("{field} {:?} hex:{}", array.order(), hex::encode(array.data()))
         }
+        Value::Composite(composite) => {
+            let arrays = Tuple(composite.arrays.iter().cloned().map(Value::Array).collect());
+            format!("{field} {:?} {}", composite.description, format_contents(&arrays))
+        }
         _ => field.to_string(),
     });
     format!("({})", fields.collect::<Vec<_>>().join(", "))
@@ -70,6 +92,14 @@ pub fn format_contents(tuple: &Tuple) -> String {
 
 /// Returns a JSON list. The types that JSON lacks become objects.
 pub fn convert_to_json(tuple: &Tuple) -> serde_json::Value {
+    let convert_array = |array: &Array| {
+        json!({
+            "element_type": array.element_type(),
+            "order": array.order(),
+            "shape": array.shape(),
+            "hex": hex::encode(array.data()),
+        })
+    };
     let fields = tuple.0.iter().map(|field| match field {
         Value::Int(number) => json!(number),
         Value::Float(number) if number.is_finite() => json!(number),
@@ -77,11 +107,10 @@ pub fn convert_to_json(tuple: &Tuple) -> serde_json::Value {
         Value::Bool(flag) => json!(flag),
         Value::Str(text) => json!(text),
         Value::Bytes(bytes) => json!({ "hex": hex::encode(bytes) }),
-        Value::Array(array) => json!({
-            "element_type": array.element_type(),
-            "order": array.order(),
-            "shape": array.shape(),
-            "hex": hex::encode(array.data()),
+        Value::Array(array) => convert_array(array),
+        Value::Composite(composite) => json!({
+            "description": composite.description,
+            "arrays": Vec::from_iter(composite.arrays.iter().map(convert_array)),
         }),
     });
     fields.collect()

@@ -17,7 +17,8 @@ impl<W: Write + Seek> NpzWriter<W> {
         Self(ZipWriter::new(output))
     }
 
-    /// A scalar or a string becomes an array without dimensions, and bytes an array of `uint8`.
+    /// A scalar or a string becomes an array without dimensions, and bytes an array of `uint8`. A
+    /// composite becomes `NAME/description` and its arrays `NAME/0` and so on.
     pub fn add_value(&mut self, name: &str, value: &Value) -> anyhow::Result<()> {
         let scalar_header = |dtype: &str| encode_header(dtype, Order::RowMajor, &[]);
         let (header, data): (_, Cow<[u8]>) = match value {
@@ -34,6 +35,15 @@ impl<W: Write + Seek> NpzWriter<W> {
             Value::Array(array) => {
                 let dtype = format_dtype(array.element_type());
                 (encode_header(&dtype, array.order(), array.shape()), array.data()[..].into())
+            }
+            Value::Composite(composite) => {
+                self.add_value(
+                    &format!("{name}/description"),
+                    &composite.description.as_str().into(),
+                )?;
+                return composite.arrays.iter().enumerate().try_for_each(|(index, array)| {
+                    self.add_value(&format!("{name}/{index}"), &array.clone().into())
+                });
             }
         };
         self.0.start_file(format!("{name}.npy"), SimpleFileOptions::default().large_file(true))?;

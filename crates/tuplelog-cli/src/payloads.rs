@@ -8,6 +8,7 @@ use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{Digest, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{Inspection, Report};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
+use tuplelog_protocol::limits::{MAX_TUPLE_BYTES, TUPLE_OVERHEAD_BYTES};
 use tuplelog_protocol::message::{FetchMode, Request, Response};
 use tuplelog_protocol::space::Space;
 use tuplelog_protocol::tuple::Tuple;
@@ -56,7 +57,13 @@ pub async fn load_whole_tuple(
     let MatchBody::Chunked(value) = &matched.body else {
         return load_tuple(admin, shard, matched).await?.with_context(describe_miss);
     };
-    let mut encoding = Vec::new();
+    ensure!(
+        value.length <= (MAX_TUPLE_BYTES + TUPLE_OVERHEAD_BYTES) as u64,
+        "a tuple of shard {shard} has a file of about {} bytes; the limit here is {MAX_TUPLE_BYTES}; move it \
+         with `tuplelog tuple take --file`",
+        value.length
+    );
+    let mut encoding = Vec::with_capacity(value.length as usize);
     for (shard, chunk) in value.chunks() {
         let payload =
             fetch_payload(admin, shard, Request::FetchChunk(chunk, FetchMode::Mandatory)).await?;

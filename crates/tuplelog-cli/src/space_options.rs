@@ -19,7 +19,7 @@ pub struct LimitOptions {
     /// A checkpoint is due when a replay would take this long [initially: 30s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub replay_budget: Option<Duration>,
-    /// The most tuple bytes that the log of one process may pin [initially: 4GiB]
+    /// The most tuple bytes that the log of one process may pin [initially: 64GiB]
     #[arg(long, value_name = "SIZE")]
     pub retention_limit: Option<ByteSize>,
 }

@@ -2,6 +2,7 @@
 //!
 //! Dropping a handle is a crash of its process. The tests share one cluster, each in its own space.
 
+use std::fs;
 use std::path::Path;
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
@@ -10,8 +11,8 @@ use std::time::Duration;
 use tuplelog::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH, MAX_RECORD_BYTES, MAX_TUPLE_BYTES};
 use tuplelog::{
     ANY, ArgumentError, Array, Bytes, ElementType, Error, FieldType, KeyDeclaration, OpenMode,
-    OpenOptions, Order, Process, Sequence, SpaceLimits, SpaceSettings, Template, Tuple, Value,
-    template, tuple,
+    OpenOptions, Order, Process, Selection, Sequence, SpaceLimits, SpaceSettings, Template, Tuple,
+    Value, template, tuple,
 };
 use tuplelog_local::{LocalCluster, LocalOptions};
 
@@ -100,7 +101,7 @@ fn tuples_with_one_routing_key_are_taken_oldest_first() {
 #[test]
 fn large_values_arrive_intact_and_are_replayed() {
     let space = TestSpace::new("large");
-    let lengths = [0, 32_000, 33_000, CHUNK_BYTES, 2 * CHUNK_BYTES + 1, MAX_TUPLE_BYTES - 5];
+    let lengths = [0, 32_000, 33_000, CHUNK_BYTES, 2 * CHUNK_BYTES + 1, (64 << 20) + 1];
     let create_tuple = |length| tuple!["field", length as i64, create_bytes(length)];
     let mut producer = space.open("producer");
     producer.put_many(lengths.map(create_tuple).into()).unwrap();
@@ -110,6 +111,141 @@ fn large_values_arrive_intact_and_are_replayed() {
         for length in lengths {
             let tuple = consumer.take(&template!["field", length as i64, ANY]).unwrap();
             assert!(tuple == create_tuple(length), "the tuple of {length} bytes differs");
+        }
+    }
+}
+
+fn list_names(directory: &Path) -> Vec<String> {
+    let names = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
+    names.map(|name| name.into_string().unwrap()).collect()
+}
+
+#[test]
+fn file_is_put_once_and_written_by_every_incarnation_of_its_taker() {
+    let (space, directory) = (TestSpace::new("files"), tempfile::tempdir().unwrap());
+    let path = directory.path().join("file");
+    // With 14 bytes before the contents, the fourth length ends exactly at the end of a chunk.
+    let lengths = [0, 20, CHUNK_BYTES + 1, 3 * CHUNK_BYTES - 14, 5 * CHUNK_BYTES + 3];
+    for incarnation in 0..2 {
+        let mut producer = space.open("producer");
+        for (index, length) in (0..).zip(lengths) {
+            fs::write(&path, create_bytes(length)).unwrap();
+            // A file is a field of bytes, so either call replays the other.
+            match index % 2 == incarnation {
+                true => producer.put_file(tuple!["file", index], &path).unwrap(),
+                false => producer.put(tuple!["file", index, create_bytes(length)]).unwrap(),
+            }
+        }
+    }
+    for _incarnation in 0..2 {
+        let mut consumer = space.open("consumer");
+        for (index, length) in (0..).zip(lengths) {
+            let template = template!["file", index];
+            assert!(
+                consumer
+                    .try_read(&template!["file", index, create_bytes(length)])
+                    .unwrap()
+                    .is_some()
+            );
+            for call in [Process::read_file, Process::take_file] {
+                fs::write(&path, "old").unwrap();
+                let fields = call(&mut consumer, &template, &path, None).unwrap();
+                assert_eq!(fields, Some(tuple!["file", index]));
+                assert!(fs::read(&path).unwrap() == create_bytes(length), "{length} bytes");
+            }
+        }
+        let other_path = directory.path().join("other");
+        let remainder =
+            consumer.take_file(&template!["file", ANY], other_path, Some(Duration::ZERO));
+        assert_eq!((remainder, list_names(directory.path())), (Ok(None), vec!["file".into()]));
+    }
+}
+
+#[test]
+fn unusable_path_is_refused_before_the_call() {
+    let (space, directory) = (TestSpace::new("paths"), tempfile::tempdir().unwrap());
+    let mut process = space.open("worker");
+    let open_file = tempfile::NamedTempFile::new_in(&directory).unwrap();
+    let missing = directory.path().join("missing/file");
+    for path in [&missing, directory.path(), open_file.path()] {
+        assert!(!process.put_file(tuple!["file"], path).unwrap_err().is_fatal(), "{path:?}");
+    }
+    for path in [&missing, directory.path(), Path::new("/dev/null")] {
+        let error = process.take_file(&template!["file"], path, None).unwrap_err();
+        assert!(!error.is_fatal() && error.to_string().contains("cannot write"), "{error}");
+    }
+    assert_eq!(process.sequence(), Sequence(0));
+}
+
+#[test]
+fn replaced_incarnation_does_not_overwrite_a_newer_file() {
+    let (space, directory) = (TestSpace::new("stale-files"), tempfile::tempdir().unwrap());
+    let (path, template) = (directory.path().join("file"), template!["file"]);
+    let mut process = space.open("worker");
+    process.put_many(vec![tuple!["file", &b"first"[..]], tuple!["file", &b"second"[..]]]).unwrap();
+    let mut first = space.open("consumer");
+    first.take_file(&template, &path, None).unwrap();
+    let mut replaced = space.open("consumer");
+    let mut successor = space.open("consumer");
+    (0..2).for_each(|_| drop(successor.take_file(&template, &path, None).unwrap()));
+    assert!(matches!(replaced.take_file(&template, &path, None), Err(Error::Fenced { .. })));
+    assert_eq!(fs::read(&path).unwrap(), b"second");
+    assert_eq!(list_names(directory.path()), ["file"]);
+}
+
+#[test]
+fn successor_deletes_the_staging_file_of_its_predecessor() {
+    let (space, directory) = (TestSpace::new("staging"), tempfile::tempdir().unwrap());
+    let (path, template) = (directory.path().join("file"), template!["file"]);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut paused = runtime.block_on(space.options.clone().name("consumer").open_async()).unwrap();
+    let mut call = Box::pin(paused.take_file(&template, &path, None));
+    while list_names(directory.path()).is_empty() {
+        runtime
+            .block_on(async { tokio::time::timeout(SHORT_TIMEOUT, &mut call).await.unwrap_err() });
+    }
+    let mut successor = space.open("consumer");
+    space.open("producer").put(tuple!["file", &b"contents"[..]]).unwrap();
+    successor.take_file(&template, &path, None).unwrap();
+    assert_eq!(list_names(directory.path()), ["file"]);
+    assert!(matches!(runtime.block_on(call), Err(Error::Fenced { .. })));
+}
+
+#[test]
+fn slice_is_replayed_after_its_tuple_was_taken_and_is_retained_once() {
+    const COLUMN_COUNT: u64 = 1 << 19;
+    let limits = SpaceLimits { retention_limit_bytes: 50 << 20, ..SpaceLimits::default() };
+    let space = TestSpace::with_settings("slices", SpaceSettings { limits, ..Default::default() });
+    let create_array =
+        |shape: &[u64], elements: Vec<u64>| Array::from_elements(shape, &elements).unwrap();
+    let field = create_array(&[5, COLUMN_COUNT], (0..5 * COLUMN_COUNT).collect());
+    let small = create_array(&[2], vec![7, 8]);
+    let mut producer = space.open("producer");
+    producer.put(tuple!["field", field, "λ", small.clone(), 0.5]).unwrap();
+    let template = template!["field", FieldType::Array, ANY, ANY, ANY];
+    let column = |index| (0..5).map(|row| row * COLUMN_COUNT + index).collect();
+    let cases: [(&[Selection], _); 4] = [
+        (
+            &[(1..4).into()],
+            create_array(&[3, COLUMN_COUNT], (COLUMN_COUNT..4 * COLUMN_COUNT).collect()),
+        ),
+        (&[(..).into(), Selection::Index(-1)], create_array(&[5], column(COLUMN_COUNT - 1))),
+        (&[(0..1).into(), (3..5).into()], create_array(&[1, 2], vec![3, 4])),
+        (&[(2..2).into()], create_array(&[0, COLUMN_COUNT], Vec::new())),
+    ];
+    for incarnation in 0..2 {
+        let mut reader = space.open("reader");
+        assert!(!reader.read_slice(&template, &[(0..6).into()], None).unwrap_err().is_fatal());
+        for (selections, expected) in cases.clone() {
+            let tuple = reader.read_slice(&template, selections, None).unwrap();
+            assert!(
+                tuple == Some(tuple!["field", expected, "λ", small.clone(), 0.5]),
+                "{selections:?}"
+            );
+        }
+        if incarnation == 0 {
+            producer.take(&template).unwrap();
+            producer.finish().unwrap();
         }
     }
 }

@@ -47,11 +47,19 @@ impl fmt::Debug for Payload {
 
 impl Serialize for Payload {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.0.len() >= MIN_SHARED_PAYLOAD_BYTES && ENCODED_PAYLOAD.is_set() {
-            ENCODED_PAYLOAD.with(|payload| payload.set(Some(self.0.clone())));
-        }
-        serializer.serialize_bytes(&self.0)
+        serialize_payload(&self.0, serializer)
     }
+}
+
+/// Encodes `bytes` as a [`Payload`].
+pub(crate) fn serialize_payload<S: Serializer>(
+    bytes: &Bytes,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    if bytes.len() >= MIN_SHARED_PAYLOAD_BYTES && ENCODED_PAYLOAD.is_set() {
+        ENCODED_PAYLOAD.with(|payload| payload.set(Some(bytes.clone())));
+    }
+    serializer.serialize_bytes(bytes)
 }
 
 impl<'de> Deserialize<'de> for Payload {
@@ -82,6 +90,18 @@ pub fn encode_sharing_payloads<T: Serialize + ?Sized>(
     let output = SharingOutput { buffer, payloads: Vec::new() };
     (ENCODED_PAYLOAD.set(&Cell::new(None), || postcard::serialize_with_flavor(value, output)))
         .expect("encoding into memory cannot fail")
+}
+
+/// Returns the encoding of `value` in consecutive segments. Its large payloads are not copied.
+pub fn encode_segments<T: Serialize + ?Sized>(value: &T) -> Vec<Bytes> {
+    let mut buffer = Vec::new();
+    let payloads = encode_sharing_payloads(value, &mut buffer);
+    let (buffer, mut start, mut segments) = (Bytes::from(buffer), 0, Vec::new());
+    for (offset, payload) in payloads {
+        segments.extend([buffer.slice(std::mem::replace(&mut start, offset)..offset), payload]);
+    }
+    segments.push(buffer.slice(start..));
+    segments
 }
 
 struct SharingOutput<'a> {

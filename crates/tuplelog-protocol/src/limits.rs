@@ -1,7 +1,9 @@
 //! Size limits. Clients check them before sending, and servers check them again before proposing.
 
-/// The largest encoded tuple, not counting [`TUPLE_OVERHEAD_BYTES`].
-pub const MAX_TUPLE_BYTES: usize = 64 << 20;
+/// The largest tuple that a client holds in memory, not counting [`TUPLE_OVERHEAD_BYTES`].
+pub const MAX_TUPLE_BYTES: usize = 4 << 30;
+/// The largest encoded tuple that is streamed: what the 32 bits of a chunk number can address.
+pub const MAX_STREAMED_TUPLE_BYTES: u64 = u32::MAX as u64 * CHUNK_BYTES as u64;
 /// What the encoding may add to the contents of the fields of a tuple.
 pub const TUPLE_OVERHEAD_BYTES: usize = 16 << 10;
 /// The most fields in a tuple or a template.

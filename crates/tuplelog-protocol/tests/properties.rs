@@ -178,7 +178,7 @@ fn decoded_payload_shares_the_memory_of_its_frame() {
 fn oversized_tuple_is_refused_with_its_size_and_the_limit() {
     assert_eq!(tuple!["blob", 1, vec![0_u8; MAX_TUPLE_BYTES]].validate(), Ok(()));
     let error = tuple![vec![0_u8; MAX_TUPLE_BYTES + 4096]].validate().unwrap_err();
-    assert_eq!(error.to_string(), "tuple is 67112960 bytes; the limit is 67108864; split it");
+    assert_eq!(error.to_string(), "tuple is 4294971392 bytes; the limit is 4294967296; split it");
 }
 
 #[test]

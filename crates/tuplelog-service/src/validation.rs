@@ -11,12 +11,9 @@ use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue, DiscardChunks, StoreChu
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::limits::{
     CHUNK_BYTES, MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_LONG_PUT_TUPLE_COUNT, MAX_PAGE_LENGTH,
-    MAX_RECORD_BYTES, MAX_STREAMED_CHECKPOINT_BYTES, MAX_TUPLE_BYTES, TUPLE_OVERHEAD_BYTES,
-    WATCH_SLOT_COUNT,
+    MAX_RECORD_BYTES, MAX_STREAMED_CHECKPOINT_BYTES, MAX_STREAMED_TUPLE_BYTES, WATCH_SLOT_COUNT,
 };
 use tuplelog_protocol::message::Refusal;
-
-const MAX_ENCODED_TUPLE_BYTES: u64 = (MAX_TUPLE_BYTES + TUPLE_OVERHEAD_BYTES) as u64;
 
 /// Refuses a request that a shard of `kind` does not serve.
 pub(crate) fn refuse_wrong_shard(kind: ShardKind) -> Refusal {
@@ -62,7 +59,7 @@ pub(crate) fn validate_store(request: &StoreChunk) -> Result<(), Refusal> {
         ChunkOwner::Checkpoint(id) => {
             (id.incarnation == header.incarnation, MAX_STREAMED_CHECKPOINT_BYTES)
         }
-        owner => (is_own_put(header, owner), MAX_ENCODED_TUPLE_BYTES),
+        owner => (is_own_put(header, owner), MAX_STREAMED_TUPLE_BYTES),
     };
     if !is_own_chunk || chunk.process != header.process {
         return Err(Refusal::Invalid(format!("{chunk:?} does not belong to {header:?}")));
@@ -105,7 +102,7 @@ fn validate_chunked_tuple(header: &CallHeader, value: &ChunkedValue) -> Result<(
     if !is_own_put(header, value.owner) || value.process != header.process {
         return Err(Refusal::Invalid(format!("{value:?} does not belong to {header:?}")));
     }
-    require_range("the length of a chunked tuple", value.length, 1..=MAX_ENCODED_TUPLE_BYTES)?;
+    require_range("the length of a chunked tuple", value.length, 1..=MAX_STREAMED_TUPLE_BYTES)?;
     require_range("the chunk shard count", value.shard_count, 1..=u32::MAX)
 }
 

@@ -10,6 +10,8 @@ use tuplelog_protocol::join::MemberList;
 use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
 use tuplelog_protocol::value::Value;
 
+use crate::transfer::{Transfer, TransferOutput};
+
 /// The first field of the messages of collectives.
 pub const COLLECTIVE_TAG: &str = "tuplelog.collective";
 
@@ -49,6 +51,8 @@ pub enum Call {
     ListMembers(String),
     /// Reads every match once, or `max_count` of them, without waiting. The output is `Tuples`.
     ReadAll { template: Template, max_count: Option<u64> },
+    /// A part of a put, take or read whose tuple is not held in memory.
+    Transfer(Transfer),
     /// Logs a value. The output is `Value`: the value of the first execution of this call.
     Record(Value),
     /// Waits until the group has formed. It has no sequence number, and sends no request if the process
@@ -85,6 +89,8 @@ pub enum CallOutput {
     Value(Value),
     /// The group that the process has joined.
     Group(GroupId),
+    /// The result of a [`Call::Transfer`].
+    Transfer(TransferOutput),
 }
 
 impl Call {

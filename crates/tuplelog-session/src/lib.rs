@@ -22,6 +22,7 @@ mod recovery;
 mod session;
 mod stall;
 mod supervision;
+mod transfer;
 
 pub use agent::{AgentEvent, AgentRequest, PeerCheckpointConfig};
 pub use call::{COLLECTIVE_TAG, Call, CallOutput, Senders};
@@ -31,4 +32,5 @@ pub use error::{DivergenceCause, Error};
 pub use event::{Event, RecoveryStatistics};
 pub use options::{CopyTarget, OpenMode, SessionOptions};
 pub use session::Session;
+pub use transfer::{StreamedTuple, Transfer, TransferOutput};
 pub use tuplelog_router::{Endpoint, Transmit};

@@ -227,7 +227,7 @@ impl Process {
             self.long_strings.collect_strings(context.now, &call);
         }
         self.is_call_new = self.executor.has_completed_frontier();
-        self.executor.start_call(call)?;
+        self.executor.start_call(context, call)?;
         self.checkpointer.schedule.stop_computing(context.now);
         self.supervision.handle_call_start(context);
         self.stage = match self.is_promoting_in_background() {
@@ -289,6 +289,7 @@ impl Process {
             self.supervision.handle_call_start(context);
             self.stage = Stage::Suspending;
         }
+        self.executor.located.clear();
         let last_call = self.executor.last_call();
         if !self.can_checkpoint(context) {
             self.has_unflushed_wait |= durability == Durability::Immediate;

@@ -4,13 +4,11 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ensemble::EnsemblePosition;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
-use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_session::{
     Call, CallOutput, CheckpointData, Durability, OpenMode, Session, SessionOptions,
 };
@@ -52,7 +50,7 @@ pub struct AsyncProcess {
     pub(crate) exchange_start: Option<Sequence>,
     restart_files: ProcessLocal<Mutex<RestartFiles>>,
     pub(crate) staged_files: ProcessLocal<StagedFiles>,
-    is_read_only: bool,
+    pub(crate) is_read_only: bool,
     pub(crate) has_saved_checkpoint: bool,
     pub(crate) group_cache: std::sync::Mutex<GroupCache>,
     /// Present during a collective of members of an elastic group.
@@ -273,35 +271,23 @@ impl AsyncProcess {
         Ok(())
     }
 
-    /// A `take_timeout` or `read_timeout` that also times out when `stop` completes. Every later
-    /// timeout of the handle then expires at once.
+    /// Runs `call`, whose wait for a match also times out when `stop` completes. Every later timeout of the
+    /// handle then expires at once.
     #[doc(hidden)]
-    pub async fn match_until(
+    pub async fn run_until<T>(
         &mut self,
-        template: Template,
-        access: Access,
-        timeout: Duration,
+        call: impl AsyncFnOnce(&mut Self) -> Result<T>,
         stop: impl Future<Output = ()>,
-    ) -> Result<Option<Tuple>> {
-        let call = match access {
-            Access::Take => Call::Take { template, timeout: Some(timeout) },
-            Access::Read => Call::Read { template, timeout: Some(timeout) },
-        };
-        self.check_no_exchange()?;
-        check_take_templates(&call)?;
-        self.skip_aborted_attempts().await?;
-        let driver = self.driver.get()?;
-        let start = |session: &mut Session| session.start_call(Instant::now(), call);
-        let mut completion =
-            std::pin::pin!(driver.run(start, |_, progress| progress.output.take()));
-        let output = tokio::select! {
+    ) -> Result<T> {
+        let expire_timeouts = self.driver.get()?.create_timeout_trigger();
+        let mut completion = std::pin::pin!(call(self));
+        tokio::select! {
             output = &mut completion => output,
             () = stop => {
-                driver.lock().session_mut().expire_timeouts(Instant::now());
+                expire_timeouts();
                 completion.await
             }
-        };
-        Ok(crate::calls::expect_tuple(output?).expect("the output of a take or read is `Tuple`"))
+        }
     }
 
     /// Starts `call` and sends its first requests. The background task does the rest.

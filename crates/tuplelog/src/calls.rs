@@ -11,7 +11,9 @@ use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput, CheckpointData, Durability, RecoveryStatistics, Session};
 
 use crate::restart_file::PredecessorWait;
-use crate::{AsyncProcess, CheckpointBuilder, Error, Group, Process, Reduction, Result, Variables};
+use crate::{
+    AsyncProcess, CheckpointBuilder, Error, Group, Process, Reduction, Result, Selection, Variables,
+};
 
 /// Defines each call on `AsyncProcess`, where `$this` is the handle and `$body` a future, and a
 /// blocking call of the same name on `Process`.
@@ -121,6 +123,31 @@ define_calls! {
     fn read_all(template: &Template, max_count: Option<usize>) -> Vec<Tuple> {
         let max_count = max_count.map(|count| count as u64);
         process.run_call(Call::ReadAll { template: template.clone(), max_count }, expect_tuples)
+    }
+
+    /// Puts the tuple of `fields` and one more: the bytes of the file `path`, which may have any length.
+    /// The file must be closed, and a replay must find the same contents.
+    fn put_file(fields: Tuple, path: impl Into<PathBuf>) -> () {
+        process.run_put_file(fields, path.into())
+    }
+
+    /// Takes a tuple whose fields match `template`, and are followed by bytes. Replaces the file `path` with
+    /// those, atomically and durably, and returns the other fields, or `None` after `timeout`. A replay
+    /// writes the file again.
+    fn take_file(template: &Template, path: impl Into<PathBuf>, timeout: Option<Duration>) -> Option<Tuple> {
+        process.download_file(template, Access::Take, path.into(), timeout)
+    }
+
+    /// Like [`take_file`](Self::take_file), but the tuple stays in the space.
+    fn read_file(template: &Template, path: impl Into<PathBuf>, timeout: Option<Duration>) -> Option<Tuple> {
+        process.download_file(template, Access::Read, path.into(), timeout)
+    }
+
+    /// Reads a match of `template`, or returns `None` after `timeout`. Each field whose pattern is
+    /// [`FieldType::Array`](crate::FieldType::Array) is reduced to `selections`, one for each of its first
+    /// dimensions. Only the chunks that the result needs are downloaded.
+    fn read_slice(template: &Template, selections: &[Selection], timeout: Option<Duration>) -> Option<Tuple> {
+        process.run_read_slice(template, selections, timeout)
     }
 
     /// Logs `value`, and returns the value of the first execution of this call. Pass clocks, seeds

@@ -60,6 +60,7 @@ mod session_driver;
 mod shim_connection;
 mod stop_signals;
 mod streaming_copy;
+mod transfers;
 mod variables;
 
 #[doc(hidden)]
@@ -84,10 +85,13 @@ pub use program::{Script, get_start_time};
 pub use stop_signals::{report_exit, unwrap_signal_handler, wrap_signal_handlers};
 #[doc(hidden)]
 pub use streaming_copy::copy_streaming;
+pub use transfers::Selection;
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 pub use tuplelog_protocol::space::{KeyDeclaration, ScheduleLimits, SpaceLimits, SpaceSettings};
 pub use tuplelog_protocol::tuple::{ANY, ArgumentError, Pattern, Template, Tuple};
-pub use tuplelog_protocol::value::{Array, Element, ElementType, FieldType, Order, Value};
+pub use tuplelog_protocol::value::{
+    Array, Composite, Element, ElementType, FieldType, Order, Value,
+};
 pub use tuplelog_protocol::{limits, template, tuple};
 pub use tuplelog_session::{DivergenceCause, Error, OpenMode, RecoveryStatistics};
 pub use variables::{ArrayLayout, ArrayView, CheckpointBuilder, Variables};

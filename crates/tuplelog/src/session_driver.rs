@@ -252,6 +252,12 @@ impl SessionDriver {
         }
     }
 
+    /// Returns a function that expires the timeouts of the session, also during a call.
+    pub fn create_timeout_trigger(&self) -> impl FnOnce() + use<> {
+        let state = self.state.clone();
+        move || lock_state(&state).session_mut().expire_timeouts(Instant::now())
+    }
+
     pub fn lock(&self) -> MutexGuard<'_, State> {
         lock_state(&self.state)
     }

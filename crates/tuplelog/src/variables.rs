@@ -14,7 +14,9 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::limits::MAX_ARRAY_RANK;
 use tuplelog_protocol::tuple::validate_name;
 
-use crate::{ArgumentError, Array, CheckpointBuffer, Element, ElementType, Order, Result, Value};
+use crate::{
+    ArgumentError, Array, CheckpointBuffer, Composite, Element, ElementType, Order, Result, Value,
+};
 
 /// The last byte is the version of the format.
 const MAGIC: &[u8] = b"TLNAMED1";
@@ -29,6 +31,8 @@ enum Layout {
     Bytes,
     Array(ElementType, Order, Vec<u64>),
     ViewedArray(ElementType, Order, Vec<u64>, ArrayView),
+    /// The data is the encoded [`Composite`].
+    Composite,
 }
 
 /// How a program saw an array, beyond its elements. Only the language that stored it restores that.
@@ -157,6 +161,17 @@ impl CheckpointBuilder {
             Value::Str(text) => (Layout::Str, text.as_bytes()),
             Value::Bytes(bytes) => (Layout::Bytes, bytes),
             Value::Array(array) => return self.add_array_bytes(name, array.into(), array.data()),
+            Value::Composite(composite) => {
+                let segments = codec::encode_segments(composite);
+                let length = segments.iter().map(Bytes::len).sum();
+                return self.append_variable(name, Layout::Composite, length, |mut destination| {
+                    for segment in &segments {
+                        let range = destination.split_off_mut(..segment.len());
+                        crate::copy_streaming(range.expect("the segments fill it"), segment);
+                    }
+                    Ok(())
+                });
+            }
         };
         self.append_variable(name, layout, data.len(), copy_from(data))
     }
@@ -336,6 +351,7 @@ fn decode_variable(input: &mut Bytes) -> Option<(String, Value, Option<ArrayView
         Layout::Bool(flag) => flag.into(),
         Layout::Str => str::from_utf8(&data).ok()?.into(),
         Layout::Bytes => data.into(),
+        Layout::Composite => Composite::decode(&data).ok()?.into(),
         Layout::Array(element_type, order, shape) => {
             decode_array(element_type, order, shape, data)?.into()
         }

@@ -69,7 +69,7 @@ pub struct CommonOptions {
     #[arg(long, value_name = "SECONDS")]
     pub replay_budget_seconds: Option<NonZero<u32>>,
     /// The most tuple bytes that one process may pin; a checkpoint is due before half of it
-    /// [default: 4GiB]
+    /// [default: 64GiB]
     #[arg(long, value_name = "SIZE")]
     pub retention_limit: Option<ByteSize>,
     /// Store larger tuples on the chunk shards [default: 32KiB]

@@ -149,6 +149,7 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
         Call::TryTakeMany { .. } | Call::MatchFrom { .. } | Call::ListMembers(_) => {
             unreachable!("no simulated job has an elastic group")
         }
+        Call::Transfer(_) => unreachable!("no simulated program makes it"),
         Call::IsSuspendRequested => history::Call::IsSuspendRequested,
     }
 }
@@ -157,6 +158,7 @@ pub(crate) fn describe_output(output: &CallOutput) -> Outcome {
     match output {
         CallOutput::Done => Outcome::Done,
         CallOutput::Group(_) => unreachable!("it is a part of a collective"),
+        CallOutput::Transfer(_) => unreachable!("no simulated program makes a transfer"),
         CallOutput::Value(Value::Bool(flag)) => Outcome::Flag(*flag),
         CallOutput::Value(value) => Outcome::Value(get_integer(value)),
         CallOutput::Tuple(_) | CallOutput::Tuples(_) => {

@@ -83,7 +83,7 @@ pub(crate) fn list_tuples(output: &CallOutput) -> &[Tuple] {
     match output {
         CallOutput::Tuple(tuple) => tuple.as_slice(),
         CallOutput::Tuples(tuples) => tuples,
-        CallOutput::Done | CallOutput::Group(_) | CallOutput::Value(_) => &[],
+        _ => &[],
     }
 }
 

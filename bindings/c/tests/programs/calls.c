@@ -105,7 +105,7 @@ static void test_invalid_arguments(tuplelog_process *process) {
   EXPECT_INVALID(tuplelog_put(process, fields + 2, 1), "null pointer");
   EXPECT_INVALID(tuplelog_put(process, fields + 3, 1), "UTF-8");
   EXPECT_INVALID(tuplelog_put(process, fields + 4, 1), "element type is 99");
-  EXPECT_INVALID(tuplelog_put(process, fields + 5, 1), "the limit is 67108864");
+  EXPECT_INVALID(tuplelog_put(process, fields + 5, 1), "the limit is 4294967296");
   EXPECT_INVALID(tuplelog_take(process, fields, 1, 0, NULL), "matches is a null pointer");
   EXPECT_INVALID(tuplelog_take(process, fields, 1, NAN, &matches), "NaN");
   EXPECT_INVALID(tuplelog_take(process, fields, 1, -0.5, &matches), "is -0.5");

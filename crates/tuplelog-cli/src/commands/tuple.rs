@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use rustix::io::Errno;
 use serde_json::json;
-use tuplelog::{AsyncProcess, OpenOptions};
+use tuplelog::{AsyncProcess, OpenOptions, Selection};
 use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ids::{ShardId, TupleId};
@@ -20,7 +20,9 @@ use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
 use crate::export::export_tuples;
-use crate::fields::{convert_to_json, format_contents, parse_pattern, parse_value};
+use crate::fields::{
+    convert_to_json, format_contents, parse_pattern, parse_selection, parse_value,
+};
 use crate::payloads::{ensure_space_exists, list_tuple_page, load_tuples};
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
@@ -40,11 +42,20 @@ pub enum Arguments {
         /// 7, 0.5, true, text, str:TEXT, float:nan, hex:00ff or file:PATH
         #[arg(required = true, value_name = "FIELD", allow_negative_numbers = true, value_parser = parse_value)]
         fields: Vec<Value>,
+        /// Stream this file, of any length, as one more field of bytes
+        #[arg(long, value_name = "PATH")]
+        file: Option<PathBuf>,
     },
     /// Remove a matching tuple and print it; the exit status is 3 if the timeout passes
     Take(MatchArguments),
     /// Print a matching tuple; the exit status is 3 if the timeout passes
-    Read(MatchArguments),
+    Read {
+        #[command(flatten)]
+        arguments: MatchArguments,
+        /// Download only this slice of each field that `array` matches, such as 3,10:20,::2
+        #[arg(long, value_name = "INDEX", value_delimiter = ',', allow_hyphen_values = true, conflicts_with = "file", value_parser = parse_selection)]
+        slice: Vec<Selection>,
+    },
     /// List the live tuples, without logging or pinning them
     List {
         #[command(flatten)]
@@ -85,17 +96,24 @@ pub struct MatchArguments {
     /// How long to wait for a match; 0 does not wait [default: no limit]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     timeout: Option<Duration>,
+    /// Match one more field of bytes, and stream it to this file, which is replaced atomically
+    #[arg(long, value_name = "PATH")]
+    file: Option<PathBuf>,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments {
-        Arguments::Put { space, fields } => {
+        Arguments::Put { space, fields, file } => {
             global.check_unlogged_change("tuple put")?;
             let tuple = Tuple(fields);
             tuple.validate()?;
             let mut process = space.open_process(global).await?;
-            process.put(tuple.clone()).await?;
+            let result = match file {
+                Some(path) => process.put_file(tuple.clone(), path).await,
+                None => process.put(tuple.clone()).await,
+            };
+            finish_after_refusal(&mut process, result).await?;
             process
                 .finish()
                 .await
@@ -104,9 +122,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Take(arguments) => {
             global.check_unlogged_change("tuple take")?;
-            return match_tuple(global, arguments, Access::Take).await;
+            return match_tuple(global, arguments, Access::Take, &[]).await;
         }
-        Arguments::Read(arguments) => return match_tuple(global, arguments, Access::Read).await,
+        Arguments::Read { arguments, slice } => {
+            return match_tuple(global, arguments, Access::Read, &slice).await;
+        }
         Arguments::List { space, fields, limit } => {
             list_tuples(global, &space.space, fields, limit).await?
         }
@@ -158,6 +178,7 @@ async fn match_tuple(
     global: &GlobalOptions,
     arguments: MatchArguments,
     access: Access,
+    slice: &[Selection],
 ) -> anyhow::Result<ExitCode> {
     let template = Template(arguments.fields);
     template.validate()?;
@@ -177,8 +198,19 @@ async fn match_tuple(
         "`tuplelog process history {name}` prints the result, and `tuplelog process finish {name}` \
          then frees it"
     );
-    let tuple = (process.match_until(template, access, remaining, stop).await)
-        .map_err(|cause| anyhow!("{cause}; the call may have matched: {advice}"))?;
+    let call = async |process: &mut AsyncProcess| match (access, arguments.file) {
+        (Access::Take, Some(path)) => process.take_file(&template, path, Some(remaining)).await,
+        (Access::Read, Some(path)) => process.read_file(&template, path, Some(remaining)).await,
+        (Access::Take, None) => process.take_timeout(&template, remaining).await,
+        (Access::Read, None) if slice.is_empty() => {
+            process.read_timeout(&template, remaining).await
+        }
+        (Access::Read, None) => process.read_slice(&template, slice, Some(remaining)).await,
+    };
+    let tuple = match process.run_until(call, stop).await {
+        Err(cause) if cause.is_fatal() => bail!("{cause}; the call may have matched: {advice}"),
+        result => finish_after_refusal(&mut process, result).await?,
+    };
     let exit_code = match (tuple, stop_signal) {
         (Some(tuple), _) => {
             (global.print_report(&convert_to_json(&tuple), &format_contents(&tuple)))
@@ -200,6 +232,17 @@ async fn match_tuple(
         );
     }
     Ok(exit_code)
+}
+
+/// A refused argument has removed nothing from the space, so its process is not left behind.
+async fn finish_after_refusal<T>(
+    process: &mut AsyncProcess,
+    result: tuplelog::Result<T>,
+) -> tuplelog::Result<T> {
+    if result.as_ref().is_err_and(|cause| !cause.is_fatal()) {
+        process.finish().await?;
+    }
+    result
 }
 
 /// A file system may report a failed write only now, and the `finish` frees the only other copy.

@@ -116,18 +116,31 @@ impl ChunkedValue {
         self.locate_chunks(ShardKind::Chunk)
     }
 
-    /// Iterates over the chunks in order, each with its shard of `kind`. Consecutive chunks use
-    /// consecutive shards.
+    /// Returns the shard of `kind` and the id of chunk `part`. Consecutive chunks use consecutive shards.
+    pub fn locate_chunk(&self, kind: ShardKind, part: u32) -> (ShardId, ChunkId) {
+        let Self { process, owner, shard_count, .. } = *self;
+        let number =
+            ((hash_owner(process, owner) >> 32) + u64::from(part)) % u64::from(shard_count);
+        (ShardId { kind, number: number as u32 }, ChunkId { process, owner, part })
+    }
+
+    /// Returns the length of chunk `part`.
+    pub fn measure_chunk(&self, part: u32) -> usize {
+        (self.length - u64::from(part) * CHUNK_BYTES as u64).min(CHUNK_BYTES as u64) as usize
+    }
+
+    /// Returns the number of chunks.
+    pub fn count_chunks(&self) -> u32 {
+        self.length.div_ceil(CHUNK_BYTES as u64) as u32
+    }
+
+    /// Iterates over the chunks in order, each with its shard of `kind`.
     pub fn locate_chunks(
         &self,
         kind: ShardKind,
     ) -> impl ExactSizeIterator<Item = (ShardId, ChunkId)> + use<> {
-        let Self { process, owner, length, shard_count } = *self;
-        let first_shard = hash_owner(process, owner) >> 32;
-        (0..length.div_ceil(CHUNK_BYTES as u64) as u32).map(move |part| {
-            let shard_number = (first_shard + u64::from(part)) % u64::from(shard_count);
-            (ShardId { kind, number: shard_number as u32 }, ChunkId { process, owner, part })
-        })
+        let value = *self;
+        (0..self.count_chunks()).map(move |part| value.locate_chunk(kind, part))
     }
 }
 

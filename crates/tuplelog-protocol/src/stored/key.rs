@@ -7,15 +7,17 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3;
 
 use crate::codec;
+use crate::ids::Digest;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::space::SpaceVersion;
 use crate::tuple::{Pattern, Template, Tuple, format_fields};
-use crate::value::{FieldType, Order, Value};
+use crate::value::{Array, FieldType, Order, Value};
 
 const MAX_SHORT_LENGTH: usize = 29;
 const DIGEST_MARKER: u8 = 30;
@@ -206,6 +208,15 @@ impl TupleKey {
         tuple.0.iter().for_each(|value| append_value(&mut key, value, version));
         Self(key)
     }
+
+    /// Returns the key of the tuple of `fields` and a last field of more than one chunk of bytes, which
+    /// have `digest`.
+    pub fn with_streamed_bytes(fields: &[Value], digest: Digest, version: SpaceVersion) -> Self {
+        let mut key = KeyBytes::new();
+        fields.iter().for_each(|value| append_value(&mut key, value, version));
+        append_field(&mut key, FieldType::Bytes, DIGEST_MARKER, &digest.0);
+        Self(key)
+    }
 }
 
 /// The key has the order of every array.
@@ -269,14 +280,21 @@ fn append_value(key: &mut KeyBytes, value: &Value, version: SpaceVersion) {
         Value::Bool(flag) => append_word(key, field_type, u64::from(*flag)),
         Value::Str(text) => append_contents(key, field_type, text.as_bytes()),
         Value::Bytes(bytes) => append_contents(key, field_type, bytes),
-        Value::Array(array) => {
-            let is_row_major = version >= SpaceVersion::Format4 && has_both_orders(array.shape());
-            let order = if is_row_major { Order::RowMajor } else { array.order() };
-            let layout = (array.element_type(), order, array.shape());
-            let summary = codec::encode(&(layout, xxh3::xxh3_128(array.data())));
-            append_digest(key, field_type, &summary);
+        Value::Array(array) => append_digest(key, field_type, &summarize_array(array, version)),
+        Value::Composite(composite) => {
+            let summaries = composite.arrays.iter().map(|it| summarize_array(it, version).to_vec());
+            // No element type has this number, so no array has this summary.
+            let summary = (u8::MAX, &composite.description, Vec::from_iter(summaries));
+            append_digest(key, field_type, &codec::encode(&summary));
         }
     }
+}
+
+fn summarize_array(array: &Array, version: SpaceVersion) -> Bytes {
+    let is_row_major = version >= SpaceVersion::Format4 && has_both_orders(array.shape());
+    let order = if is_row_major { Order::RowMajor } else { array.order() };
+    let layout = (array.element_type(), order, array.shape());
+    codec::encode(&(layout, xxh3::xxh3_128(array.data())))
 }
 
 /// Returns whether the row-major and the column-major order of `shape` are the same bytes.

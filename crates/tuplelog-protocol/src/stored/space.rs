@@ -52,7 +52,7 @@ impl Default for SpaceLimits {
     fn default() -> Self {
         Self {
             replay_budget: Duration::from_secs(30),
-            retention_limit_bytes: 4 << 30,
+            retention_limit_bytes: 64 << 30,
             schedule: ScheduleLimits::default(),
         }
     }

@@ -75,10 +75,7 @@ impl Tuple {
             let (length, limit) = (length as u64, MAX_TUPLE_BYTES as u64);
             return Err(ArgumentError::TooLarge { subject: "tuple", length, limit });
         }
-        self.0.iter().try_for_each(|field| match field {
-            Value::Array(array) => array.validate(),
-            _ => Ok(()),
-        })
+        self.0.iter().flat_map(Value::get_arrays).try_for_each(Array::validate)
     }
 
     /// Returns the payload that servers store for this tuple.

@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Payload;
+use crate::codec::{self, Payload};
 use crate::limits::{MAX_ARRAY_RANK, MAX_NAME_BYTES};
 use crate::tuple::ArgumentError;
 
@@ -54,6 +54,8 @@ pub enum Value {
     Bytes(#[serde(with = "shared_bytes")] Bytes),
     /// An n-dimensional numeric array.
     Array(Array),
+    /// Arrays that mean something only together. A template treats it as an array.
+    Composite(Box<Composite>),
 }
 
 impl Value {
@@ -65,7 +67,7 @@ impl Value {
             Self::Bool(_) => FieldType::Bool,
             Self::Str(_) => FieldType::Str,
             Self::Bytes(_) => FieldType::Bytes,
-            Self::Array(_) => FieldType::Array,
+            Self::Array(_) | Self::Composite(_) => FieldType::Array,
         }
     }
 
@@ -78,6 +80,16 @@ impl Value {
             Self::Str(text) => text.len(),
             Self::Bytes(bytes) => bytes.len(),
             Self::Array(array) => array.data.len(),
+            Self::Composite(composite) => codec::measure_encoded_length(composite),
+        }
+    }
+
+    /// Returns the array that the value is, or those that it consists of.
+    pub fn get_arrays(&self) -> &[Array] {
+        match self {
+            Self::Array(array) => std::slice::from_ref(array),
+            Self::Composite(composite) => &composite.arrays,
+            _ => &[],
         }
     }
 }
@@ -91,6 +103,9 @@ impl fmt::Display for Value {
             Self::Str(text) => write!(formatter, "{text:?}"),
             Self::Bytes(bytes) => write!(formatter, "<{} bytes>", bytes.len()),
             Self::Array(array) => write!(formatter, "<{:?} {:?}>", array.element_type, array.shape),
+            Self::Composite(composite) => {
+                write!(formatter, "<composite of {} arrays>", composite.arrays.len())
+            }
         }
     }
 }
@@ -107,7 +122,7 @@ macro_rules! convert_into_value {
 
 convert_into_value! {
     i64 => Int, i32 => Int, u32 => Int, f64 => Float, bool => Bool, String => Str, &str => Str,
-    Bytes => Bytes, Vec<u8> => Bytes, Array => Array,
+    Bytes => Bytes, Vec<u8> => Bytes, Array => Array, Composite => Composite,
 }
 
 impl From<&[u8]> for Value {
@@ -235,19 +250,7 @@ impl Array {
     }
 
     pub(crate) fn validate(&self) -> Result<(), ArgumentError> {
-        if self.shape.len() > MAX_ARRAY_RANK {
-            return Err(ArgumentError::ArrayRank { rank: self.shape.len() });
-        }
-        let element_size = self.element_type.size() as u64;
-        let expected_length =
-            self.shape.iter().try_fold(element_size, |length, &extent| length.checked_mul(extent));
-        if expected_length != Some(self.data.len() as u64) {
-            return Err(ArgumentError::ArrayShape {
-                shape: self.shape.clone(),
-                element_type: self.element_type,
-                data_length: self.data.len(),
-            });
-        }
+        validate_shape(self.element_type, &self.shape, self.data.len())?;
         if self.element_type == ElementType::Bool
             && let Some(index) = self.data.iter().position(|&byte| byte > 1)
         {
@@ -259,15 +262,95 @@ impl Array {
     }
 }
 
+/// A value of the Python client that has more than the elements of one array: a masked array, an array of
+/// times, or an xarray object. Other clients can pass it on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Composite {
+    /// JSON text that says what the arrays mean.
+    pub description: String,
+    /// Whether the same slice of each array is that slice of the value, with the same description.
+    pub is_elementwise: bool,
+    /// The arrays, to which the description refers by index.
+    pub arrays: Vec<Array>,
+}
+
+impl Composite {
+    /// Returns the value as one byte string.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(self)
+    }
+
+    /// Decodes the result of [`Self::encode`]. The arrays share the memory of `encoding`.
+    pub fn decode(encoding: &Bytes) -> Result<Self, ArgumentError> {
+        let composite: Self =
+            codec::decode(encoding).map_err(|cause| ArgumentError::Other(cause.to_string()))?;
+        composite.arrays.iter().try_for_each(Array::validate).map(|()| composite)
+    }
+}
+
+/// No [`FieldHeader`] has a longer encoding.
+pub const MAX_HEADER_BYTES: usize = 16 + 10 * MAX_ARRAY_RANK;
+
+/// The start of the encoding of a [`Value`], up to its first contents, which have the given length.
+#[derive(Debug, Deserialize)]
+#[allow(missing_docs, reason = "the variants are those of `Value`")]
+pub enum FieldHeader {
+    Int(i64),
+    Float(f64),
+    Bool(bool),
+    Str {
+        length: u64,
+    },
+    Bytes {
+        length: u64,
+    },
+    Array(ArrayHeader),
+    /// After the description come `is_elementwise`, the number of arrays, and each with its header.
+    Composite {
+        description_length: u64,
+    },
+}
+
+/// The start of the encoding of an [`Array`]. The data follows.
+#[derive(Debug, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Array`")]
+pub struct ArrayHeader {
+    pub element_type: ElementType,
+    pub order: Order,
+    pub shape: Vec<u64>,
+    pub data_length: u64,
+}
+
+impl ArrayHeader {
+    /// Checks the rank, and that the data fills the shape.
+    pub fn validate(&self) -> Result<(), ArgumentError> {
+        validate_shape(self.element_type, &self.shape, self.data_length as usize)
+    }
+}
+
+fn validate_shape(
+    element_type: ElementType,
+    shape: &[u64],
+    data_length: usize,
+) -> Result<(), ArgumentError> {
+    if shape.len() > MAX_ARRAY_RANK {
+        return Err(ArgumentError::ArrayRank { rank: shape.len() });
+    }
+    let element_size = element_type.size() as u64;
+    let expected_length =
+        shape.iter().try_fold(element_size, |length, &extent| length.checked_mul(extent));
+    if expected_length != Some(data_length as u64) {
+        return Err(ArgumentError::ArrayShape { shape: shape.into(), element_type, data_length });
+    }
+    Ok(())
+}
+
 /// Encodes `Bytes` as a [`Payload`], so that decoding a tuple does not copy its large fields.
 mod shared_bytes {
-    use serde::{Deserialize, Deserializer, Serializer};
+    use serde::{Deserialize, Deserializer};
 
     use super::{Bytes, Payload};
-
-    pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(bytes)
-    }
+    pub(super) use crate::codec::serialize_payload as serialize;
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
         Payload::deserialize(deserializer).map(|payload| payload.0)

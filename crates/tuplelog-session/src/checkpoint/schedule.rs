@@ -63,6 +63,9 @@ pub(crate) struct Usage {
     retained_bytes: u64,
     /// The length of the tuples that it has taken.
     taken_bytes: u64,
+    /// The part of `retained_bytes` that is downloaded only on request, and what has been requested.
+    located_bytes: u64,
+    requested_bytes: u64,
 }
 
 impl Usage {
@@ -73,7 +76,8 @@ impl Usage {
 
     fn estimate_replay_time(self, fetch_rate: &FetchRate) -> Duration {
         self.compute_time
-            + fetch_rate.estimate_time(self.retained_bytes)
+            + fetch_rate
+                .estimate_time(self.retained_bytes - self.located_bytes + self.requested_bytes)
             + Duration::from_secs_f64(self.call_count as f64 * REPLAY_SECONDS_PER_CALL)
     }
 }
@@ -90,6 +94,8 @@ impl Sub for Usage {
             match_count: self.match_count - earlier.match_count,
             retained_bytes: self.retained_bytes - earlier.retained_bytes,
             taken_bytes: self.taken_bytes - earlier.taken_bytes,
+            located_bytes: self.located_bytes - earlier.located_bytes,
+            requested_bytes: self.requested_bytes - earlier.requested_bytes,
         }
     }
 }
@@ -231,6 +237,20 @@ impl CheckpointSchedule {
         self.match_bytes += length as u64;
         self.usage.match_count += 1;
         self.usage.retained_bytes += length as u64 + RECORD_OVERHEAD_BYTES;
+    }
+
+    /// Counts a large match whose chunks the call requests itself. Unless it `is_new`, the log already pins it.
+    pub fn record_located_match(&mut self, length: u64, is_new: bool) {
+        let pinned_bytes = if is_new { length } else { 0 };
+        self.match_bytes += length;
+        self.usage.match_count += 1;
+        self.usage.retained_bytes += pinned_bytes + RECORD_OVERHEAD_BYTES;
+        self.usage.located_bytes += pinned_bytes;
+    }
+
+    /// Counts a requested chunk of such a match.
+    pub fn record_download(&mut self, length: usize) {
+        self.usage.requested_bytes += length as u64;
     }
 
     /// Counts the matches that a call has pinned and does not fetch.

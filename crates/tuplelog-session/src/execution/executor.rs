@@ -1,12 +1,15 @@
 //! Runs the steps of one call in order: from the log up to the frontier, and on the shards after it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::call::{Determinant, LastCall};
+use tuplelog_protocol::call::{Determinant, LastCall, TupleBody};
+use tuplelog_protocol::chunk::ChunkOwner;
+use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::Opened;
-use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
+use tuplelog_protocol::ids::{CallHash, ProcessId, Sequence, ShardId};
+use tuplelog_protocol::limits::{MAX_TUPLE_BYTES, TUPLE_OVERHEAD_BYTES};
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::space::{Space, SpaceVersion};
 use tuplelog_protocol::tuple::{Tuple, validate_name};
@@ -23,12 +26,14 @@ use crate::execution::groups::Groups;
 use crate::execution::live::LiveStep;
 use crate::execution::plan::{OutputShape, Planner, plan_record};
 use crate::execution::step::{Expectation, Routed, Step};
+use crate::execution::upload::Upload;
 use crate::execution::watches::Watches;
 use crate::fetch::Fetcher;
 use crate::options::OpenMode;
 use crate::recovery::download::Download;
 use crate::recovery::gather::GatheredLog;
 use crate::recovery::replay::{ReplayAction, ReplayLog};
+use crate::transfer::{Transfer, TransferOutput};
 
 /// The step that has been given a sequence number and has not completed.
 struct CurrentStep {
@@ -67,6 +72,10 @@ pub(crate) struct CallExecutor {
     later_steps: VecDeque<Step>,
     output_shape: OutputShape,
     tuples: Vec<Tuple>,
+    /// Whether the next payload of the current step is a large match that has been requested.
+    is_downloading: bool,
+    /// The large matches that were located since the last checkpoint. Each counts as retained once.
+    pub located: BTreeSet<(ProcessId, ChunkOwner)>,
     hash_buffer: Vec<u8>,
 }
 
@@ -97,6 +106,8 @@ impl CallExecutor {
             later_steps: VecDeque::new(),
             output_shape: OutputShape::Done,
             tuples: Vec::new(),
+            is_downloading: false,
+            located: BTreeSet::new(),
             hash_buffer: Vec::new(),
         }
     }
@@ -148,7 +159,7 @@ impl CallExecutor {
             .is_some_and(|step| step.live.is_some() && step.expectation.determinant_count > 0)
     }
 
-    pub fn start_call(&mut self, call: Call) -> Result<(), Error> {
+    pub fn start_call(&mut self, context: &mut Context, call: Call) -> Result<(), Error> {
         self.is_aborting = false;
         self.is_attempt_admitted.take_if(|_| !call.continues_attempt());
         self.ensembles.senders = match &call {
@@ -166,6 +177,18 @@ impl CallExecutor {
             Call::AbortAttempt(value) => {
                 self.plan_abort(plan_record(create_abort_record(value, self.attempt_hash))?);
             }
+            Call::Transfer(Transfer::Supply(chunk)) => {
+                self.get_upload().expect("a put has asked for the chunk").supply_chunk(chunk);
+            }
+            Call::Transfer(Transfer::Request { value, parts }) => {
+                self.fetcher.request_chunks(&value, parts);
+                self.output_shape = OutputShape::Done;
+            }
+            Call::Transfer(Transfer::Receive) => self.output_shape = OutputShape::Chunk,
+            Call::Transfer(Transfer::CheckIncarnation) => {
+                context.send_describe(Purpose::TrimCheck);
+                self.output_shape = OutputShape::IncarnationCheck;
+            }
             call => {
                 self.planner.is_format_7_call =
                     self.log.is_format_7_call(self.last_call.sequence.next());
@@ -173,6 +196,10 @@ impl CallExecutor {
             }
         }
         Ok(())
+    }
+
+    fn get_upload(&mut self) -> Option<&mut Upload> {
+        self.current.as_mut()?.live.as_mut()?.get_upload()
     }
 
     pub fn is_at_aborted_attempt(&self) -> bool {
@@ -246,9 +273,23 @@ impl CallExecutor {
             let Some(record) = self.ensembles.poll_record(context, is_new) else { return Ok(None) };
             self.later_steps.push_back(plan_record(record)?);
         }
+        match self.output_shape {
+            OutputShape::Chunk => {
+                let Some(chunk) = self.fetcher.poll_requested(context)? else { return Ok(None) };
+                checkpointer.schedule.record_download(chunk.len());
+                return Ok(Some(CallOutput::Transfer(TransferOutput::Chunk(chunk))));
+            }
+            OutputShape::IncarnationCheck
+                if context.has_pending(|purpose| matches!(purpose, Purpose::TrimCheck)) =>
+            {
+                return Ok(None);
+            }
+            _ => {}
+        }
         loop {
             if self.needs_promotion || !self.advance_current_step(context, checkpointer)? {
-                return Ok(None);
+                let needs_chunk = self.get_upload().is_some_and(|upload| upload.needs_chunk());
+                return Ok(needs_chunk.then_some(CallOutput::Transfer(TransferOutput::ChunkNeeded)));
             }
             let Some(step) = self.later_steps.front() else {
                 self.ensembles.senders = None;
@@ -381,7 +422,7 @@ impl CallExecutor {
             {
                 live.revoke_sender(context, &revocation);
             }
-            let Some(mut determinants) = live.poll(context, &mut self.watches) else {
+            let Some(mut determinants) = live.poll(context, &mut self.watches)? else {
                 return Ok(false);
             };
             current.live = None;
@@ -398,18 +439,48 @@ impl CallExecutor {
         }
         let is_replayed = current.call.sequence <= self.log.frontier();
         while current.unfetched_count > 0 {
-            let Some(payload) = self.fetcher.poll_payload(context)? else { return Ok(false) };
-            current.unfetched_count -= 1;
-            checkpointer.schedule.record_match(context.now, payload.len());
-            if (self.tuples.len() as u64) < current.expectation.max_match_count {
-                if current.expectation.is_take {
-                    context.freed_capacity.record_take(payload.len());
-                    context.is_consumer = true;
+            let body = match self.is_downloading {
+                true => {
+                    self.fetcher.poll_requested(context)?.map(|it| TupleBody::Inline(Payload(it)))
                 }
-                self.statistics.replayed_bytes +=
-                    if is_replayed { payload.len() as u64 } else { 0 };
-                let tuple = Tuple::decode(&payload);
-                self.tuples.push(tuple.map_err(|cause| Error::InvalidResponse(cause.to_string()))?);
+                false => self.fetcher.poll_match(context)?,
+            };
+            let Some(body) = body else { return Ok(false) };
+            let length = body.get_length();
+            let is_returned = (self.tuples.len() as u64) < current.expectation.max_match_count;
+            let is_located = matches!(self.output_shape, OutputShape::Located(_));
+            self.is_downloading = false;
+            match &body {
+                TupleBody::Inline(payload) => {
+                    checkpointer.schedule.record_match(context.now, payload.0.len());
+                }
+                TupleBody::Chunked(value) if is_returned && !is_located => {
+                    check_downloaded_length(length)?;
+                    self.fetcher.request_tuple(value);
+                    self.is_downloading = true;
+                    continue;
+                }
+                TupleBody::Chunked(value) => {
+                    let is_new = self.located.insert((value.process, value.owner));
+                    checkpointer.schedule.record_located_match(length, is_new);
+                }
+            }
+            current.unfetched_count -= 1;
+            if !is_returned {
+                continue;
+            }
+            if current.expectation.is_take {
+                context.freed_capacity.record_take(length as usize);
+                context.is_consumer = true;
+            }
+            self.statistics.replayed_bytes += if is_replayed { length } else { 0 };
+            match body {
+                TupleBody::Inline(payload) if !is_located => {
+                    let tuple = Tuple::decode(&payload.0);
+                    self.tuples
+                        .push(tuple.map_err(|cause| Error::InvalidResponse(cause.to_string()))?);
+                }
+                body => self.output_shape = OutputShape::Located(Some(body)),
             }
         }
         assert!(current.call.sequence >= self.last_call.sequence, "calls complete in order (I2)");
@@ -419,6 +490,17 @@ impl CallExecutor {
         self.current = None;
         Ok(true)
     }
+}
+
+/// The call is in the log, and `take_file` or `read_file` repeats it as well.
+fn check_downloaded_length(length: u64) -> Result<(), Error> {
+    if length > (MAX_TUPLE_BYTES + TUPLE_OVERHEAD_BYTES) as u64 {
+        return Err(Error::Configuration(format!(
+            "the call matched a tuple of {length} bytes; the limit in memory is {MAX_TUPLE_BYTES}; \
+             replace the call by `take_file` or `read_file`, which gets this tuple after the next open"
+        )));
+    }
+    Ok(())
 }
 
 /// Checks the determinants of a live step, drops the matches that the call will not return, and

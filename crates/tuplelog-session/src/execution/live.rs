@@ -3,22 +3,25 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tuplelog_protocol::admission::Claim;
 use tuplelog_protocol::call::{
     Batch, Call, CallHeader, Determinant, LastCall, NewTuple, Operation, Revocation, Selector,
     TupleBody,
 };
 use tuplelog_protocol::chunk::{ChunkedValue, DiscardChunks, PutOwner};
-use tuplelog_protocol::codec::Payload;
+use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::ids::{Digest, Incarnation, ShardId, ShardKind};
+use tuplelog_protocol::ids::{Digest, DigestBuilder, Incarnation, ShardId, ShardKind};
+use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::space::Space;
+use tuplelog_protocol::tuple::Tuple;
 
 use crate::context::{Context, Purpose, StepRequest, expect_done, reject_response};
 use crate::error::Error;
 use crate::execution::scatter::{Scatter, ScatterResult};
-use crate::execution::step::{PlannedTuple, Routed, Step};
+use crate::execution::step::{PlannedTuple, Routed, Step, Storage};
 use crate::execution::upload::Upload;
 use crate::execution::watches::Watches;
 
@@ -132,18 +135,20 @@ impl LiveStep {
         self.discard_earlier_chunks(context, &tuples, &reached_shards);
         let mut upload = Upload::default();
         let encode = |(index, (shard, planned)): (u32, (ShardId, PlannedTuple))| {
-            let data = planned.tuple.encode();
-            let body = if planned.is_chunked {
-                let digest = Digest::compute(&data);
-                let owner = PutOwner { sequence, incarnation, index, digest }.into();
-                let value = ChunkedValue { process, owner, length: data.len() as u64, shard_count };
-                if !reached_shards.contains(&shard) {
-                    upload.add_value(self.header, &value, &data);
+            let (length, digest, segments) = match planned.storage {
+                Storage::Inline => {
+                    let body = TupleBody::Inline(Payload(planned.tuple.encode()));
+                    return (shard, NewTuple { key: planned.key, body });
                 }
-                TupleBody::Chunked(Box::new(value))
-            } else {
-                TupleBody::Inline(Payload(data))
+                Storage::Chunked => encode_chunked_tuple(&planned.tuple),
+                Storage::Streamed { length, digest } => (length, digest, Vec::new()),
             };
+            let owner = PutOwner { sequence, incarnation, index, digest }.into();
+            let value = ChunkedValue { process, owner, length, shard_count };
+            if !reached_shards.contains(&shard) {
+                upload.add_value(self.header, value, segments);
+            }
+            let body = TupleBody::Chunked(Box::new(value));
             (shard, NewTuple { key: planned.key, body })
         };
         let tuples: Routed<_> = (0..).zip(tuples).map(encode).collect();
@@ -293,20 +298,27 @@ impl LiveStep {
         &mut self,
         context: &mut Context,
         watches: &mut Watches,
-    ) -> Option<Routed<Determinant>> {
+    ) -> Result<Option<Routed<Determinant>>, Error> {
+        self.get_upload().map_or(Ok(()), |upload| upload.fill_window(context))?;
         self.advance_phase(context, watches);
         if self.phase.is_some() || self.pending_part_count > 0 {
-            return None;
+            return Ok(None);
         }
         self.determinants.sort_by_key(|(_, determinant)| determinant.index);
-        Some(std::mem::take(&mut self.determinants))
+        Ok(Some(std::mem::take(&mut self.determinants)))
+    }
+
+    pub fn get_upload(&mut self) -> Option<&mut Upload> {
+        match self.phase.as_deref_mut()? {
+            StepPhase::Upload { upload, .. } => Some(upload),
+            _ => None,
+        }
     }
 
     fn advance_phase(&mut self, context: &mut Context, watches: &mut Watches) {
         match self.phase.as_deref_mut() {
             None => return,
             Some(StepPhase::Upload { upload, tuples, selectors }) => {
-                upload.fill_window(context);
                 if !upload.is_complete() || self.pending_part_count > 0 {
                     return upload.claim.advance(context, self.header, tuples);
                 }
@@ -364,6 +376,17 @@ impl LiveStep {
             StepPhase::Wait { expires_at, .. } => Some(*expires_at),
         }
     }
+}
+
+/// Returns the length, the digest and the segments of the encoding of `tuple`. One of several chunks is
+/// copied only as those are sent.
+fn encode_chunked_tuple(tuple: &Tuple) -> (u64, Digest, Vec<Bytes>) {
+    let length = codec::measure_encoded_length(tuple);
+    let segments =
+        if length > CHUNK_BYTES { codec::encode_segments(tuple) } else { vec![tuple.encode()] };
+    let mut digest = DigestBuilder::default();
+    segments.iter().for_each(|segment| digest.update(segment));
+    (length as u64, digest.finish(), segments)
 }
 
 /// Items that are sorted by shard.

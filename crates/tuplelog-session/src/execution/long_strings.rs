@@ -11,6 +11,7 @@ use tuplelog_protocol::value::Value;
 
 use crate::call::Call;
 use crate::context::{Context, Purpose};
+use crate::transfer::Transfer;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Reports are not logged, so they repeat for the next control leader.
@@ -32,7 +33,9 @@ impl LongStringReporter {
             Call::Put(tuples) => (tuples, &[]),
             Call::PutAndTakeEach(tuples, templates) => (tuples, templates),
             Call::TakeEach(templates) | Call::MatchFrom { templates, .. } => (&[], templates),
+            Call::Transfer(Transfer::Put(tuple)) => (std::slice::from_ref(&tuple.fields), &[]),
             Call::Take { template, .. }
+            | Call::Transfer(Transfer::Locate { template, .. })
             | Call::Read { template, .. }
             | Call::TakeMany { template, .. }
             | Call::ReadAll { template, .. } => (&[], std::slice::from_ref(template)),

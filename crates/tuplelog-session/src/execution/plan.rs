@@ -7,20 +7,21 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tuplelog_protocol::call::{Access, Selector};
+use tuplelog_protocol::call::{Access, Selector, TupleBody};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::key::{TemplateKey, TupleKey, has_both_orders};
 use tuplelog_protocol::limits::{
     MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_LONG_PUT_TUPLE_COUNT, MAX_RECORD_BYTES,
-    MAX_STREAM_COUNT,
+    MAX_STREAM_COUNT, MAX_STREAMED_TUPLE_BYTES,
 };
 use tuplelog_protocol::space::{Candidates, KeyRouting, Space, SpaceVersion};
 use tuplelog_protocol::tuple::{ArgumentError, Pattern, Template, Tuple, validate_name};
 use tuplelog_protocol::value::Value;
 
 use crate::call::{COLLECTIVE_TAG, Call, CallOutput};
-use crate::execution::step::{PlannedTuple, Routed, Step};
+use crate::execution::step::{PlannedTuple, Routed, Step, Storage};
+use crate::transfer::{StreamedTuple, Transfer, TransferOutput};
 
 /// The most bytes in the command of a `spawn`, with one terminator per argument.
 const MAX_COMMAND_BYTES: usize = 64 << 10;
@@ -33,13 +34,21 @@ pub(crate) enum OutputShape {
     /// The steps return the tuples out of order; these are their indexes in the output.
     ReorderedTuples(Vec<usize>),
     Value,
+    /// The match is neither decoded nor, if it is large, downloaded. It is here once the step has it.
+    Located(Option<TupleBody>),
+    /// The next requested chunk.
+    Chunk,
+    /// `Done`, once the control shard has confirmed the incarnation.
+    IncarnationCheck,
 }
 
 impl OutputShape {
     /// Builds the output, and leaves `tuples` empty.
-    pub fn build_output(&self, tuples: &mut Vec<Tuple>) -> CallOutput {
+    pub fn build_output(&mut self, tuples: &mut Vec<Tuple>) -> CallOutput {
         match self {
-            Self::Done => CallOutput::Done,
+            Self::Done | Self::IncarnationCheck => CallOutput::Done,
+            Self::Located(body) => CallOutput::Transfer(TransferOutput::Located(body.take())),
+            Self::Chunk => unreachable!("the executor returns a chunk"),
             Self::Tuple => CallOutput::Tuple(tuples.drain(..).next()),
             Self::Tuples => CallOutput::Tuples(std::mem::take(tuples)),
             Self::ReorderedTuples(indexes) => {
@@ -107,10 +116,17 @@ impl Planner {
                 (Step::ReadAll { selector, candidates }, OutputShape::Tuples)
             }
             Call::Record(value) => (plan_record(Tuple(vec![value]))?, OutputShape::Value),
+            Call::Transfer(Transfer::Put(tuple)) => {
+                (self.plan_streamed_put(*tuple)?, OutputShape::Done)
+            }
+            Call::Transfer(Transfer::Locate { template, access, timeout }) => {
+                (self.plan_selection(&template, access, 1, timeout)?, OutputShape::Located(None))
+            }
             Call::JoinGroup(..)
             | Call::ListMembers(_)
             | Call::BeginAttempt
-            | Call::AbortAttempt(_) => {
+            | Call::AbortAttempt(_)
+            | Call::Transfer(_) => {
                 unreachable!("the executor plans it")
             }
             Call::Spawn { name, command, stream_count } => {
@@ -150,7 +166,7 @@ impl Planner {
             let mut long_puts: BTreeMap<ShardId, Routed<PlannedTuple>> = BTreeMap::new();
             for (shard, key, tuple) in std::mem::take(&mut tuples) {
                 if tuple_counts[&shard] > MAX_CALL_PART_COUNT {
-                    let planned = PlannedTuple { key, tuple, is_chunked: false };
+                    let planned = PlannedTuple { key, tuple, storage: Storage::Inline };
                     long_puts.entry(shard).or_default().push((shard, planned));
                 } else {
                     tuples.push((shard, key, tuple));
@@ -179,12 +195,25 @@ impl Planner {
                 }
                 *inline_bytes.entry(shard).or_default() += if is_chunked { 0 } else { length };
             }
-            parts.push((shard, PlannedTuple { key, tuple, is_chunked }));
+            let storage = if is_chunked { Storage::Chunked } else { Storage::Inline };
+            parts.push((shard, PlannedTuple { key, tuple, storage }));
         }
         if !parts.is_empty() {
             steps.push_back(Step::Put(parts));
         }
         Ok(())
+    }
+
+    /// The step has the hash of a `put` of the same tuple from memory.
+    fn plan_streamed_put(&self, streamed: StreamedTuple) -> Result<Step, ArgumentError> {
+        let StreamedTuple { fields: tuple, contents_digest, length, digest } = streamed;
+        tuple.validate()?;
+        check_length("tuple", length as usize, MAX_STREAMED_TUPLE_BYTES)?;
+        let fields = &tuple.0[..tuple.0.len() - 1];
+        let key = TupleKey::with_streamed_bytes(fields, contents_digest, self.space_version);
+        let (shard, storage) =
+            (self.routing.route_tuple(&key), Storage::Streamed { length, digest });
+        Ok(Step::Put(Routed::from([(shard, PlannedTuple { key, tuple, storage })])))
     }
 
     fn plan_selection(

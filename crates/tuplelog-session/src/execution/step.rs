@@ -6,7 +6,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tuplelog_protocol::call::{Access, LastCall, Selector};
 use tuplelog_protocol::codec;
-use tuplelog_protocol::ids::{CallHash, ShardId};
+use tuplelog_protocol::ids::{CallHash, Digest, ShardId};
 use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::space::Candidates;
 use tuplelog_protocol::tuple::Tuple;
@@ -20,7 +20,19 @@ pub(crate) type Routed<T> = SmallVec<[(ShardId, T); 1]>;
 pub(crate) struct PlannedTuple {
     pub key: TupleKey,
     pub tuple: Tuple,
-    pub is_chunked: bool,
+    pub storage: Storage,
+}
+
+/// Where the encoding of a tuple is stored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Storage {
+    Inline,
+    Chunked,
+    /// In chunks that the caller supplies. The last field of the planned tuple is only a placeholder.
+    Streamed {
+        length: u64,
+        digest: Digest,
+    },
 }
 
 pub(crate) enum Step {
@@ -210,8 +222,10 @@ fn append_structure(buffer: &mut Vec<u8>, planned: &PlannedTuple) {
         buffer.push(field.field_type() as u8);
         match field {
             Value::Float(_) | Value::Bytes(_) => {}
-            Value::Array(array) => {
-                codec::encode_into(&(array.element_type(), array.shape()), buffer)
+            Value::Array(_) | Value::Composite(_) => {
+                for array in field.get_arrays() {
+                    codec::encode_into(&(array.element_type(), array.shape()), buffer);
+                }
             }
             Value::Int(_) | Value::Bool(_) | Value::Str(_) => buffer.extend(key.as_bytes()),
         }

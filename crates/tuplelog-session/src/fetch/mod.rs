@@ -1,7 +1,8 @@
 //! Turns matches and checkpoints into their bytes, in order, through a bounded window.
 //!
 //! Live calls and the replay use the same queue. A live call adds its own determinants and drains
-//! them; the replay adds the whole log at once, so the window runs ahead of the program.
+//! them; the replay adds the whole log at once, so the window runs ahead of the program. Only the call
+//! knows which chunks of a large match it needs, so those go through a second queue.
 
 pub(crate) mod assembly;
 pub(crate) mod fetch_rate;
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::call::{Determinant, DeterminantPosition, Match, MatchBody};
+use tuplelog_protocol::call::{Determinant, DeterminantPosition, Match, MatchBody, TupleBody};
 use tuplelog_protocol::chunk::{ChunkId, ChunkedValue};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{Digest, ShardId, ShardKind, TupleId};
@@ -28,6 +29,8 @@ const WINDOW_BYTES: usize = 32 << 20;
 const SLOT_OVERHEAD_BYTES: usize = 256;
 /// A batch ends at this size, because it shares a connection with live calls.
 const BATCH_BYTES: usize = 256 << 10;
+/// The chunks of a longer match are downloaded only on request.
+const MAX_PREFETCHED_BYTES: u64 = 2 * CHUNK_BYTES as u64;
 /// How often a missing payload is requested again at once, each time from the next replica.
 const IMMEDIATE_RETRY_COUNT: u32 = 2;
 /// After this many misses, a replica with a slow disk may be the only one that has the payload.
@@ -39,7 +42,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Something that waits for room in the window.
 enum Source {
-    Inline(Bytes),
+    Complete(TupleBody),
     Stored {
         shard: ShardId,
         tuple: TupleId,
@@ -59,14 +62,14 @@ struct ChunkSource {
     shard: ShardId,
     chunk: ChunkId,
     length: usize,
-    whole: (u64, Digest),
+    whole: Option<(u64, Digest)>,
 }
 
 /// A tuple or a chunk in the window.
 struct Slot {
-    payload: Option<Bytes>,
+    body: Option<TupleBody>,
     length: usize,
-    /// For a chunk: the length and the digest of the value that it is a part of.
+    /// For a chunk that is to be assembled: the length and the digest of its value.
     whole: Option<(u64, Digest)>,
 }
 
@@ -78,6 +81,7 @@ enum Target {
 }
 
 pub(crate) struct Fetch {
+    queue: QueueKind,
     target: Target,
     miss_count: u32,
     started_at: Instant,
@@ -86,7 +90,8 @@ pub(crate) struct Fetch {
 
 impl Fetch {
     fn new(context: &Context, target: Target) -> Self {
-        Self { target, miss_count: 0, started_at: context.now, is_taken_chunk: false }
+        let (queue, started_at) = (QueueKind::Log, context.now);
+        Self { queue, target, miss_count: 0, started_at, is_taken_chunk: false }
     }
 
     pub fn is_checkpoint_chunk(&self) -> bool {
@@ -100,37 +105,27 @@ impl Fetch {
     }
 }
 
+#[derive(Clone, Copy, Default)]
+enum QueueKind {
+    /// The restored checkpoint, and the matches.
+    #[default]
+    Log,
+    /// The chunks of the large match that the current call has.
+    LargeMatch,
+}
+
 #[derive(Default)]
-pub(crate) struct Fetcher {
-    /// Whether the queued matches belong to a live take.
-    pub is_taking: bool,
-    /// When a payload, or a part of a large message, last arrived.
-    pub received_at: Option<Instant>,
+struct Queue {
+    kind: QueueKind,
     backlog: VecDeque<Source>,
     window: VecDeque<Slot>,
     first_slot_number: u64,
     window_bytes: usize,
     is_listing: bool,
     assembly: Option<Assembly>,
-    retries: Vec<(Instant, ShardId, Fetch)>,
 }
 
-impl Fetcher {
-    pub fn push_determinants(
-        &mut self,
-        determinants: impl IntoIterator<Item = (ShardId, Determinant)>,
-    ) {
-        for (shard, Determinant { sequence, index, match_count, matches, .. }) in determinants {
-            self.push_matches(
-                shard,
-                DeterminantPosition { sequence, index },
-                0,
-                match_count,
-                matches,
-            );
-        }
-    }
-
+impl Queue {
     /// Queues the matches of a determinant from `offset` to `end`, of which `page` is the start.
     fn push_matches(
         &mut self,
@@ -143,7 +138,9 @@ impl Fetcher {
         for (_, Match { tuple, body }) in (offset..end).zip(page) {
             offset += 1;
             match body {
-                MatchBody::Inline(payload) => self.backlog.push_back(Source::Inline(payload.0)),
+                MatchBody::Inline(payload) => {
+                    self.backlog.push_back(Source::Complete(TupleBody::Inline(payload)));
+                }
                 MatchBody::Stored { length } => {
                     self.backlog.push_back(Source::Stored {
                         shard,
@@ -151,11 +148,10 @@ impl Fetcher {
                         length: length as usize,
                     });
                 }
-                MatchBody::Chunked(value) => {
-                    // No tuple has a checkpoint as its owner, so that verification would fail.
-                    let digest = value.owner.get_put().map_or(Digest([0; 16]), |put| put.digest);
-                    self.push_chunked(&value, ShardKind::Chunk, digest);
+                MatchBody::Chunked(value) if value.length > MAX_PREFETCHED_BYTES => {
+                    self.backlog.push_back(Source::Complete(TupleBody::Chunked(value)));
                 }
+                MatchBody::Chunked(value) => self.push_tuple(&value),
             }
         }
         if offset < end {
@@ -163,47 +159,62 @@ impl Fetcher {
         }
     }
 
-    pub fn push_chunked(&mut self, value: &ChunkedValue, kind: ShardKind, digest: Digest) {
-        if value.length == 0 {
-            self.backlog.push_back(Source::Inline(Bytes::new()));
-        }
-        for (shard, chunk) in value.locate_chunks(kind) {
-            let start = u64::from(chunk.part) * CHUNK_BYTES as u64;
-            let length = (value.length - start).min(CHUNK_BYTES as u64) as usize;
-            let source = ChunkSource { shard, chunk, length, whole: (value.length, digest) };
-            self.backlog.push_back(Source::Chunk(Box::new(source)));
-        }
+    fn push_tuple(&mut self, value: &ChunkedValue) {
+        // No tuple has a checkpoint as its owner, so that verification would fail.
+        let digest = value.owner.get_put().map_or(Digest([0; 16]), |put| put.digest);
+        self.push_value(value, ShardKind::Chunk, digest);
     }
 
-    /// Returns the next tuple or checkpoint if all of it has arrived.
-    pub fn poll_payload(&mut self, context: &mut Context) -> Result<Option<Bytes>, Error> {
+    fn push_value(&mut self, value: &ChunkedValue, kind: ShardKind, digest: Digest) {
+        if value.length == 0 {
+            self.backlog.push_back(Source::Complete(TupleBody::Inline(Payload::default())));
+        }
+        self.push_chunks(value, kind, 0..value.count_chunks(), Some((value.length, digest)));
+    }
+
+    fn push_chunks(
+        &mut self,
+        value: &ChunkedValue,
+        kind: ShardKind,
+        parts: impl IntoIterator<Item = u32>,
+        whole: Option<(u64, Digest)>,
+    ) {
+        self.backlog.extend(parts.into_iter().map(|part| {
+            let ((shard, chunk), length) =
+                (value.locate_chunk(kind, part), value.measure_chunk(part));
+            Source::Chunk(Box::new(ChunkSource { shard, chunk, length, whole }))
+        }));
+    }
+
+    /// Returns the next item if all of it has arrived.
+    fn poll_body(
+        &mut self,
+        context: &mut Context,
+        is_taking: bool,
+    ) -> Result<Option<TupleBody>, Error> {
         loop {
-            let Some(Slot { payload: Some(payload), whole, .. }) = self.poll_slot(context) else {
+            let Some(Slot { body: Some(body), whole, .. }) = self.poll_slot(context, is_taking)
+            else {
                 return Ok(None);
             };
-            let Some((whole_length, digest)) = whole else { return Ok(Some(payload)) };
+            let Some((whole_length, digest)) = whole else { return Ok(Some(body)) };
             let assembly = self.assembly.get_or_insert_with(|| Assembly::new(whole_length, digest));
-            if let Some(value) = assembly.append(payload)? {
+            if let Some(value) = assembly.append(expect_payload(body))? {
                 self.assembly = None;
-                return Ok(Some(value));
+                return Ok(Some(TupleBody::Inline(Payload(value))));
             }
         }
     }
 
-    /// Returns the next chunk, if it has arrived. The caller verifies the value.
-    pub fn poll_chunk(&mut self, context: &mut Context) -> Option<Bytes> {
-        self.poll_slot(context)?.payload
-    }
-
-    fn poll_slot(&mut self, context: &mut Context) -> Option<Slot> {
-        self.fill_window(context);
-        let slot = self.window.pop_front_if(|slot| slot.payload.is_some())?;
+    fn poll_slot(&mut self, context: &mut Context, is_taking: bool) -> Option<Slot> {
+        self.fill_window(context, is_taking);
+        let slot = self.window.pop_front_if(|slot| slot.body.is_some())?;
         self.first_slot_number += 1;
         self.window_bytes -= slot.length + SLOT_OVERHEAD_BYTES;
         Some(slot)
     }
 
-    pub fn fill_window(&mut self, context: &mut Context) {
+    fn fill_window(&mut self, context: &mut Context, is_taking: bool) {
         if self.window_bytes > WINDOW_BYTES / 2 {
             return;
         }
@@ -212,13 +223,13 @@ impl Fetcher {
             let slot_number = self.first_slot_number + self.window.len() as u64;
             match self.backlog.pop_front() {
                 None => break,
-                Some(Source::Inline(payload)) => self.add_slot(Slot {
-                    length: payload.len(),
-                    payload: Some(payload),
-                    whole: None,
-                }),
+                Some(Source::Complete(body)) => {
+                    let length =
+                        if let TupleBody::Inline(payload) = &body { payload.0.len() } else { 0 };
+                    self.add_slot(Slot { body: Some(body), length, whole: None });
+                }
                 Some(Source::Stored { shard, tuple, length }) => {
-                    self.add_slot(Slot { payload: None, length, whole: None });
+                    self.add_slot(Slot { body: None, length, whole: None });
                     let (tuples, batch_bytes) = batches.entry(shard).or_default();
                     tuples.push((slot_number, tuple));
                     *batch_bytes += length;
@@ -229,9 +240,13 @@ impl Fetcher {
                 }
                 Some(Source::Chunk(source)) => {
                     let ChunkSource { shard, chunk, length, whole } = *source;
-                    self.add_slot(Slot { payload: None, length, whole: Some(whole) });
+                    self.add_slot(Slot { body: None, length, whole });
                     let fetch = Fetch::new(context, Target::Chunk(slot_number, chunk));
-                    send_fetch(context, shard, Fetch { is_taken_chunk: self.is_taking, ..fetch });
+                    send_fetch(
+                        context,
+                        shard,
+                        Fetch { queue: self.kind, is_taken_chunk: is_taking, ..fetch },
+                    );
                 }
                 Some(source @ Source::Unlisted { shard, position, offset, .. }) => {
                     self.is_listing = true;
@@ -250,43 +265,6 @@ impl Fetcher {
     fn add_slot(&mut self, slot: Slot) {
         self.window_bytes += slot.length + SLOT_OVERHEAD_BYTES;
         self.window.push_back(slot);
-    }
-
-    pub fn handle_response(
-        &mut self,
-        context: &mut Context,
-        shard: ShardId,
-        fetch: Fetch,
-        response: Response,
-    ) -> Result<(), Error> {
-        if matches!(&response, Response::Payloads(payloads) if payloads.iter().any(Option::is_some))
-        {
-            self.received_at = Some(context.now);
-        }
-        let missing_target = match (fetch.target, response) {
-            (Target::Tuples(tuples), Response::Payloads(payloads)) if !payloads.is_empty() => {
-                self.store_tuples(context, shard, tuples, payloads)?
-            }
-            (target @ Target::Chunk(slot_number, _), Response::Payloads(mut payloads)) => {
-                match payloads.pop().flatten() {
-                    Some(payload) => self.fill_slot(shard, slot_number, payload).map(|()| None)?,
-                    None => Some(target),
-                }
-            }
-            (target @ Target::Matches { .. }, Response::Matches(page)) if page.is_empty() => {
-                Some(target)
-            }
-            (Target::Matches { .. }, Response::Matches(page)) => {
-                self.insert_listed_matches(page);
-                self.fill_window(context);
-                None
-            }
-            _ => return Err(reject_response(shard, "the requested tuples")),
-        };
-        if let Some(target) = missing_target {
-            self.retry(context, shard, Fetch { target, miss_count: fetch.miss_count + 1, ..fetch });
-        }
-        Ok(())
     }
 
     /// Requests the tuples that the response had no room for, and returns those that its sender
@@ -316,7 +294,7 @@ impl Fetcher {
         if payload.0.len() != slot.length {
             return Err(reject_response(shard, &format!("a payload of {} bytes", slot.length)));
         }
-        slot.payload = Some(payload.0);
+        slot.body = Some(TupleBody::Inline(payload));
         Ok(())
     }
 
@@ -330,6 +308,116 @@ impl Fetcher {
         self.push_matches(shard, position, offset, end, page);
         self.backlog.rotate_left(later_count);
         self.is_listing = false;
+    }
+}
+
+pub(crate) struct Fetcher {
+    /// Whether the queued matches belong to a live take.
+    pub is_taking: bool,
+    /// When a payload, or a part of a large message, last arrived.
+    pub received_at: Option<Instant>,
+    log: Queue,
+    large_match: Queue,
+    retries: Vec<(Instant, ShardId, Fetch)>,
+}
+
+impl Default for Fetcher {
+    fn default() -> Self {
+        let large_match = Queue { kind: QueueKind::LargeMatch, ..Queue::default() };
+        let log = Queue::default();
+        Self { is_taking: false, received_at: None, log, large_match, retries: Vec::new() }
+    }
+}
+
+impl Fetcher {
+    pub fn push_determinants(
+        &mut self,
+        determinants: impl IntoIterator<Item = (ShardId, Determinant)>,
+    ) {
+        for (shard, Determinant { sequence, index, match_count, matches, .. }) in determinants {
+            let position = DeterminantPosition { sequence, index };
+            self.log.push_matches(shard, position, 0, match_count, matches);
+        }
+    }
+
+    /// Queues a checkpoint.
+    pub fn push_chunked(&mut self, value: &ChunkedValue, kind: ShardKind, digest: Digest) {
+        self.log.push_value(value, kind, digest);
+    }
+
+    /// Returns the next checkpoint if all of it has arrived.
+    pub fn poll_payload(&mut self, context: &mut Context) -> Result<Option<Bytes>, Error> {
+        Ok(self.poll_match(context)?.map(expect_payload))
+    }
+
+    /// Returns the next chunk of a checkpoint, if it has arrived. The caller verifies the value.
+    pub fn poll_chunk(&mut self, context: &mut Context) -> Option<Bytes> {
+        self.log.poll_slot(context, self.is_taking)?.body.map(expect_payload)
+    }
+
+    /// Returns the encoding of the next match if all of it has arrived, or the location of a large one.
+    pub fn poll_match(&mut self, context: &mut Context) -> Result<Option<TupleBody>, Error> {
+        self.log.poll_body(context, self.is_taking)
+    }
+
+    /// Requests the whole of a large match.
+    pub fn request_tuple(&mut self, value: &ChunkedValue) {
+        self.large_match.push_tuple(value);
+    }
+
+    /// Requests single chunks of a large match.
+    pub fn request_chunks(&mut self, value: &ChunkedValue, parts: Vec<u32>) {
+        self.large_match.push_chunks(value, ShardKind::Chunk, parts, None);
+    }
+
+    /// Returns the next requested tuple or chunk if it has arrived.
+    pub fn poll_requested(&mut self, context: &mut Context) -> Result<Option<Bytes>, Error> {
+        Ok(self.large_match.poll_body(context, self.is_taking)?.map(expect_payload))
+    }
+
+    pub fn fill_window(&mut self, context: &mut Context) {
+        self.log.fill_window(context, self.is_taking);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        fetch: Fetch,
+        response: Response,
+    ) -> Result<(), Error> {
+        if matches!(&response, Response::Payloads(payloads) if payloads.iter().any(Option::is_some))
+        {
+            self.received_at = Some(context.now);
+        }
+        let queue = match fetch.queue {
+            QueueKind::Log => &mut self.log,
+            QueueKind::LargeMatch => &mut self.large_match,
+        };
+        let missing_target = match (fetch.target, response) {
+            (Target::Tuples(tuples), Response::Payloads(payloads)) if !payloads.is_empty() => {
+                queue.store_tuples(context, shard, tuples, payloads)?
+            }
+            (target @ Target::Chunk(slot_number, _), Response::Payloads(mut payloads)) => {
+                match payloads.pop().flatten() {
+                    Some(payload) => queue.fill_slot(shard, slot_number, payload).map(|()| None)?,
+                    None => Some(target),
+                }
+            }
+            (target @ Target::Matches { .. }, Response::Matches(page)) if page.is_empty() => {
+                Some(target)
+            }
+            (Target::Matches { .. }, Response::Matches(page)) => {
+                queue.insert_listed_matches(page);
+                self.fill_window(context);
+                None
+            }
+            _ => return Err(reject_response(shard, "the requested tuples")),
+        };
+        if let Some(target) = missing_target {
+            self.retry(context, shard, Fetch { target, miss_count: fetch.miss_count + 1, ..fetch });
+        }
+        Ok(())
     }
 
     /// Determinants pin their tuples (I4), so a miss means either that the replica lags, or that a
@@ -364,6 +452,11 @@ impl Fetcher {
         let misses = self.retries.iter().map(|(_, shard, fetch)| (*shard, fetch.started_at));
         misses.min_by_key(|(_, started_at)| *started_at)
     }
+}
+
+fn expect_payload(body: TupleBody) -> Bytes {
+    let TupleBody::Inline(payload) = body else { unreachable!("only a match can be a location") };
+    payload.0
 }
 
 fn start_fetch(context: &mut Context, shard: ShardId, target: Target) {

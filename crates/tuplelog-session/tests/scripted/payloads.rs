@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tuplelog_protocol::call::{Match, MatchBody, Operation, TupleBody};
+use tuplelog_protocol::call::{Access, Match, MatchBody, Operation, TupleBody};
 use tuplelog_protocol::chunk::{ChunkId, ChunkedValue};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{Incarnation, TupleId};
+use tuplelog_protocol::ids::{Digest, Incarnation, TupleId};
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{FetchMode, Request, Response};
 use tuplelog_protocol::tuple::{ANY, Tuple};
 use tuplelog_protocol::{template, tuple};
-use tuplelog_session::{Call, CallOutput, Error};
+use tuplelog_session::{Call, CallOutput, Error, StreamedTuple, Transfer, TransferOutput};
 
 use crate::script::{Script, Sent, create_determinant, create_opened, create_take, inline};
 
@@ -100,6 +100,43 @@ fn value_that_fails_its_digest_is_never_returned() {
     start_take(&mut script, MatchBody::Chunked(value));
     serve_chunks(&mut script, &chunks);
     assert!(matches!(script.take_failure(), Error::InvalidResponse(_)));
+}
+
+#[test]
+fn located_match_downloads_only_the_requested_chunks() {
+    let mut script = Script::open();
+    let (value, chunks) = put_chunked(&mut script, &tuple!["field", create_bytes(3 * CHUNK_BYTES)]);
+    let (template, access) = (template!["field", ANY], Access::Read);
+    script.start_call(Call::Transfer(Transfer::Locate { template, access, timeout: None }));
+    let read = script.take_request();
+    script.reply_with_matches(&read, vec![MatchBody::Chunked(value.clone())]);
+    let located = TransferOutput::Located(Some(TupleBody::Chunked(value.clone())));
+    assert_eq!(script.take_output(), CallOutput::Transfer(located));
+    script.assert_no_request();
+    script.start_call(Call::Transfer(Transfer::Request { value: *value, parts: vec![2] }));
+    assert_eq!(script.take_output(), CallOutput::Done);
+    script.start_call(Call::Transfer(Transfer::Receive));
+    let chunks = Chunks::from_iter(chunks.into_iter().filter(|(chunk, _)| chunk.part == 2));
+    serve_chunks(&mut script, &chunks);
+    let chunk = TransferOutput::Chunk(chunks.into_values().next().unwrap().0);
+    assert!(script.take_output() == CallOutput::Transfer(chunk));
+    script.assert_no_request();
+}
+
+#[test]
+fn streamed_tuple_that_differs_from_its_digest_is_not_put() {
+    let mut script = Script::open();
+    let (fields, digest) = (tuple!["file", Vec::new()], Digest::compute(b"other contents"));
+    let tuple =
+        StreamedTuple { fields, contents_digest: digest, length: CHUNK_BYTES as u64 + 1, digest };
+    script.start_call(Call::Transfer(Transfer::Put(tuple.into())));
+    for length in [CHUNK_BYTES, 1] {
+        assert_eq!(script.take_output(), CallOutput::Transfer(TransferOutput::ChunkNeeded));
+        accept_chunks(&mut script);
+        script.start_call(Call::Transfer(Transfer::Supply(vec![0; length].into())));
+    }
+    assert!(script.take_failure().to_string().contains("changed during the call"));
+    script.assert_no_request();
 }
 
 #[test]

@@ -6,13 +6,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec;
 
-use super::patterns::{Collective, MAX_COMBINED_BYTES};
+use super::patterns::Collective;
 use super::{
-    Failure, MAX_COPIED_BYTES, Member, TupleSpace, Version, check_total_length, decode_value,
-    encode_value,
+    Failure, MAX_COPIED_BYTES, Member, ROUND_BYTES, TupleSpace, Version, check_total_length,
+    decode_value, encode_value,
 };
-use crate::limits::MAX_TUPLE_BYTES;
 use crate::{ArgumentError, Bytes, Result, Value};
+
+/// The bytes that one round concatenates.
+pub(super) const MAX_PART_BYTES: usize = ROUND_BYTES - (1 << 10);
 
 /// Replaces the end of an encoding whose start is that of an earlier execution (R25), and makes all
 /// members repeat the rounds of the encodings. Its random part keeps it distinct from their contents.
@@ -24,8 +26,7 @@ impl<S: TupleSpace> Member<'_, S> {
     /// The members first exchange their small values, and the lengths of the others. So a total
     /// above the limit is refused before any large value is copied.
     pub async fn allgather(self, value: Value) -> Result<Vec<Value>> {
-        let max_inline_length =
-            MAX_COPIED_BYTES.min(MAX_TUPLE_BYTES / 2 / self.group.size() as usize);
+        let max_inline_length = MAX_COPIED_BYTES.min(ROUND_BYTES / 2 / self.group.size() as usize);
         let length = codec::measure_encoded_length(&value);
         let is_current = self.version >= Version::V3;
         let limited_length = match is_current {
@@ -101,10 +102,10 @@ impl<S: TupleSpace> Collective<'_, S> {
             false => bytes.len(),
         };
         let mut parts = Vec::new();
-        while let round_start = parts.len() * MAX_COMBINED_BYTES
+        while let round_start = parts.len() * MAX_PART_BYTES
             && round_start < total_length
         {
-            let [start, end] = [round_start, round_start + MAX_COMBINED_BYTES].map(get_index);
+            let [start, end] = [round_start, round_start + MAX_PART_BYTES].map(get_index);
             let join = |parts: Vec<(u32, Value)>| {
                 join_bytes(parts.into_iter().map(|(_, part)| part).collect()).map(Value::Bytes)
             };
@@ -112,7 +113,7 @@ impl<S: TupleSpace> Collective<'_, S> {
             let is_start_stale = own_range.start < round_start
                 && round_start < own_range.end
                 && matches!(parts.last(), Some(Value::Bytes(part))
-                    if !part.ends_with(&bytes[get_index(round_start - MAX_COMBINED_BYTES)..start]));
+                    if !part.ends_with(&bytes[get_index(round_start - MAX_PART_BYTES)..start]));
             let own_part =
                 if is_start_stale { RETRY_MARKER.into() } else { bytes.slice(start..end) };
             match self.combine_values(Value::Bytes(own_part), 0, join).await? {

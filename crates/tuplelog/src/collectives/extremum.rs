@@ -4,13 +4,13 @@ use super::patterns::Collective;
 use super::promotion::convert_layout;
 use super::reduction::{UNKNOWN_RANKS, ZeroOrder};
 use super::{
-    Failure, Member, Reduction, TupleSpace, Version, decode_value, encode_value, fold_operands,
+    Failure, Member, ROUND_BYTES, Reduction, TupleSpace, Version, decode_value, encode_value,
+    fold_operands,
 };
-use crate::limits::MAX_TUPLE_BYTES;
 use crate::{ArgumentError, Array, ElementType, Order, Result, Value};
 
-/// The elements whose ranks one round finds. With those they fill at most half of a message.
-const MAX_LOCATED_COUNT: usize = MAX_TUPLE_BYTES / 2 / (2 * size_of::<i64>());
+/// The elements whose ranks one round finds. With those they fill half of `ROUND_BYTES`.
+const MAX_LOCATED_COUNT: usize = ROUND_BYTES / 2 / (2 * size_of::<i64>());
 
 impl<S: TupleSpace> Member<'_, S> {
     /// Returns the `Min` or `Max` of the values, and the lowest rank that has it.

@@ -7,7 +7,7 @@
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{Digest, GroupId};
-use tuplelog_session::{COLLECTIVE_TAG as TAG, Call};
+use tuplelog_session::{COLLECTIVE_TAG as TAG, Call, Transfer};
 
 use super::{
     BoundGroup, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, ResultLayout, Version,
@@ -226,7 +226,9 @@ impl Envelope {
 /// Refuses a take that could remove a message without naming its tag.
 pub(crate) fn check_take_templates(call: &Call) -> Result<(), ArgumentError> {
     let templates = match call {
-        Call::Take { template, .. } | Call::TakeMany { template, .. } => {
+        Call::Take { template, .. }
+        | Call::TakeMany { template, .. }
+        | Call::Transfer(Transfer::Locate { template, access: Access::Take, .. }) => {
             std::slice::from_ref(template)
         }
         Call::TakeEach(templates)

@@ -50,6 +50,8 @@ const MAX_LEADER_COUNT: u32 = 16;
 const MEMBERS_PER_LEADER: u32 = 128;
 /// A larger value is not copied for each recipient.
 const MAX_COPIED_BYTES: usize = 32 << 10;
+/// The unit of the rounds of `allgather` and `minloc`. Logs depend on it.
+const ROUND_BYTES: usize = 64 << 20;
 /// The value of a message that only signals.
 const NO_VALUE: Value = Value::Bool(false);
 

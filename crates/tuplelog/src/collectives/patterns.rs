@@ -13,7 +13,7 @@ use crate::limits::MAX_TUPLE_BYTES;
 use crate::{Error, Result, Tuple, Value};
 
 /// The longest result of a combination. The rest of a tuple is for the header of the message.
-pub(super) const MAX_COMBINED_BYTES: usize = MAX_TUPLE_BYTES - (1 << 10);
+const MAX_COMBINED_BYTES: usize = MAX_TUPLE_BYTES - (1 << 10);
 
 /// Follows the cause of a collective that was aborted.
 pub(super) const ABORT_REMEDY: &str = "; it was aborted, so correct the program and resume";

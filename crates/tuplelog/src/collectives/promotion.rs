@@ -85,7 +85,7 @@ pub(super) fn convert_to_array(value: &Value) -> Result<Array, String> {
         Value::Float(number) => Array::from_elements(&[], &[*number]),
         Value::Bool(flag) => Array::from_elements(&[], &[*flag]),
         Value::Array(array) => Ok(array.clone()),
-        Value::Str(_) | Value::Bytes(_) => return Err(format!("{value} is not an operand")),
+        _ => return Err(format!("{value} is not an operand")),
     };
     Ok(array.expect("an array without dimensions has one element"))
 }

@@ -42,12 +42,18 @@ impl Reduction {
 
     /// Returns the type and layout of `value`, or an error if the reduction is undefined for it.
     pub(super) fn describe_operand(self, value: &Value) -> Result<String, ArgumentError> {
+        if let Value::Composite(_) = value {
+            return Err(ArgumentError::Other(format!(
+                "operation \"{self}\" would lose the mask, the unit of time or the labels of the value; \
+                 reduce a plain array, or gather the values"
+            )));
+        }
         let description = describe_layout(value);
         let element_type = match value {
             Value::Int(_) => Some(ElementType::Int64),
             Value::Float(_) => Some(ElementType::Float64),
             Value::Bool(_) => Some(ElementType::Bool),
-            Value::Str(_) | Value::Bytes(_) => None,
+            Value::Str(_) | Value::Bytes(_) | Value::Composite(_) => None,
             Value::Array(array) => Some(array.element_type()),
         };
         let is_logical = matches!(self, Self::And | Self::Or);

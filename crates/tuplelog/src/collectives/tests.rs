@@ -237,8 +237,9 @@ fn allgather_stores_large_values_a_constant_number_of_times() {
 #[test]
 fn allgather_above_the_limit_is_refused_before_a_value_is_sent() {
     let store = run_group(4, async |process, _| {
-        let error = process.create_member().allgather(vec![0; 17 << 20].into()).await.unwrap_err();
-        assert!(error.to_string().contains("the limit is 67108864"), "{error}");
+        let error =
+            process.create_member().allgather(vec![0; (1 << 30) + 1].into()).await.unwrap_err();
+        assert!(error.to_string().contains("the limit is 4294967296"), "{error}");
     });
     assert!(store.byte_count < 1000 && store.abort_count == 4, "{}", store.byte_count);
 }
@@ -470,18 +471,17 @@ fn allgather_continues_when_the_length_of_an_earlier_execution_stands() {
 fn allgather_does_not_mix_executions_in_a_value_that_spans_two_rounds() {
     // The value of rank 1 spans both rounds. A log that has both must replay without further calls.
     for (version, first_length, logged_round_count) in
-        [(Version::V4, 0, 1), (Version::V3, MAX_TUPLE_BYTES - 70_000, 1), (Version::V4, 0, 2)]
+        [(Version::V4, 0, 1), (Version::V3, ROUND_BYTES - 70_000, 1), (Version::V4, 0, 2)]
     {
         run_group(2, async move |process, rank| {
-            let [old, new] =
-                [1, 2].map(|byte| Value::from(vec![byte; MAX_TUPLE_BYTES - first_length]));
+            let [old, new] = [1, 2].map(|byte| Value::from(vec![byte; ROUND_BYTES - first_length]));
             let first = Value::from(vec![3_u8; first_length]);
             if rank == 1 {
                 let encoding = codec::encode(&old);
                 let item = Err::<Value, _>((old.content_length(), encoding.len()));
                 let offset =
                     if first_length > 0 { codec::measure_encoded_length(&first) } else { 0 };
-                let index = patterns::MAX_COMBINED_BYTES - offset;
+                let index = allgather::MAX_PART_BYTES - offset;
                 let parts = [encoding.slice(..index), encoding.slice(index..)].map(Value::Bytes);
                 process.0.logged_values.extend(encode_value(&vec![item]));
                 process.0.logged_values.extend(parts.into_iter().take(logged_round_count));
@@ -580,8 +580,8 @@ fn extremum_that_exceeds_a_message_with_its_ranks_is_located() {
 }
 
 #[test]
-fn allgather_counts_only_the_contents_of_its_values() {
-    for lengths in [[16 << 20; 4], [0, MAX_TUPLE_BYTES - 5, 0, 5]] {
+fn allgather_spans_several_rounds() {
+    for lengths in [[17 << 20; 4], [0, ROUND_BYTES - 5, 0, 5]] {
         run_group(4, async move |process, rank| {
             let create_value = |rank: u32| Value::from(vec![rank as u8; lengths[rank as usize]]);
             let values = process.create_member().allgather(create_value(rank)).await.unwrap();
@@ -593,9 +593,17 @@ fn allgather_counts_only_the_contents_of_its_values() {
 #[test]
 fn promoted_result_that_exceeds_a_message_is_aborted_by_every_member() {
     let store = run_group(3, async |process, rank| {
-        let value = if rank == 0 { create_vector(&vec![0_f32; 8 << 20]) } else { 0.1.into() };
+        let value = if rank == 0 {
+            let data = vec![0; (1 << 29) + 1].into();
+            let shape = vec![(1 << 29) + 1];
+            Array::new(crate::ElementType::Int8, crate::Order::RowMajor, shape, data)
+                .unwrap()
+                .into()
+        } else {
+            0.1.into()
+        };
         let result = process.create_member().allreduce(value, Reduction::Sum).await;
-        assert!(result.is_err_and(|error| error.to_string().contains("split them")));
+        assert!(result.is_err_and(|error| error.to_string().contains("the limit is 4294967296")));
     });
     assert_eq!(store.abort_count, 3);
 }

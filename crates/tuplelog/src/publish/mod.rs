@@ -29,7 +29,7 @@ const STAGING_PREFIX: &str = ".tuplelog-";
 /// The files that one handle has staged and not yet published.
 pub(crate) struct StagedFiles {
     /// The part of the name of a staging directory that is the same in every incarnation.
-    process_prefix: String,
+    pub process_prefix: String,
     incarnation: Incarnation,
     /// Whether the handle must not change the directories of the destinations.
     is_read_only: bool,
@@ -37,6 +37,8 @@ pub(crate) struct StagedFiles {
     staging_directories: BTreeMap<PathBuf, TempDir>,
     /// The directories from which the staging directories of earlier incarnations have been deleted.
     cleaned_directories: BTreeSet<PathBuf>,
+    /// The same, for the files that they were downloading.
+    pub download_directories: BTreeSet<PathBuf>,
     /// Where a replay may have left markers, which the `finish` deletes.
     marker_roots: BTreeSet<PathBuf>,
 }
@@ -55,6 +57,7 @@ impl StagedFiles {
             is_read_only,
             staging_directories: BTreeMap::new(),
             cleaned_directories: BTreeSet::new(),
+            download_directories: BTreeSet::new(),
             marker_roots: BTreeSet::new(),
         }
     }
@@ -160,7 +163,7 @@ impl Destination {
 }
 
 /// For a step that another incarnation may have made first, or made obsolete.
-fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 

@@ -27,7 +27,7 @@ pub(crate) use self::lock_list::SHARED_LIST_DIRECTORY;
 pub(crate) use self::predecessor_wait::PredecessorWait;
 use self::private_directory::PrivateDirectory;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
-pub(crate) use self::stable_read::{WriterCheck, sync_closed_file};
+pub(crate) use self::stable_read::{WriterCheck, open_closed_file, sync_closed_file};
 use crate::{ArgumentError, Error, Result};
 
 /// Each claim has one of the 65,530 mappings that Linux allows a process by default, and a model may
@@ -190,7 +190,7 @@ impl RestartFiles {
         self.claims.back().map_or(Ok(()), DirectoryClaim::renew)
     }
 
-    fn is_private(&self, target: &Path) -> bool {
+    pub(crate) fn is_private(&self, target: &Path) -> bool {
         let directory =
             self.private_directory.as_ref().and_then(|it| it.path().canonicalize().ok());
         directory.is_some_and(|directory| target.starts_with(directory))

@@ -34,6 +34,11 @@ pub(crate) fn sync_closed_file(path: &Path) -> io::Result<()> {
     StableReader::open(path)?.file.sync_all()
 }
 
+/// Opens `path`, unless it is no regular file or is open for writing.
+pub(crate) fn open_closed_file(path: &Path) -> io::Result<File> {
+    StableReader::open(path)?.file.try_clone()
+}
+
 /// A restart file that has passed every check that needs no read.
 pub struct RestartFileReader {
     path: PathBuf,

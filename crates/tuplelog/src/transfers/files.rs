@@ -1,0 +1,280 @@
+//! `put_file`, `take_file` and `read_file`. A file is the last field of a tuple, of the type bytes.
+//!
+//! A download goes to a *staging file* beside its destination, and is renamed when it is complete. An
+//! incarnation that has been replaced must not rename an older file over a newer one. So it creates the
+//! staging file before it confirms that it is current, and a successor deletes that before its own rename.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::NamedTempFile;
+use tuplelog_protocol::call::Access;
+use tuplelog_protocol::codec;
+use tuplelog_protocol::ids::{DigestBuilder, Incarnation};
+use tuplelog_session::{Session, StreamedTuple, Transfer};
+
+use super::ActiveTransfer;
+use super::match_reader::MatchReader;
+use crate::host_program::run_blocking;
+use crate::limits::{CHUNK_BYTES, MAX_FIELD_COUNT};
+use crate::restart_file::open_closed_file;
+use crate::{ArgumentError, AsyncProcess, Bytes, Error, FieldType, Result, Template, Tuple};
+
+/// A block that is hashed stays in the cache of the processor.
+const HASHED_BLOCK_BYTES: usize = 256 << 10;
+/// The hash of a file can be interrupted, and counts as progress, after this many bytes.
+const HASHED_RANGE_BYTES: u64 = 256 << 20;
+
+/// An encoded tuple whose last bytes are in a file.
+struct FileEncoding {
+    /// The bytes before the contents of the file.
+    prefix: Vec<u8>,
+    file: File,
+    file_length: u64,
+}
+
+impl FileEncoding {
+    fn get_length(&self) -> u64 {
+        self.prefix.len() as u64 + self.file_length
+    }
+
+    fn read_chunk(&self, start: u64) -> io::Result<Bytes> {
+        let mut chunk = vec![0; (self.get_length() - start).min(CHUNK_BYTES as u64) as usize];
+        let prefix = self.prefix.get(start as usize..).unwrap_or_default();
+        let (head, tail) = chunk.split_at_mut(prefix.len().min(CHUNK_BYTES));
+        head.copy_from_slice(&prefix[..head.len()]);
+        self.file.read_exact_at(tail, start.saturating_sub(self.prefix.len() as u64))?;
+        Ok(chunk.into())
+    }
+
+    /// Adds the bytes of the file from `start`, up to `HASHED_RANGE_BYTES`, to each of `digests`.
+    fn hash_range(&self, start: u64, digests: &mut [DigestBuilder]) -> io::Result<()> {
+        let (mut buffer, end) =
+            (vec![0; HASHED_BLOCK_BYTES], self.file_length.min(start + HASHED_RANGE_BYTES));
+        for offset in (start..end).step_by(HASHED_BLOCK_BYTES) {
+            let block = &mut buffer[..HASHED_BLOCK_BYTES.min((end - offset) as usize)];
+            self.file.read_exact_at(block, offset)?;
+            digests.iter_mut().for_each(|digest| digest.update(block));
+        }
+        if self.file.metadata()?.len() != self.file_length {
+            return Err(io::Error::other("it changed while it was read; finish writing it first"));
+        }
+        Ok(())
+    }
+}
+
+/// A file that is being downloaded. A drop deletes it.
+struct StagingFile {
+    file: NamedTempFile,
+    /// It is canonical, so a symbolic link stays.
+    destination: PathBuf,
+}
+
+impl StagingFile {
+    fn create(path: &Path, name_prefix: &str) -> io::Result<Self> {
+        let destination = match path.canonicalize() {
+            Ok(target) if target.is_file() => target,
+            Ok(_) => return Err(io::Error::other("it is not a regular file")),
+            Err(cause) if cause.kind() != ErrorKind::NotFound => return Err(cause),
+            Err(cause) => {
+                let path = std::path::absolute(path)?;
+                let is_directory = path.as_os_str().as_encoded_bytes().ends_with(b"/");
+                let parts = path.parent().zip(path.file_name()).filter(|_| !is_directory);
+                let (directory, name) = parts.ok_or(cause)?;
+                directory.canonicalize()?.join(name)
+            }
+        };
+        let permissions = fs::metadata(&destination).map(|metadata| metadata.permissions()).ok();
+        let file = (tempfile::Builder::new().prefix(name_prefix))
+            .permissions(permissions.clone().unwrap_or(PermissionsExt::from_mode(0o666)))
+            .tempfile_in(destination.parent().expect("a file has a directory"))?;
+        // The creation has applied the umask.
+        permissions.map_or(Ok(()), |permissions| file.as_file().set_permissions(permissions))?;
+        Ok(Self { file, destination })
+    }
+
+    fn get_directory(&self) -> &Path {
+        self.destination.parent().expect("a file has a directory")
+    }
+
+    /// Deletes the staging files of the incarnations before `incarnation` from the directory.
+    fn delete_predecessors(
+        &self,
+        process_prefix: &str,
+        incarnation: Incarnation,
+    ) -> io::Result<()> {
+        for entry in fs::read_dir(self.get_directory())? {
+            let path = entry?.path();
+            let suffix = path.file_name().and_then(|it| it.to_str()?.strip_prefix(process_prefix));
+            let owner = suffix.and_then(|it| it.split_once('-')?.0.parse().ok()).map(Incarnation);
+            if owner.is_some_and(|owner| owner < incarnation) {
+                crate::publish::ignore_not_found(fs::remove_file(path))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The file is durable before its name is, and both before the tuple can be freed.
+    fn replace_destination(self) -> io::Result<()> {
+        let directory = File::open(self.get_directory())?;
+        self.file.as_file().sync_all()?;
+        self.file.persist(&self.destination)?;
+        directory.sync_all()
+    }
+}
+
+impl AsyncProcess {
+    pub(crate) async fn run_put_file(&mut self, mut fields: Tuple, path: PathBuf) -> Result<()> {
+        check_field_count(fields.0.len())?;
+        fields.0.push(Bytes::new().into());
+        fields.validate()?;
+        self.check_no_exchange()?;
+        let describe = |cause: io::Error| format!("cannot put the file {path:?}: {cause}");
+        let reject = |cause| Error::from(ArgumentError::Other(describe(cause)));
+        let (mut prefix, source_path) = (Vec::from(fields.encode()), path.clone());
+        let open_file = move || {
+            let file = open_closed_file(&source_path)?;
+            let file_length = file.metadata()?.len();
+            // The encoding of the fields ends with the length of the placeholder.
+            prefix.pop();
+            codec::encode_into(&file_length, &mut prefix);
+            let encoding = FileEncoding { prefix, file, file_length };
+            let is_short = file_length <= CHUNK_BYTES as u64;
+            let contents = is_short.then(|| read_short_file(&encoding.file)).transpose()?;
+            Ok((Arc::new(encoding), contents))
+        };
+        let (encoding, contents) = run_blocking(open_file).await.map_err(reject)?;
+        if let Some(contents) = contents {
+            *fields.0.last_mut().expect("the placeholder is last") = contents.into();
+            return self.put(fields).await;
+        }
+
+        // The ids of the chunks contain the digest, so the file is read twice. A replay stops after this.
+        let mut digests = [DigestBuilder::default(), DigestBuilder::default()];
+        digests[0].update(&encoding.prefix);
+        for start in (0..encoding.file_length).step_by(HASHED_RANGE_BYTES as usize) {
+            let encoding = encoding.clone();
+            let hash = move || encoding.hash_range(start, &mut digests).map(|()| digests);
+            digests = run_blocking(hash).await.map_err(reject)?;
+            self.record_activity()?;
+        }
+        let ([digest, contents_digest], length) =
+            (digests.map(|digest| digest.finish()), encoding.get_length());
+        let call =
+            Transfer::Put(Box::new(StreamedTuple { fields, contents_digest, length, digest }));
+        let (mut transfer, mut request) = ActiveTransfer::start(self, call).await?;
+        let upload = async {
+            let mut starts = (0..length).step_by(CHUNK_BYTES);
+            while request.is_some() {
+                let (encoding, start) =
+                    (encoding.clone(), starts.next().expect("a chunk is unsent"));
+                let chunk = run_blocking(move || encoding.read_chunk(start)).await;
+                let chunk = chunk.map_err(|cause| Error::Configuration(describe(cause)))?;
+                request = transfer.run_call(Transfer::Supply(chunk)).await?;
+            }
+            Ok(())
+        };
+        let result = upload.await;
+        transfer.complete(result)
+    }
+
+    pub(crate) async fn download_file(
+        &mut self,
+        template: &Template,
+        access: Access,
+        path: PathBuf,
+        timeout: Option<Duration>,
+    ) -> Result<Option<Tuple>> {
+        let field_count = template.0.len();
+        check_field_count(field_count)?;
+        let describe = |cause: io::Error| format!("cannot write the file {path:?}: {cause}");
+        let staging_file = self.create_staging_file(path.clone()).await?;
+        let mut staging_file =
+            staging_file.map_err(|cause| ArgumentError::Other(describe(cause)))?;
+        let is_replayed = self.is_replaying() && !self.is_read_only;
+        let template = Template([&template.0[..], &[FieldType::Bytes.into()]].concat());
+        let Some(mut reader) = MatchReader::locate(self, template, access, timeout).await? else {
+            return Ok(None);
+        };
+        let download = async {
+            let fail = |cause| Error::Configuration(describe(cause));
+            let mut fields = Vec::new();
+            for _ in 0..field_count {
+                // The tuple may have been taken, so no error may leave the handle usable.
+                fields.push(reader.read_field(&[]).await.map_err(
+                    |cause| match cause.is_fatal() {
+                        true => cause,
+                        false => Error::InvalidResponse(cause.to_string()),
+                    },
+                )?);
+            }
+            reader.request_last_field().await?;
+            while let Some(piece) = reader.read_piece().await? {
+                let write = move || staging_file.file.write_all(&piece).map(|()| staging_file);
+                staging_file = run_blocking(write).await.map_err(fail)?;
+            }
+            if is_replayed {
+                reader.transfer.run_call(Transfer::CheckIncarnation).await?;
+            }
+            if let Err(cause) = run_blocking(move || staging_file.replace_destination()).await {
+                // A successor may have deleted the staging file.
+                reader.transfer.run_call(Transfer::CheckIncarnation).await?;
+                return Err(fail(cause));
+            }
+            Ok(Some(Tuple(fields)))
+        };
+        let result = download.await;
+        reader.transfer.complete(result)
+    }
+
+    /// The outer error is that of the handle.
+    async fn create_staging_file(&mut self, path: PathBuf) -> Result<io::Result<StagingFile>> {
+        let incarnation = self.identity.incarnation;
+        let process_prefix = format!("{}download-", self.staged_files.get()?.process_prefix);
+        let name_prefix = format!("{process_prefix}{incarnation}-");
+        let file = match run_blocking(move || StagingFile::create(&path, &name_prefix)).await {
+            Ok(file) => file,
+            Err(cause) => return Ok(Err(cause)),
+        };
+        if self.is_standby() && !self.lock_restart_files()?.is_private(&file.destination) {
+            // The original may be using a later file with this name.
+            let (process, current) = (self.identity.name.clone(), Incarnation(incarnation.0 - 1));
+            self.fail_session(Error::Fenced { process, current });
+        }
+        self.inspect_session(|session: &Session| session.failure().cloned()).map_or(Ok(()), Err)?;
+        let directory = file.get_directory().to_owned();
+        if incarnation == Incarnation(1)
+            || self.is_read_only
+            || self.staged_files.get()?.download_directories.contains(&directory)
+        {
+            return Ok(Ok(file));
+        }
+        let delete = move || file.delete_predecessors(&process_prefix, incarnation).map(|()| file);
+        let result = run_blocking(delete).await;
+        self.staged_files
+            .get_mut()?
+            .download_directories
+            .extend(result.is_ok().then_some(directory));
+        Ok(result)
+    }
+}
+
+/// It reads to the end, because a file in `/proc` has the length 0.
+fn read_short_file(mut file: &File) -> io::Result<Vec<u8>> {
+    let mut contents = Vec::new();
+    io::Read::read_to_end(&mut file, &mut contents).map(|_| contents)
+}
+
+fn check_field_count(field_count: usize) -> Result<(), ArgumentError> {
+    if !(1..MAX_FIELD_COUNT).contains(&field_count) {
+        return Err(ArgumentError::Other(format!(
+            "there are {field_count} fields beside the file; there must be 1 to {}",
+            MAX_FIELD_COUNT - 1
+        )));
+    }
+    Ok(())
+}
