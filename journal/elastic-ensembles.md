@@ -49,3 +49,20 @@ A result needs the votes of all members, not only of the survivors. Otherwise a 
 | Do the takes of a retired member return to the space? | No. It may have published results of them, and a tuple must reach one process only. |
 | Does its log stay, for a replay of the blow-up? | No. A log after a checkpoint would forbid every branch, and pin its tuples for the rest of the run. |
 | Which failures retire? | At first all but a failed launch. A client library of the wrong release then retired members before their `open`, down to `min_count`. Now a member must have opened. |
+| Which agents are blamed? | A member fails on up to 8 agents before it is retired, and each got a penalty. Only a failed job lifted those; now a retirement does too. |
+
+## Measured
+
+Milliseconds for each call from Python: the range of three alternating runs, each a median of 40 calls, or of 5 with 1 MiB. Three servers and all members shared 4 cores of a
+machine at a load average near 200, with the dev profile. So only the ratios mean much.
+
+| Members | `allreduce` of an int: fixed, elastic | Of 1 MiB: fixed, elastic | `update_members` |
+|---|---|---|---|
+| 4 | 1.4-2.3, 5.4-10.8 | 49-66, 45-68 | 5.6-10.7 |
+| 16 | 7.5-10.4, 17-29 | 143-182, 188-191 | 11-20 |
+| 64 | 14-15, 37-42 | 417-518, 455-549 | 30-33 |
+
+`report_progress` takes 0.4 to 2.3 µs there. The vote was not optimized: an ensemble meets once in a cycle of minutes.
+
+Two runs of 40 s, with 6 and 18 members, retired members at random moments, most often the coordinator, and restarted and scaled others. With 32 retirements, every result of `allreduce`,
+`alltoall` and `allgather` matched its list, and all members of a cycle had the same list.

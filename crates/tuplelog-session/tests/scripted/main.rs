@@ -3,6 +3,7 @@
 mod barrier;
 mod calls;
 mod checkpoints;
+mod ensembles;
 mod faults;
 mod finishes;
 mod flush_schedule;

@@ -73,13 +73,6 @@ impl Job {
         Some((index, self.ensembles.get(&index)?))
     }
 
-    /// Returns whether its finished process `name` was retired.
-    pub(super) fn has_retired(&self, name: &str) -> bool {
-        let departure = split_member_name(name)
-            .and_then(|(group, rank)| self.find_ensemble(group)?.1.departures.get(&rank));
-        departure == Some(&Departure::Retired)
-    }
-
     pub(super) fn summarize_ensembles(&self) -> Vec<EnsembleSummary> {
         let summarize = |(&index, ensemble): (&usize, &Ensemble)| EnsembleSummary {
             group: self.groups[index].name.clone(),
@@ -167,6 +160,22 @@ impl ControlState {
         self.get_ensemble_mut(job, index).record_departure(rank, Departure::Retired);
         self.complete_process(id);
         true
+    }
+
+    /// Returns whether the stream `id` has ended with the retirement of its worker.
+    pub fn is_retired(&self, id: ProcessId) -> bool {
+        let departure = self.tables.finished.get(&id).and_then(|process| {
+            let (group, rank) = split_member_name(&process.name)?;
+            self.tables
+                .jobs
+                .records
+                .get(&process.job?)?
+                .find_ensemble(group)?
+                .1
+                .departures
+                .get(&rank)
+        });
+        departure == Some(&Departure::Retired)
     }
 
     pub(super) fn scale_job(

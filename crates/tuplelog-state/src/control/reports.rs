@@ -310,8 +310,7 @@ impl ControlState {
             group_position: None,
             launch_group: None,
             state: ProcessState::Finished,
-            is_retired: (process.job.and_then(|job| self.tables.jobs.records.get(&job)))
-                .is_some_and(|job| job.has_retired(&process.name)),
+            is_retired: self.is_retired(id),
             incarnation: process.incarnation,
             agent: None,
             further_agents: Vec::new(),

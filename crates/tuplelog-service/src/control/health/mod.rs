@@ -47,7 +47,7 @@ struct Verdict {
     /// Its worst link when it was last blamed.
     fault: Option<LinkFault>,
     /// The job of the last process that had to leave it, and a description of the failure.
-    failure: Option<(JobId, String)>,
+    failure: Option<((JobId, ProcessId), String)>,
     penalty: Penalty,
 }
 
@@ -274,19 +274,28 @@ impl HealthTable {
         self.verdicts.get(&machine).map(|verdict| verdict.penalty).unwrap_or_default()
     }
 
-    /// Records that a process of `job` has to leave `agent`.
-    pub fn record_failure(&mut self, agent: AgentId, job: JobId, description: String, now: Uptime) {
+    /// Records that `worker`, which is a job and a process of it, has to leave `agent`.
+    pub fn record_failure(
+        &mut self,
+        agent: AgentId,
+        worker: (JobId, ProcessId),
+        description: String,
+        now: Uptime,
+    ) {
         let verdict = self.verdicts.entry(Machine::Agent(agent)).or_default();
         verdict.penalty.record_fault(&self.config.penalty, now);
-        verdict.failure = Some((job, description));
+        verdict.failure = Some((worker, description));
     }
 
-    /// Ends the penalties for the failures of failed jobs, which have proved to be their own.
+    /// Ends the penalties for the failures of failed jobs and retired members, which have proved to be their own.
     pub fn lift_penalties_of_failed_jobs(&mut self, state: &ControlState) {
         for verdict in self.verdicts.values_mut() {
             if verdict
                 .failure
-                .take_if(|(job, _)| state.get_job_state(*job) == Some(JobState::Failed))
+                .take_if(|((job, process), _)| {
+                    state.get_job_state(*job) == Some(JobState::Failed)
+                        || state.is_retired(*process)
+                })
                 .is_some()
             {
                 verdict.penalty = Penalty::default();

@@ -44,7 +44,7 @@ impl ControlService {
         if is_provisional && !is_move_after_kills(&action, &history) {
             return FailureAction::Restart;
         }
-        self.penalize_agent(agent, history.job, &action);
+        self.penalize_agent(agent, (history.job, report.process), &action);
         action
     }
 
@@ -65,14 +65,19 @@ impl ControlService {
         if action == FailureAction::Restart || is_move_after_kills(&action, &history) {
             return None;
         }
-        self.penalize_agent(agent, history.job, &action);
+        self.penalize_agent(agent, (history.job, id), &action);
         Some(ControlCommand::HandleFailures { process: id, epoch: process.epoch(), action })
     }
 
-    fn penalize_agent(&mut self, agent: AgentId, job: JobId, action: &FailureAction) {
+    fn penalize_agent(
+        &mut self,
+        agent: AgentId,
+        worker: (JobId, ProcessId),
+        action: &FailureAction,
+    ) {
         if let FailureAction::Move(reason) = action {
             tracing::warn!(%agent, ?reason, "moving a process off its agent");
-            self.health.record_failure(agent, job, reason.clone(), self.clock.now());
+            self.health.record_failure(agent, worker, reason.clone(), self.clock.now());
         }
     }
 

@@ -3,7 +3,7 @@ use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{AgentChange, JobChange, RecoveryProgress};
 use tuplelog_protocol::ids::{ProcessId, Sequence};
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState};
-use tuplelog_protocol::job::{ExitCause, ExitReport, JobState};
+use tuplelog_protocol::job::{Elasticity, ExitCause, ExitReport, FailurePolicy, JobState};
 use tuplelog_protocol::{codec, limits};
 
 use super::*;
@@ -246,6 +246,33 @@ fn broken_program_fails_job_after_few_starts_and_leaves_no_quarantine() {
             assert_eq!(harness.list_quarantined_agents(), []);
         }
     }
+}
+
+#[test]
+fn member_is_retired_after_it_has_failed_on_other_agents_and_leaves_no_quarantine() {
+    let (mut harness, mut spec) = (Harness::start(1), build_job(2));
+    (0..4).for_each(|agent| harness.start_agent(agent));
+    spec.groups[0].elasticity =
+        Some(Elasticity { min_count: 1, on_failure: FailurePolicy::Retire });
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
+    let mut agents = BTreeSet::new();
+
+    while let Some((agent, worker)) =
+        harness.list_workers().into_iter().find(|(_, it)| it.rank == 1)
+    {
+        if worker.incarnation.0 == 0 {
+            harness.call_control(build_stream_open(worker.get_id(), 0, worker.epoch.0));
+        }
+        harness.exit_worker(&worker, CRASH);
+        agents.insert(agent);
+    }
+
+    let job = harness.get_job();
+    assert_eq!(
+        (job.state, job.ensembles[0].retired_count, agents.len()),
+        (JobState::Running, 1, 4)
+    );
+    assert_eq!(harness.list_quarantined_agents(), []);
 }
 
 #[test]
