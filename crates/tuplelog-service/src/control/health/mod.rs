@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::health::{EvictionCause, HealthReport};
-use tuplelog_protocol::ids::{AgentId, JobId, StoreId};
+use tuplelog_protocol::ids::{AgentId, JobId, ProcessId, StoreId};
 use tuplelog_protocol::job::JobState;
 use tuplelog_state::control::{Cluster, ControlState};
 
