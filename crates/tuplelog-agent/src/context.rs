@@ -6,6 +6,7 @@ use std::process::Stdio;
 
 use rustix::fs::{MemfdFlags, Mode, memfd_create};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use tuplelog_protocol::context::{LimitedResource, SubmitterContext};
 
 /// Each carried limit, with its option of `ulimit`. The limits on descriptors, processes and locked
@@ -31,8 +32,10 @@ pub fn read_process_context() -> SubmitterContext {
     }
 }
 
-/// The part of a [`SubmitterContext`] that a child sets between `fork` and `exec`.
+/// The part of a [`SubmitterContext`] that a child sets between `fork` and `exec`, and its cores.
+#[derive(Clone)]
 pub(crate) struct ProcessSettings {
+    affinity: Option<CpuSet>,
     umask: Option<Mode>,
     limits: Vec<(Resource, Rlimit)>,
     /// Whether the new session gets the priority of a recovery.
@@ -41,7 +44,7 @@ pub(crate) struct ProcessSettings {
 
 impl ProcessSettings {
     /// Lowers a limit to the hard limit of this process, and then passes a line to `report_warning`.
-    pub fn new(context: &SubmitterContext, report_warning: impl Fn(&str)) -> Self {
+    pub fn new(context: &SubmitterContext, cores: &[usize], report_warning: impl Fn(&str)) -> Self {
         let mut limits = Vec::new();
         for &(name, mut current) in &context.resource_limits {
             let entry = RESOURCES.into_iter().find(|(other, ..)| *other == name);
@@ -58,7 +61,14 @@ impl ProcessSettings {
             }
             limits.push((resource, Rlimit { current, maximum }));
         }
-        Self { umask: context.umask.map(Mode::from_raw_mode), limits, has_raised_priority: false }
+        let mut affinity = None::<CpuSet>;
+        cores.iter().for_each(|&core| affinity.get_or_insert_default().set(core));
+        Self {
+            affinity,
+            umask: context.umask.map(Mode::from_raw_mode),
+            limits,
+            has_raised_priority: false,
+        }
     }
 
     /// This is async-signal-safe.
@@ -67,6 +77,7 @@ impl ProcessSettings {
             crate::priority::raise_priority_after_fork();
         }
         self.umask.map(umask);
+        self.affinity.iter().try_for_each(|cores| sched_setaffinity(None, cores))?;
         Ok(self.limits.iter().try_for_each(|&(resource, limit)| setrlimit(resource, limit))?)
     }
 }

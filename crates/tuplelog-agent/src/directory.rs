@@ -15,6 +15,7 @@ use tuplelog_protocol::job::{AgentEpoch, AssignmentId, Launch, StandbyMode, envi
 use tuplelog_transport::DirectoryLock;
 
 use crate::error::AgentError;
+use crate::gang::{GangFiles, GangMetadata};
 use crate::held_directory::HeldDirectory;
 use crate::process::ProcessRecord;
 use crate::procfs::{read_boot_id, read_if_present};
@@ -73,12 +74,23 @@ pub struct WorkerMetadata {
     /// What the worker inherits from the submitter of its job.
     #[serde(default)]
     pub context: SubmitterContext,
+    /// The numbers of the logical processors that it is bound to, or none for those of the agent.
+    #[serde(default)]
+    pub cores: Vec<usize>,
+    /// Present for a machine of a gang.
+    #[serde(default)]
+    pub gang: Option<GangMetadata>,
 }
 
 impl WorkerMetadata {
     /// Returns whether it has yet to get an assignment, whose epochs start at 1.
     pub(crate) fn is_spare(&self) -> bool {
         self.epoch == AssignmentEpoch(0)
+    }
+
+    /// Returns whether it is a machine of a gang that runs only what the others launch.
+    pub(crate) fn is_further_machine(&self) -> bool {
+        self.gang.as_ref().is_some_and(|gang| gang.machine_index > 0)
     }
 
     /// Returns the path of the socket of its shim.
@@ -291,6 +303,10 @@ impl DataDirectory {
     /// Removes those files of a shim that has exited which no later worker of its process replaces.
     pub(crate) fn remove_spare_files(&self, metadata: &WorkerMetadata) {
         let _ = fs::remove_file(self.import_path(metadata.get_shim_socket_path()));
+        if metadata.gang.is_some() {
+            GangFiles::new(self.fifos.descriptor_path(), metadata.get_assignment_id())
+                .remove_files();
+        }
         if metadata.is_spare() {
             self.get_shim_paths(metadata).into_iter().for_each(|path| _ = fs::remove_file(path));
         }

@@ -24,6 +24,13 @@ pub enum AgentError {
          from which this one was restored; end its workers, or choose another --data-dir"
     )]
     OtherCluster { path: PathBuf, pid: u32 },
+    #[error("{option} is {count}, but {limit} of the agent has only {available_count}")]
+    MissingDevices {
+        option: &'static str,
+        count: usize,
+        limit: &'static str,
+        available_count: usize,
+    },
     #[error("cannot set up the event loop")]
     Runtime(#[source] io::Error),
     #[error("the cluster does not accept the agent")]

@@ -10,9 +10,11 @@
 pub mod checkpoint_store;
 pub mod context;
 pub mod core;
+mod devices;
 mod directory;
 mod error;
 mod free_memory;
+pub mod gang;
 mod held_directory;
 pub mod output;
 mod priority;

@@ -34,6 +34,9 @@ pub fn find_conflict(
             let (stored, requested) = (stored.stream_count, requested.stream_count);
             return Some(format!("has the stream count {stored}, not {requested}"));
         }
+        if stored.shape != requested.shape {
+            return Some(format!("gives each worker {}, not {}", stored.shape, requested.shape));
+        }
         if stored.program_files != requested.program_files {
             let (stored, requested) = (&stored.program_files, &requested.program_files);
             return Some(format!("has the program files {stored:?}, not {requested:?}"));

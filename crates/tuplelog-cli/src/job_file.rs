@@ -8,11 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, de};
+use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::job::{Elasticity, FailurePolicy, Launch, ProcessGroup, StandbyMode};
 use tuplelog_protocol::space::KeyDeclaration;
 use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::{self, deserialize_path, expand_home};
 
+use crate::shape_options::ShapeOptions;
 use crate::space_options::{LimitOptions, SpaceOptions};
 use crate::submitter_context::is_local_variable;
 
@@ -50,7 +52,7 @@ pub struct JobFile {
 }
 
 /// Processes that run the same command.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
     pub name: Option<String>,
@@ -65,6 +67,11 @@ pub struct Group {
     pub program_files: Vec<PathBuf>,
     #[serde(default)]
     pub spare_count: u32,
+    pub machine_count: Option<NonZeroU32>,
+    pub slots_per_machine: Option<NonZeroU32>,
+    pub cores: Option<u32>,
+    pub memory: Option<ByteSize>,
+    pub gpus: Option<u32>,
     pub min_count: Option<NonZeroU32>,
     pub on_failure: Option<FailurePolicy>,
 }
@@ -126,10 +133,11 @@ impl JobFile {
         }
     }
 
-    /// Checks the groups, and gives each the variables in `environment`.
+    /// Checks the groups, and gives each the variables in `environment` and the values in `shape_options`.
     pub fn build_groups(
         &self,
         environment: &[(String, String)],
+        shape_options: &ShapeOptions,
     ) -> anyhow::Result<Vec<ProcessGroup>> {
         ensure!(!self.groups.is_empty(), "the job has no processes; add a [[group]]");
         let mut groups: Vec<ProcessGroup> = Vec::new();
@@ -150,7 +158,7 @@ impl JobFile {
                 spare_count: group.spare_count,
                 elasticity: (group.build_elasticity(count))
                     .with_context(|| format!("group {name:?}"))?,
-                shape: Default::default(),
+                shape: shape_options.override_shape(group.build_shape()),
             });
         }
         Ok(groups)
@@ -158,6 +166,12 @@ impl JobFile {
 }
 
 impl Group {
+    fn build_shape(&self) -> WorkerShape {
+        let Self { machine_count, slots_per_machine, cores, memory, gpus, .. } = *self;
+        ShapeOptions { machine_count, slots_per_machine, cores, memory, gpus }
+            .override_shape(WorkerShape::default())
+    }
+
     fn build_elasticity(&self, count: u32) -> anyhow::Result<Option<Elasticity>> {
         let on_failure = self.on_failure.unwrap_or_default();
         let Some(min_count) = self.min_count.map(NonZeroU32::get) else {

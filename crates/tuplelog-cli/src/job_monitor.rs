@@ -297,6 +297,9 @@ pub async fn wait_until_stopped(
                 job.pending_count,
                 job.process_count
             );
+            if let Some(shortage) = &job.shortage {
+                print_notice!("tuplelog: {}", escape_lines(shortage));
+            }
         }
         if let Some(notice) = awaited_streams.check_job(Instant::now(), &job) {
             print_notice!("tuplelog: {}", escape_lines(&notice));

@@ -17,6 +17,7 @@ use crate::job_file::{
     resolve_variables,
 };
 use crate::output_directory::choose_directory;
+use crate::shape_options::ShapeOptions;
 use crate::submitter_context::{ContextOptions, report_omitted_secrets};
 use crate::submitter_input::read_input_file;
 
@@ -26,7 +27,7 @@ pub struct JobUpdate {
     /// PYTHONPATH from here
     #[arg(last = true)]
     command: Vec<String>,
-    /// Change the command, variables, directory, streams, spares, program files and elasticity of only this group;
+    /// Change the command, variables, directory, streams, machines, spares, program files and elasticity of only this group;
     /// needed for a command if the job has several
     #[arg(long, value_name = "NAME")]
     group: Option<String>,
@@ -90,6 +91,8 @@ pub struct JobUpdate {
     /// Leave workers on slow machines
     #[arg(long, conflicts_with = "evacuate_slow_machines")]
     no_evacuate_slow_machines: bool,
+    #[command(flatten, next_help_heading = "Machines and resources of each worker")]
+    shape_options: ShapeOptions,
 }
 
 impl JobUpdate {
@@ -134,6 +137,7 @@ impl JobUpdate {
                 }
                 self.change_launch(&mut group.launch)?;
                 group.stream_count = self.stream_count.unwrap_or(group.stream_count);
+                group.shape = self.shape_options.override_shape(group.shape);
                 group.spare_count = self.spare_count.unwrap_or(group.spare_count);
                 if self.no_program_files || !self.program_files.is_empty() {
                     group.program_files = convert_program_files(&self.program_files)?;

@@ -20,6 +20,7 @@ mod payloads;
 mod replay;
 mod report;
 mod setup;
+mod shape_options;
 mod signals;
 mod space_copy;
 mod space_options;
@@ -97,6 +98,7 @@ fn parse_command_line() -> CommandLine {
 }
 
 fn main() -> ExitCode {
+    commands::execute_if_launch_command();
     let CommandLine { global, command } = parse_command_line();
     setup::initialize_logging(global.log_format, command.get_default_log_level());
     setup::raise_descriptor_limit();

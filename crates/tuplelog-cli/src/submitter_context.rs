@@ -67,6 +67,7 @@ const SECRET_WORDS: [&str; 9] =
 pub fn is_local_variable(name: &str) -> bool {
     LOCAL_NAMES.contains(&name)
         || environment::WORKER_VARIABLES.contains(&name)
+        || tuplelog_agent::gang::is_launcher_variable(name)
         || LOCAL_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }
 

@@ -56,6 +56,8 @@ pub struct SessionOptions {
     pub syncs_output: bool,
     /// Whether the program saves checkpoints at intervals of its own, and not when they are due.
     pub has_fixed_intervals: bool,
+    /// Whether its syncs cover every machine of a gang, which its agent cannot do for it.
+    pub syncs_gang: bool,
     /// Present if the session writes a branch.
     pub copy_target: Option<CopyTarget>,
     /// Whether the driver can reach an agent, which finds peer checkpoints.
@@ -96,6 +98,7 @@ impl SessionOptions {
             program: None,
             syncs_output: false,
             has_fixed_intervals: false,
+            syncs_gang: false,
             copy_target: None,
             has_agent: false,
             is_reopened: false,

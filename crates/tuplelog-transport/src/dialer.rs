@@ -204,6 +204,15 @@ impl Dialer {
         Ok(self.exchange_hello(address, &hello).await?.0)
     }
 
+    /// Makes one attempt to connect to the launch server of a gang, with timeouts.
+    pub async fn connect_to_launch_server(
+        &self,
+        address: SocketAddr,
+    ) -> Result<Connection, ConnectError> {
+        let hello = Hello::Open { node: NodeId::LAUNCH_SERVER, purpose: Purpose::Launch };
+        Ok(self.exchange_hello(address, &hello).await?.0)
+    }
+
     pub(crate) fn book(&self) -> &AddressBook {
         &self.0.book
     }
@@ -352,6 +361,7 @@ impl Dialer {
                 purpose: Purpose::Requests(Channel::Bulk) | Purpose::PeerCheckpoints,
                 ..
             } => socket::BULK_USER_TIMEOUT,
+            Hello::Open { purpose: Purpose::Launch, .. } => socket::LAUNCH_USER_TIMEOUT,
             _ => socket::DIALER_USER_TIMEOUT,
         };
         let connect = socket::connect(address, self.0.source_ip, user_timeout);

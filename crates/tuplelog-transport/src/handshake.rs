@@ -22,6 +22,9 @@ pub enum NodeId {
 }
 
 impl NodeId {
+    /// No agent has this id. The token in the first request identifies the server.
+    pub(crate) const LAUNCH_SERVER: Self = Self::Agent(AgentId(0));
+
     /// Returns the error of a dialer that reached this node instead of the one that it requested.
     pub(crate) fn describe_mismatch(self) -> ConnectError {
         match self {
@@ -57,6 +60,8 @@ pub enum Purpose {
     },
     /// Checkpoints to or from an agent.
     PeerCheckpoints,
+    /// Requests to the launch server of a gang.
+    Launch,
 }
 
 /// The first frame of the dialer.
@@ -72,11 +77,17 @@ impl Hello {
     pub fn is_allowed_for(&self, role: Role) -> bool {
         match self {
             Self::Open { purpose: Purpose::Requests(_), .. }
-            | Self::Open { node: NodeId::Agent(_), purpose: Purpose::PeerCheckpoints }
+            | Self::Open {
+                node: NodeId::Agent(_),
+                purpose: Purpose::PeerCheckpoints | Purpose::Launch,
+            }
             | Self::Discover { announcement: None } => true,
             Self::Open { purpose: Purpose::Replication { .. }, .. }
             | Self::Discover { announcement: Some(_) } => role == Role::Server,
-            Self::Open { node: NodeId::Store(_), purpose: Purpose::PeerCheckpoints } => false,
+            Self::Open {
+                node: NodeId::Store(_),
+                purpose: Purpose::PeerCheckpoints | Purpose::Launch,
+            } => false,
         }
     }
 }

@@ -71,4 +71,5 @@ pub use restricted::Restriction;
 pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};
 pub use shim_socket::{STOP_SIGNALS, ShimListener, ShimSocket};
 pub use short_record::{create_short_record, read_short_record};
+pub use socket::bind_launch_socket;
 pub use trusted_directory::{create_trusted_directory, touch_file};

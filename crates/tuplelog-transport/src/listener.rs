@@ -48,7 +48,15 @@ impl Listener {
     /// Listens on `address`, whose port may be 0, as `node`. The listener uses the credential of
     /// `dialer` and shares its address book. Must be called within a tokio runtime.
     pub fn bind(dialer: &Dialer, node: impl Into<NodeId>, address: SocketAddr) -> io::Result<Self> {
-        let socket = socket::listen(address)?;
+        Self::from_socket(dialer, node.into(), socket::listen(address)?)
+    }
+
+    /// Like [`Self::bind`], for the launch server of a gang.
+    pub fn adopt_launch_socket(dialer: &Dialer, socket: std::net::TcpListener) -> io::Result<Self> {
+        Self::from_socket(dialer, NodeId::LAUNCH_SERVER, TcpListener::from_std(socket)?)
+    }
+
+    fn from_socket(dialer: &Dialer, node: NodeId, socket: TcpListener) -> io::Result<Self> {
         // Unauthenticated peers leave most descriptors to the others.
         let permit_count = MAX_HANDSHAKE_COUNT.min(reserve_descriptors() / 4);
         Ok(Self {
@@ -56,7 +64,7 @@ impl Listener {
             local_address: socket.local_addr()?,
             socket,
             dialer: dialer.clone(),
-            node: node.into(),
+            node,
             handshake_permits: Arc::new(Semaphore::new(permit_count)),
             eviction: Arc::default(),
         })

@@ -68,6 +68,11 @@ impl ShimSocket {
         Ok(getsockopt(&self.0, PeerCredentials)?)
     }
 
+    /// Returns another handle to this end.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        self.0.try_clone().map(Self)
+    }
+
     /// Sends `message`.
     pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
         let encoded = codec::encode(message);
@@ -87,7 +92,7 @@ impl ShimSocket {
         }
     }
 
-    /// Returns whether the peer has closed the connection. No message may be outstanding.
+    /// Returns whether the peer has closed the connection, or has sent a message. No request may be outstanding.
     pub fn is_closed(&self) -> bool {
         let flags = RecvFlags::DONTWAIT | RecvFlags::PEEK;
         !matches!(rustix::net::recv(&self.0, &mut [0], flags), Err(Errno::AGAIN))

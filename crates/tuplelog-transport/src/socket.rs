@@ -21,6 +21,8 @@ pub(crate) const DIALER_USER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for uploads. Linux also counts the time for which a busy server leaves the data unread,
 /// and closing the connection then would repeat the upload and add to the overload.
 pub(crate) const BULK_USER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same for a command on another machine of a gang, which cannot reconnect. The leases end the gang sooner.
+pub(crate) const LAUNCH_USER_TIMEOUT: Duration = Duration::from_hours(24);
 /// How long the side that reconnects lets a connection be silent before it probes the peer. With
 /// calls in datagrams most connections are silent, and an overdue request tests its own sooner.
 const DIALER_KEEPALIVE_TIME: Duration = Duration::from_secs(60);
@@ -57,6 +59,15 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
+}
+
+/// Listens on any free port of `ip`, for [`Listener::adopt_launch_socket`](crate::Listener::adopt_launch_socket)
+/// in another process. Must be called within a tokio runtime.
+pub fn bind_launch_socket(ip: IpAddr) -> io::Result<std::net::TcpListener> {
+    let address = SocketAddr::new(ip, 0);
+    let socket = create_socket(address, DIALER_KEEPALIVE_TIME, LAUNCH_USER_TIMEOUT)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)?.into_std()
 }
 
 /// The first attempt lasts, for a network that is slow. Beside it, a second one starts over every

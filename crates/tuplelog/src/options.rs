@@ -388,6 +388,8 @@ impl OpenOptions {
             .filter(|path| check_agent_directory(path));
         let has_peer_checkpoints = agent_socket.is_some()
             && parse_variable(variables, environment::PEER_CHECKPOINTS)?.unwrap_or(true);
+        check_machine_variables(&worker_variables)?;
+        let machine_count = parse_variable::<u32>(&worker_variables, environment::MACHINE_COUNT)?;
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let assignment =
             parse_variable::<AssignmentId>(&worker_variables, environment::ASSIGNMENT)?;
@@ -407,6 +409,7 @@ impl OpenOptions {
             peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
             deadline: self.deadline.or(is_replay.then_some(REPLAY_DEADLINE)),
             copy_target: self.copy_target,
+            syncs_gang: stream.index == 0 && machine_count > Some(1),
             syncs_output: self
                 .sync_output
                 .or(parse_variable(variables, environment::SYNC_OUTPUT)?)
@@ -418,6 +421,19 @@ impl OpenOptions {
         let replay_reporter = worker_variables(environment::REPLAY_RESULT_FILE)
             .map(|path| ReplayReporter::new(path.into(), stream));
         Ok((options, WorkerEnvironment { group_position, agent_socket, replay_reporter }))
+    }
+}
+
+/// The sockets and addresses in the variables of a gang are valid on only one machine.
+fn check_machine_variables(variables: &Variables<'_>) -> Result<()> {
+    let index = variables(environment::MACHINE_INDEX).unwrap_or_default();
+    match variables(environment::LAUNCHED_MACHINE_INDEX) {
+        Some(own_index) if own_index != index => Err(Error::Configuration(format!(
+            "this rank runs on machine {own_index} of its gang, but its launcher has given it the \
+             variables of machine {index}; remove `-genvall` or `-envall`, since the launch command \
+             passes on the other variables"
+        ))),
+        _ => Ok(()),
     }
 }
 

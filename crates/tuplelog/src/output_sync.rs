@@ -1,33 +1,40 @@
 //! Makes the file writes of the program durable, before a checkpoint or a `finish` counts (R32).
 //!
-//! Any descendant of a worker may have written to any file system, so this syncs them all.
+//! Any descendant of a worker may have written to any file system, so this syncs them all. Stream 0 of a gang also
+//! syncs the other machines, which may have no stream.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
 use std::task::Waker;
 use std::time::Instant;
 
 use tuplelog_session::Session;
 
+use crate::shim_connection::sync_gang;
 use crate::spawn_isolated_thread;
 
 pub(crate) struct OutputSync {
-    is_complete: Arc<AtomicBool>,
+    sender: mpsc::Sender<Result<(), String>>,
+    results: mpsc::Receiver<Result<(), String>>,
     /// Wakes the driver of the session.
     waker: Waker,
 }
 
 impl OutputSync {
     pub fn new(waker: Waker) -> Self {
-        Self { is_complete: Arc::default(), waker }
+        let (sender, results) = mpsc::channel();
+        Self { sender, results, waker }
     }
 
     /// Starts a sync on a thread of its own, which the drop of the handle does not wait for.
     pub fn start(&self, session: &mut Session) {
-        let (is_complete, waker) = (self.is_complete.clone(), self.waker.clone());
+        let (sender, waker) = (self.sender.clone(), self.waker.clone());
+        let syncs_gang = session.options().syncs_gang;
         let sync = move || {
-            tuplelog_transport::sync_machine();
-            is_complete.store(true, Ordering::Release);
+            let sync_machine = || {
+                tuplelog_transport::sync_machine();
+                Ok(())
+            };
+            let _ = sender.send(if syncs_gang { sync_gang() } else { sync_machine() });
             waker.wake();
         };
         if let Err(cause) = spawn_isolated_thread(|builder| builder.spawn(sync)) {
@@ -38,8 +45,8 @@ impl OutputSync {
 
     /// Tells `session` if its sync has completed.
     pub fn deliver_completion(&self, session: &mut Session) {
-        if self.is_complete.swap(false, Ordering::Acquire) {
-            session.handle_output_sync(Instant::now(), Ok(()));
+        if let Ok(result) = self.results.try_recv() {
+            session.handle_output_sync(Instant::now(), result);
         }
     }
 }

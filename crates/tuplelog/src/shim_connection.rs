@@ -62,7 +62,7 @@ impl ShimConnection {
                  own, or open with `read_only` or `external`"
             ))),
             ShimReply::Finished => Err(Error::AlreadyFinished { process: name.into() }),
-            ShimReply::Fenced | ShimReply::Started(_) => {
+            ShimReply::Fenced | ShimReply::Started(_) | ShimReply::GangError(_) => {
                 Err(Error::Fenced { process: name.into(), current: Default::default() })
             }
         }
@@ -104,9 +104,12 @@ impl ShimConnection {
         self.send_request(&request);
     }
 
-    /// A closed connection needs no report: the incarnation has ended, or the worker dies with its shim.
+    /// A closed connection needs no report: the incarnation has ended, or the worker dies with its shim. In a
+    /// gang, `Fenced` may precede the reply, which follows once every machine is fenced.
     fn send_request(&self, request: &ShimRequest) {
-        let _ = self.socket.send(request).and_then(|()| self.socket.receive::<ShimReply>());
+        if self.socket.send(request).is_ok() {
+            while let Ok(ShimReply::Fenced) = self.socket.receive() {}
+        }
     }
 }
 
@@ -160,6 +163,16 @@ pub(crate) fn report_refused_open(stream_index: u32, error: &Error) {
         let request = ShimRequest::RefusedOpen { assignment, stream_index, reason };
         let _ = send_first_request(path.as_ref(), &request);
     }
+}
+
+/// Blocks until every machine of the gang of this program has synced its files.
+pub(crate) fn sync_gang() -> std::result::Result<(), String> {
+    let path = env::var_os(environment::SHIM_SOCKET).unwrap_or_default();
+    match send_first_request(path.as_ref(), &ShimRequest::SyncGang) {
+        Ok((_, ShimReply::GangError(cause))) => Err(cause),
+        result => result.map(drop).map_err(|cause| cause.to_string()),
+    }
+    .map_err(|cause| format!("cannot sync the machines of the gang: {cause}"))
 }
 
 fn connect_to_shim(path: &Path) -> io::Result<ShimSocket> {

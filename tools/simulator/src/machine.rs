@@ -315,6 +315,7 @@ impl Machine {
                 let store = self.store.as_mut().expect("an agent has a store");
                 store.handle_control_result(environment.now, purpose, *result);
             }
+            Action::AdvanceGang(..) => unreachable!("no scenario has a gang"),
             Action::ExitFenced => unreachable!("no agent shares the id of another"),
             Action::Exit(result) => {
                 ensure!(result.is_ok(), "agent {} failed: {result:?}", self.index);

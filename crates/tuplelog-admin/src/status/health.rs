@@ -169,6 +169,7 @@ fn describe_server(server: &ServerSummary, cluster: &ClusterStatus) -> ServerRow
 }
 
 fn describe_agent(agent: &AgentSummary) -> AgentRow {
+    let free = agent.descriptor.resources.saturating_sub(agent.used_resources);
     AgentRow {
         name: agent.descriptor.name.clone(),
         rack: agent.descriptor.rack.clone(),
@@ -180,6 +181,10 @@ fn describe_agent(agent: &AgentSummary) -> AgentRow {
         },
         quarantine_reason: agent.quarantine_reason.clone(),
         process_count: agent.process_count,
+        used_slot_count: agent.used_slot_count,
+        free_cores: free.core_count,
+        free_memory_bytes: free.memory_bytes,
+        free_gpus: free.gpu_count,
         slot_count: agent.descriptor.slot_count,
         spare_slot_count: agent.descriptor.spare_slot_count,
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::Serialize;
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::gang::WorkerShape;
+use tuplelog_protocol::ids::{ProcessId, StoreId};
 use tuplelog_protocol::inspect::{AgentSummary, ClusterStatus, ServerState, ShardSummary};
 use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
 
@@ -36,9 +37,12 @@ fn describe_rack(cluster: &ClusterStatus, rack: &str) -> RackRow {
     let (own_agents, other_agents): (Vec<_>, Vec<_>) =
         cluster.agents.iter().partition(|agent| agent.descriptor.rack == rack);
     let process_count = own_agents.iter().map(|agent| u64::from(agent.process_count)).sum();
-    let free_slot_count = other_agents.into_iter().map(count_free_slots).sum();
-    let slot_reason = (process_count > free_slot_count).then(|| {
-        format!("it has {process_count} processes, and the other racks have {free_slot_count} free slots")
+    let free_slot_count = other_agents.iter().copied().map(count_free_slots).sum();
+    let slot_count: u64 = own_agents.iter().copied().map(count_assigned_slots).sum();
+    let slot_reason = explain_unplaced_shapes(&own_agents, &other_agents).or_else(|| {
+        (slot_count > free_slot_count).then(|| {
+            format!("it has {process_count} processes, and the other racks have {free_slot_count} free slots")
+        })
     });
     let reasons: Vec<_> = (explain_lost_majority(cluster, rack).into_iter())
         .chain(slot_reason)
@@ -54,11 +58,49 @@ fn describe_rack(cluster: &ClusterStatus, rack: &str) -> RackRow {
     }
 }
 
+/// Gives each gang and each worker with resources on `lost_agents` the first of `other_agents` that has room.
+fn explain_unplaced_shapes(
+    lost_agents: &[&AgentSummary],
+    other_agents: &[&AgentSummary],
+) -> Option<String> {
+    let measure_room = |agent: &&AgentSummary| {
+        let resources = agent.descriptor.resources.saturating_sub(agent.used_resources);
+        (count_free_slots(agent), resources, Vec::from_iter(agent.shapes.iter().map(|(id, _)| *id)))
+    };
+    let mut rooms = Vec::from_iter(other_agents.iter().map(measure_room));
+    let is_unplaced = |&&(id, shape): &&(ProcessId, WorkerShape)| {
+        let slot_count = u64::from(shape.slots_per_machine);
+        let room = rooms.iter_mut().find(|(free_count, resources, workers)| {
+            *free_count >= slot_count
+                && resources.contains(shape.resources)
+                && !workers.contains(&id)
+        });
+        let Some((free_count, resources, workers)) = room else { return true };
+        (*free_count, *resources) =
+            (*free_count - slot_count, resources.saturating_sub(shape.resources));
+        workers.push(id);
+        false
+    };
+    let mut unplaced = lost_agents.iter().flat_map(|agent| &agent.shapes).filter(is_unplaced);
+    let shape = WorkerShape { machine_count: 1, ..unplaced.next()?.1 };
+    Some(format!(
+        "{} machines of its workers would have no replacement in the other racks; the first needs {shape}",
+        1 + unplaced.count()
+    ))
+}
+
+/// A standby is no load: it has the slot that its process would need.
+fn count_assigned_slots(agent: &AgentSummary) -> u64 {
+    let further_slots =
+        agent.shapes.iter().map(|(_, shape)| u64::from(shape.slots_per_machine) - 1);
+    u64::from(agent.process_count) + further_slots.sum::<u64>()
+}
+
 fn count_free_slots(agent: &AgentSummary) -> u64 {
     let slot_count =
         u64::from(agent.descriptor.slot_count) + u64::from(agent.descriptor.spare_slot_count);
     if agent.is_up && !agent.is_draining {
-        slot_count.saturating_sub(agent.process_count.into())
+        slot_count.saturating_sub(count_assigned_slots(agent))
     } else {
         0
     }

@@ -127,10 +127,18 @@ pub struct AgentRow {
     pub state: &'static str,
     /// The number of processes that are assigned to it.
     pub process_count: u32,
+    /// The slots that they and its standbys occupy.
+    pub used_slot_count: u32,
     /// The number of processes that it takes when jobs start.
     pub slot_count: u32,
     /// The number of further processes that it takes from lost agents.
     pub spare_slot_count: u32,
+    /// The cores that no worker has reserved.
+    pub free_cores: u32,
+    /// The same for its memory.
+    pub free_memory_bytes: u64,
+    /// The same for its GPUs.
+    pub free_gpus: u32,
     /// Why it is quarantined, if it is.
     pub quarantine_reason: Option<String>,
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tuplelog_protocol::context::SubmitterContext;
+use tuplelog_protocol::gang::GangPhase;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, SpareGroup};
 use tuplelog_protocol::message::Refusal;
@@ -22,6 +23,9 @@ pub enum Action {
     Signal(AssignmentId, StopSignal),
     /// Tell this worker that it is no longer a standby, if it has been one.
     Activate(AssignmentId),
+    /// Tell this machine of a gang of a phase after `Forming`. Its `Spawn` needs a call of
+    /// [`handle_gang_endpoint`](super::Agent::handle_gang_endpoint), and its shim starts nothing until `Running`.
+    AdvanceGang(AssignmentId, GangPhase),
     /// Start a spare, and call [`handle_spare_exit`](super::Agent::handle_spare_exit) when it has ended or
     /// cannot start. It must end with the agent.
     StartSpare(SpareId, SpareGroup, Arc<SubmitterContext>),

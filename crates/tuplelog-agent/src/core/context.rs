@@ -8,7 +8,9 @@ use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::heartbeat::HEARTBEAT_TIMEOUT;
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId, ShardId};
-use tuplelog_protocol::job::{AgentEpoch, Assignment, MAX_POLL_HOLD_TIME, SpareGroup};
+use tuplelog_protocol::job::{
+    AgentDescriptor, AgentEpoch, Assignment, MAX_POLL_HOLD_TIME, SpareGroup,
+};
 use tuplelog_protocol::message::{Refusal, RequestId, Response};
 use tuplelog_router::{Completion, Router, RouterConfig};
 
@@ -22,7 +24,8 @@ pub(super) enum Purpose {
     Poll,
     Withdrawal,
     ExitReport(ProcessId),
-    SpareReport,
+    /// A report whose response has no contents.
+    Report,
     Store(StorePurpose),
 }
 
@@ -32,6 +35,7 @@ pub type ControlResult = Result<Option<ControlResponse>, Refusal>;
 pub(super) struct Context {
     pub now: Instant,
     pub config: AgentConfig,
+    pub agent: AgentId,
     pub epoch: AgentEpoch,
     pub router: Router,
     pub actions: VecDeque<Action>,
@@ -44,7 +48,7 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(now: Instant, config: AgentConfig, epoch: AgentEpoch, seed: u64) -> Self {
+    pub fn new(now: Instant, config: AgentConfig, descriptor: &AgentDescriptor, seed: u64) -> Self {
         // A poll is not repeated while the leader holds it.
         let retransmit_timeout = MAX_POLL_HOLD_TIME + HEARTBEAT_TIMEOUT;
         let mut router = Router::with_config(
@@ -55,7 +59,8 @@ impl Context {
         Self {
             now,
             config,
-            epoch,
+            agent: descriptor.id,
+            epoch: descriptor.epoch,
             router,
             actions: VecDeque::new(),
             submitter_contexts: BTreeMap::new(),
@@ -82,12 +87,12 @@ impl Context {
         self.spares.set_groups(self.now, groups, &self.submitter_contexts, &mut self.actions);
     }
 
-    /// Starts the spares that are due, and reports them as those of `agent`.
-    pub fn advance_spares(&mut self, agent: AgentId) {
+    /// Starts the spares that are due, and reports them.
+    pub fn advance_spares(&mut self) {
         self.spares.start_due_spares(self.now, &mut self.actions);
         if let Some(reports) = self.spares.poll_reports(self.now) {
             let request = self
-                .send_control(ControlRequest::ReportSpares(agent, reports), Purpose::SpareReport);
+                .send_control(ControlRequest::ReportSpares(self.agent, reports), Purpose::Report);
             self.spare_request.replace(request).into_iter().for_each(|id| self.cancel_request(id));
         }
     }

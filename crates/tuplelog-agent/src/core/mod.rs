@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::gang::GangEndpoint;
 use tuplelog_protocol::ids::{ProcessId, ShardId, StoreId, Term};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, AssignmentList};
 use tuplelog_protocol::message::{Channel, RequestId, ServerMessage};
@@ -77,7 +78,7 @@ impl Agent {
             (worker.process, Supervisor::adopt_worker(now, worker, token))
         };
         Self {
-            context: Context::new(now, config, descriptor.epoch, seed),
+            context: Context::new(now, config, &descriptor, seed),
             ticker: Ticker::new(now, descriptor.id),
             reported_epoch: (None, None),
             registration: Registration::new(now, descriptor),
@@ -103,6 +104,19 @@ impl Agent {
         self.context.now = now;
         let supervisor = self.supervisors.get_mut(&worker.process);
         supervisor.expect("a worker has a supervisor").handle_exit(&self.context, worker, exit);
+        self.advance_state(now);
+    }
+
+    /// Learns that the shim of `worker`, which is a machine of a gang, has started or has been adopted.
+    pub fn handle_gang_endpoint(
+        &mut self,
+        now: Instant,
+        worker: AssignmentId,
+        endpoint: GangEndpoint,
+    ) {
+        if let Some(supervisor) = self.supervisors.get_mut(&worker.process) {
+            supervisor.handle_gang_endpoint(worker, endpoint);
+        }
         self.advance_state(now);
     }
 
@@ -196,7 +210,7 @@ impl Agent {
             }
             !supervisor.is_done()
         });
-        context.advance_spares(self.registration.get_agent_id());
+        context.advance_spares();
         if matches!(self.phase, Phase::Withdrawing { deadline } if deadline <= now) {
             self.phase = Phase::Stopping;
         }
@@ -240,7 +254,7 @@ impl Agent {
                         *deadline = context.now;
                     }
                 }
-                Purpose::SpareReport => {}
+                Purpose::Report => {}
                 Purpose::Store(purpose) => {
                     self.store_requests.remove(&purpose);
                     context.actions.push_back(Action::StoreResult(purpose, Box::new(result)));

@@ -4,7 +4,6 @@ use std::cmp::Ordering;
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
 use tuplelog_protocol::message::RequestId;
 
@@ -42,10 +41,6 @@ impl Registration {
     pub fn new(now: Instant, descriptor: AgentDescriptor) -> Self {
         let poll = PollState::Due(now);
         Self { descriptor, known_version: None, is_confirming: false, is_registered: false, poll }
-    }
-
-    pub fn get_agent_id(&self) -> AgentId {
-        self.descriptor.id
     }
 
     pub fn is_registered(&self) -> bool {

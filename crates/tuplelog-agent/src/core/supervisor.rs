@@ -4,9 +4,11 @@
 //! supervisor starts only an epoch above the last one that it started, so it starts each at most
 //! once, and a list that predates a restart neither kills nor duplicates the new worker.
 
+use std::mem::{Discriminant, discriminant};
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::gang::{GangEndpoint, GangEvent, GangPhase, GangReport};
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitCredentials, ExitReport};
 
 use super::context::{Context, ControlResult, Purpose};
@@ -68,6 +70,10 @@ pub(super) struct Supervisor {
     /// Whether that worker may still take itself for a standby.
     needs_activation: bool,
     quick_failure_count: u32,
+    /// The endpoint of that worker in its gang, until it is reported.
+    unreported_endpoint: Option<GangEndpoint>,
+    /// The phase of its gang that it knows.
+    gang_phase: Discriminant<GangPhase>,
 }
 
 impl Supervisor {
@@ -81,6 +87,8 @@ impl Supervisor {
             state,
             needs_activation: true,
             quick_failure_count: 0,
+            unreported_endpoint: None,
+            gang_phase: discriminant(&GangPhase::Forming),
         }
     }
 
@@ -114,6 +122,12 @@ impl Supervisor {
             (WorkerState::Restarting { start_at, .. }, _) => Some(*start_at),
             (WorkerState::Reported(deadline), Target::Assigned(_)) => Some(*deadline),
             (WorkerState::Running { .. } | WorkerState::Reported(_), _) => None,
+        }
+    }
+
+    pub fn handle_gang_endpoint(&mut self, worker: AssignmentId, endpoint: GangEndpoint) {
+        if worker == self.worker {
+            self.unreported_endpoint = Some(endpoint);
         }
     }
 
@@ -156,6 +170,12 @@ impl Supervisor {
     /// Takes the step toward `target` that is due, if any.
     pub fn reconcile_worker(&mut self, context: &mut Context) {
         let now = context.now;
+        let credentials =
+            ExitCredentials { placement_token: self.placement_token, agent_epoch: context.epoch };
+        let (assignment, agent) = (self.worker, context.agent);
+        let build_gang_report = |event| {
+            ControlRequest::ReportGangMachine(GangReport { assignment, agent, credentials, event })
+        };
         match (&mut self.state, &self.target) {
             (WorkerState::Running { sent_signal, .. }, target) => {
                 let signal = match target {
@@ -169,6 +189,21 @@ impl Supervisor {
                             && std::mem::take(&mut self.needs_activation)
                         {
                             context.actions.push_back(Action::Activate(self.worker));
+                        }
+                        if let Some(gang) =
+                            listed.gang.as_ref().filter(|_| listed.epoch == self.worker.epoch)
+                        {
+                            if let Some(endpoint) = self.unreported_endpoint.take() {
+                                let request = build_gang_report(GangEvent::Listening(endpoint));
+                                context.send_control(request, Purpose::Report);
+                            }
+                            let phase = discriminant(&gang.phase);
+                            if std::mem::replace(&mut self.gang_phase, phase) != phase {
+                                context.actions.push_back(Action::AdvanceGang(
+                                    self.worker,
+                                    gang.phase.clone(),
+                                ));
+                            }
                         }
                         return;
                     }
@@ -196,13 +231,13 @@ impl Supervisor {
             (_, Target::Assigned(listed)) if listed.placement_token != self.placement_token => {
                 self.restart_worker(context, listed.clone());
             }
-            (WorkerState::Exited { report, send_at }, _) => {
+            (WorkerState::Exited { report, send_at }, Target::Assigned(listed)) => {
                 if send_at.take_if(|time| *time <= now).is_some() {
-                    let credentials = ExitCredentials {
-                        placement_token: self.placement_token,
-                        agent_epoch: context.epoch,
+                    let ExitReport { cause, output_tail, .. } = report.clone();
+                    let request = match listed.gang {
+                        Some(_) => build_gang_report(GangEvent::Exited(cause, output_tail)),
+                        None => ControlRequest::ReportExit(report.clone(), credentials),
                     };
-                    let request = ControlRequest::ReportExit(report.clone(), credentials);
                     context.send_control(request, Purpose::ExitReport(report.process));
                 }
             }
@@ -218,7 +253,13 @@ impl Supervisor {
             (WorkerState::Reported(_), Target::Assigned(listed))
                 if listed.epoch > self.worker.epoch =>
             {
-                self.restart_worker(context, listed.clone());
+                // The restart of a gang arrives only in a list.
+                let failure_count =
+                    if listed.gang.is_some() { self.quick_failure_count } else { 0 };
+                let start_at = now + context.config.get_restart_delay(failure_count);
+                self.state =
+                    WorkerState::Restarting { assignment: listed.clone().into(), start_at };
+                self.reconcile_worker(context);
             }
             // Restored servers have reused an epoch that ended here. The report makes them advance it.
             (WorkerState::Reported(deadline), Target::Assigned(listed)) if *deadline <= now => {
@@ -246,6 +287,8 @@ impl Supervisor {
         } else {
             self.state = WorkerState::Running { started_at: context.now, sent_signal: None };
             self.needs_activation = assignment.standby_mode.is_some();
+            self.unreported_endpoint = None;
+            self.gang_phase = discriminant(&GangPhase::Forming);
             context.spawn_worker(assignment);
         }
     }

@@ -34,8 +34,8 @@ fn build_assignment(epoch: u64) -> Assignment {
     }
 }
 
-fn create_agent(records: impl IntoIterator<Item = (AssignmentId, u64)>) -> Agent {
-    let descriptor = AgentDescriptor {
+fn build_descriptor() -> AgentDescriptor {
+    AgentDescriptor {
         id: 1.into(),
         name: "agent-0".into(),
         rack: "rack-0".into(),
@@ -43,8 +43,11 @@ fn create_agent(records: impl IntoIterator<Item = (AssignmentId, u64)>) -> Agent
         spare_slot_count: 0,
         epoch: Default::default(),
         resources: Default::default(),
-    };
-    Agent::new(Instant::now(), AgentConfig::default(), descriptor, records, 0)
+    }
+}
+
+fn create_agent(records: impl IntoIterator<Item = (AssignmentId, u64)>) -> Agent {
+    Agent::new(Instant::now(), AgentConfig::default(), build_descriptor(), records, 0)
 }
 
 fn apply_list(agent: &mut Agent, list: AssignmentList) -> Vec<Action> {
@@ -63,7 +66,7 @@ struct Fixture {
 impl Fixture {
     /// Adopts a running worker of epoch 1.
     fn new() -> Self {
-        let context = Context::new(Instant::now(), AgentConfig::default(), Default::default(), 0);
+        let context = Context::new(Instant::now(), AgentConfig::default(), &build_descriptor(), 0);
         let mut supervisor = Supervisor::adopt_worker(context.now, build_assignment(1).get_id(), 1);
         supervisor.target = Target::Assigned(build_assignment(1));
         let mut fixture = Self { context, supervisor };

@@ -6,12 +6,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tuplelog_protocol::context::SubmitterContext;
+use tuplelog_protocol::gang::GangAssignment;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::environment::UNKNOWN_UNTIL_OPEN;
 use tuplelog_protocol::job::{Assignment, Launch, SpareGroup, StandbyMode, environment};
 use tuplelog_transport::Dialer;
 
+use crate::devices::{Devices, GPU_VARIABLE};
 use crate::directory::{DataDirectory, WorkerMetadata};
+use crate::gang::{GangFiles, GangMetadata};
 use crate::output::format_file_name;
 
 /// Without these, Python and gfortran hold output in buffers that SIGKILL discards. Programs behind
@@ -26,6 +29,8 @@ type Variable = (&'static str, String);
 pub struct Launcher {
     pub agent: AgentId,
     pub directory: Arc<DataDirectory>,
+    pub devices: Devices,
+    pub agent_file: PathBuf,
     pub client_file: PathBuf,
     pub cluster_id: String,
     pub dialer: Dialer,
@@ -37,24 +42,43 @@ impl Launcher {
     /// Returns what is recorded about the worker of `assignment`, and what its shim starts.
     pub fn describe_worker(
         &self,
-        assignment: Assignment,
+        mut assignment: Assignment,
         mut context: SubmitterContext,
-    ) -> WorkerMetadata {
+    ) -> Result<WorkerMetadata, String> {
         if assignment.is_spawned {
             context.input.clear();
         }
         // A program that reads its identity from the environment then fails in its first run, and not in a recovery.
-        let identity = match assignment.has_spares {
+        let mut identity = match assignment.has_spares {
             true => self.list_spare_variables(),
             false => self.list_identity_variables(&assignment),
         };
+        let (cores, gpus) = self.devices.resolve(&assignment.devices)?;
+        identity.extend((!gpus.is_empty()).then(|| (GPU_VARIABLE, gpus.join(","))));
+        let gang = assignment.gang.take().map(|gang| {
+            let files = GangFiles::new(self.directory.fifos.path(), assignment.get_id());
+            identity.extend(files.iter_variables().chain([
+                (environment::MACHINE_COUNT, gang.machine_count.to_string()),
+                (environment::MACHINE_INDEX, gang.machine_index.to_string()),
+                (environment::SLOTS_PER_MACHINE, gang.slots_per_machine.to_string()),
+            ]));
+            let defaults = GangFiles::iter_default_variables();
+            context
+                .environment
+                .splice(..0, defaults.map(|(name, value)| (name.into(), value.into())));
+            let GangAssignment { machine_index, slots_per_machine, .. } = *gang;
+            let agent_file = self.agent_file.clone();
+            GangMetadata { machine_index, slots_per_machine, endpoint: None, agent_file }
+        });
         let Assignment { process, epoch, space, name, launch, output_directory, .. } = assignment;
         let output_directory = match output_directory {
             Some(directory) => PathBuf::from(directory),
             None => self.directory.get_output_directory(&space),
         };
         let Assignment { stream_count, program_files, .. } = assignment;
-        WorkerMetadata {
+        Ok(WorkerMetadata {
+            cores,
+            gang,
             process,
             epoch,
             placement_token: assignment.placement_token,
@@ -63,7 +87,7 @@ impl Launcher {
             group_position: (assignment.rank, assignment.size),
             standby_mode: assignment.standby_mode,
             ..self.describe_program(space, launch, stream_count, &program_files, context, identity)
-        }
+        })
     }
 
     /// Returns what the shim of a new spare starts.

@@ -1,5 +1,6 @@
 //! Connects an [`Agent`] to sockets, signals and shims. It makes no decisions.
 
+mod gangs;
 mod launch;
 mod machine;
 mod options;
@@ -17,17 +18,20 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tracing::{info, warn};
+use tuplelog_protocol::gang::GangEndpoint;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{AssignmentId, ExitCause};
 use tuplelog_protocol::message::Role;
 use tuplelog_transport::{ClusterFile, Dialer, Driver, RequestError};
 
+use self::gangs::{advance_gang, start_gang_machine};
 use self::launch::Launcher;
 use self::machine::{SaturationMeter, watch_directory};
 pub use self::options::AgentOptions;
 use self::spares::{SpareTasks, start_worker};
 use self::store::StoreRuntime;
 use crate::core::{Action, Agent, AgentConfig, WorkerExit};
+use crate::devices::Devices;
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
 use crate::process::ProcessRecord;
@@ -45,10 +49,13 @@ const REDISCOVERY_COUNT: u32 = 7;
 pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), AgentError> {
     // A late agent delays replacements, and makes each of its shims connect to the servers.
     crate::priority::raise_priority(rustix::process::getpid());
+    let devices = Devices::select(options)?;
+    let agent_file =
+        std::path::absolute(cluster_file).map_err(AgentError::for_path(cluster_file))?;
     let cluster_file = ClusterFile::load_for_role(cluster_file, Role::Agent)?;
     let directory = Arc::new(DataDirectory::lock(&options.data_dir)?);
     directory.bind_to_cluster(cluster_file.cluster_id())?;
-    let descriptor = options.build_descriptor(&directory)?;
+    let descriptor = options.build_descriptor(&directory, &devices)?;
     let mut records = list_workers(&options.data_dir)?;
     let unlinked_shims = ShimHandle::adopt_unlinked_shims(descriptor.id);
     records
@@ -72,6 +79,8 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     let launcher = Launcher {
         agent: descriptor.id,
         directory,
+        devices,
+        agent_file,
         client_file,
         cluster_id: agent_cluster_id,
         dialer: dialer.clone(),
@@ -99,6 +108,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
             signal_senders: HashMap::new(),
             workers: JoinSet::new(),
             spares: SpareTasks::default(),
+            gang_endpoints: mpsc::unbounded_channel(),
         };
         for ProcessRecord { metadata, .. } in records {
             let directory = runtime.launcher.directory.clone();
@@ -146,6 +156,8 @@ async fn repeat_first_discovery(dialer: Dialer) {
     }
 }
 
+type EndpointEvent = (AssignmentId, GangEndpoint);
+
 struct Runtime<'a> {
     driver: Driver<Agent>,
     launcher: Launcher,
@@ -156,6 +168,8 @@ struct Runtime<'a> {
     signal_senders: HashMap<ProcessId, (mpsc::UnboundedSender<ShimSignal>, bool)>,
     workers: JoinSet<(AssignmentId, WorkerExit)>,
     spares: SpareTasks,
+    /// From the tasks of the machines of gangs, once their shims run.
+    gang_endpoints: (mpsc::UnboundedSender<EndpointEvent>, mpsc::UnboundedReceiver<EndpointEvent>),
 }
 
 impl Runtime<'_> {
@@ -177,6 +191,9 @@ impl Runtime<'_> {
                 }
                 Some((spare, exit)) = self.spares.wait_for_exit() => {
                     self.driver.endpoint_mut().handle_spare_exit(Instant::now(), spare, exit);
+                }
+                Some((worker, endpoint)) = self.gang_endpoints.1.recv() => {
+                    self.driver.endpoint_mut().handle_gang_endpoint(Instant::now(), worker, endpoint);
                 }
                 Some(worker) = isolated_workers.recv() => {
                     self.driver.endpoint_mut().handle_isolated_worker(Instant::now(), worker);
@@ -207,13 +224,31 @@ impl Runtime<'_> {
                 for query in std::mem::take(&mut assignment.prefetch_queries) {
                     let _ = self.store.prefetches.send(query);
                 }
-                let metadata = self.launcher.describe_worker(assignment, (*context).clone());
+                let worker = assignment.get_id();
                 let spare = spare.map(|spare| self.spares.take_spare(spare));
-                let directory = self.launcher.directory.clone();
-                self.watch_worker(
-                    &metadata,
-                    start_worker(directory, self.watchdog.clone(), metadata.clone(), spare),
-                );
+                let (directory, watchdog) =
+                    (self.launcher.directory.clone(), self.watchdog.clone());
+                match self.launcher.describe_worker(assignment, (*context).clone()) {
+                    Ok(metadata) if metadata.gang.is_some() => {
+                        let dialer = self.launcher.dialer.clone();
+                        let start =
+                            start_gang_machine(directory, watchdog, dialer, metadata.clone());
+                        self.watch_worker(&metadata, start);
+                    }
+                    Ok(metadata) => {
+                        let start = start_worker(directory, watchdog, metadata.clone(), spare);
+                        self.watch_worker(&metadata, start);
+                    }
+                    Err(message) => {
+                        let exit = ExitCause::MachineFault(message).into();
+                        self.workers.spawn(std::future::ready((worker, exit)));
+                    }
+                }
+            }
+            Action::AdvanceGang(worker, phase) => {
+                if let Some((sender, _)) = self.signal_senders.get(&worker.process) {
+                    advance_gang(self.launcher.directory.clone(), worker, phase, sender.clone());
+                }
             }
             Action::Signal(worker, signal) => {
                 if let Some((sender, _)) = self.signal_senders.get(&worker.process) {
@@ -262,10 +297,16 @@ impl Runtime<'_> {
         let directory = self.launcher.directory.clone();
         let (sender, signals) = mpsc::unbounded_channel();
         self.signal_senders.insert(worker.process, (sender, metadata.standby_mode.is_some()));
+        let endpoints = self.gang_endpoints.0.clone();
         self.workers.spawn(async move {
             let exit = match start.await {
                 Ok((shim, metadata)) => {
                     info!(space, name, epoch = epoch.0, "supervising a worker");
+                    if let Some(endpoint) =
+                        metadata.gang.as_ref().and_then(|it| it.endpoint.clone())
+                    {
+                        let _ = endpoints.send((worker, endpoint));
+                    }
                     shim.wait_for_shim(signals).await;
                     let task = spawn_blocking(move || {
                         directory.remove_spare_files(&metadata);

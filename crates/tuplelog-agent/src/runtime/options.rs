@@ -6,10 +6,12 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use tuplelog_protocol::job::AgentDescriptor;
+use tuplelog_protocol::limits::MAX_DEVICE_COUNT;
 use tuplelog_protocol::tuple::validate_name;
 
 use super::store::StoreOptions;
 use crate::checkpoint_store::StoreConfig;
+use crate::devices::Devices;
 use crate::directory::DataDirectory;
 use crate::error::AgentError;
 
@@ -35,6 +37,15 @@ pub struct AgentOptions {
     /// The number of further processes to take from lost agents
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     pub spare_slots: u32,
+    /// The number of logical processors that workers can reserve [default: all in the CPU affinity]
+    #[arg(long, value_name = "COUNT")]
+    pub cores: Option<u32>,
+    /// The memory that workers can reserve [default: that of the machine or cgroup]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
+    /// The number of GPUs that workers can reserve [default: those in CUDA_VISIBLE_DEVICES, or 0]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(..=i64::from(MAX_DEVICE_COUNT)))]
+    pub gpus: Option<u32>,
     /// The local address that the agent and its workers connect from, and that other agents connect to
     /// [default: the one that reaches the servers]
     #[arg(long, value_name = "IP")]
@@ -78,6 +89,7 @@ impl AgentOptions {
     pub(super) fn build_descriptor(
         &self,
         directory: &DataDirectory,
+        devices: &Devices,
     ) -> Result<AgentDescriptor, AgentError> {
         let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         let name = self.name.clone().unwrap_or_else(get_host_name);
@@ -93,7 +105,7 @@ impl AgentOptions {
             slot_count,
             spare_slot_count: self.spare_slots,
             epoch: directory.advance_epoch()?,
-            resources: Default::default(),
+            resources: devices.count_resources(),
         })
     }
 }

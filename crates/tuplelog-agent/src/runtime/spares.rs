@@ -100,7 +100,7 @@ async fn start_shim(
     watchdog: Arc<Watchdog>,
     metadata: WorkerMetadata,
 ) -> Result<ShimHandle, String> {
-    spawn_blocking(move || spawn_shim(&directory, &metadata, &watchdog))
+    spawn_blocking(move || spawn_shim(&directory, &metadata, &watchdog, None))
         .await
         .expect("`spawn_shim` does not panic")
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 
 use rustix::event::{Timespec, epoll};
 use rustix::process::RawPid;
-use tuplelog_protocol::job::StandbyMode;
+use tuplelog_protocol::job::{ExitCause, StandbyMode};
 use tuplelog_protocol::shim::{ShimReply, ShimRequest, WorkerIdentity};
 use tuplelog_transport::{ShimListener, ShimSocket};
 
@@ -16,12 +17,29 @@ use super::descendants::{kill_all_at_once, kill_scripts};
 use super::programs::ProgramMonitor;
 use super::streams::{ConnectionId, IncarnationEnd, StreamTable};
 use crate::directory::WorkerMetadata;
+use crate::gang::GangPeers;
 use crate::process::ProcessHandle;
 
 const LISTENER_ID: ConnectionId = 0;
 const MAX_EVENT_COUNT: usize = 64;
 
+/// How far the failure of a stream has spread over the machines of a gang.
+enum GangFence {
+    None,
+    /// The streams here make no call, but those elsewhere may. A program that got one of these replies could tell
+    /// them of the failure, which no replay would repeat.
+    Spreading(Vec<(ConnectionId, ShimReply)>),
+    Complete,
+}
+
+struct Gang {
+    peers: Arc<GangPeers>,
+    launch_server_pid: RawPid,
+    fence: GangFence,
+}
+
 pub(super) struct StreamServer {
+    gang: Option<Gang>,
     listener: ShimListener,
     /// Watches `listener` and `connections`.
     epoll: OwnedFd,
@@ -54,6 +72,7 @@ impl StreamServer {
         let flags = epoll::EventFlags::IN | epoll::EventFlags::ET;
         epoll::add(&epoll, &listener, epoll::EventData::new_u64(LISTENER_ID), flags)?;
         Ok(Self {
+            gang: None,
             listener,
             epoll,
             connections: BTreeMap::new(),
@@ -66,6 +85,10 @@ impl StreamServer {
             programs: ProgramMonitor::new(metadata.stream_count),
             suspended_program: None,
         })
+    }
+
+    pub fn join_gang(&mut self, peers: GangPeers, launch_server_pid: RawPid) {
+        self.gang = Some(Gang { peers: peers.into(), launch_server_pid, fence: GangFence::None });
     }
 
     /// Gives a spare the assignment in `metadata`.
@@ -135,13 +158,27 @@ impl StreamServer {
                 self.waiting_connections.push(connection);
                 self.answer_waiting_connections();
             }
+            Ok(request @ (ShimRequest::Suspend | ShimRequest::SyncGang)) if self.gang.is_some() => {
+                if let Err(error) = self.start_gang_exchange(&socket, &request) {
+                    let _ = socket.send(&ShimReply::describe_gang_error(&error));
+                }
+                self.connections.insert(connection, (socket, pid));
+            }
             Ok(request) => {
                 // A peer that closes with an unread reply resets the connection, which hides its requests.
                 let has_reply = !matches!(request, ShimRequest::Signal(_) | ShimRequest::Exit(_));
+                let is_from_gang = matches!(
+                    request,
+                    ShimRequest::FenceMachine { .. } | ShimRequest::SuspendMachine
+                );
                 let reply = self.handle_request(connection, pid, request);
-                self.fence_streams();
-                if has_reply {
-                    let _ = socket.send(&reply);
+                self.fence_streams(is_from_gang);
+                match self.gang.as_mut().map(|gang| &mut gang.fence) {
+                    _ if !has_reply => {}
+                    Some(GangFence::Spreading(replies)) if !is_from_gang => {
+                        replies.push((connection, reply))
+                    }
+                    _ => _ = socket.send(&reply),
                 }
                 self.connections.insert(connection, (socket, pid));
             }
@@ -151,17 +188,71 @@ impl StreamServer {
             Err(_) => {
                 let reason = format!("its OS process {pid} ended before its `finish`");
                 self.streams.fail_stream(connection, reason);
-                self.fence_streams();
+                self.fence_streams(false);
             }
         }
     }
 
-    /// After a failure, closes the connections of the streams, whose next calls then get `Fenced`.
-    fn fence_streams(&mut self) {
-        if let Some(IncarnationEnd::Failed(_)) = self.streams.get_end() {
-            for connection in self.streams.iter_connections() {
-                self.connections.remove(&connection);
+    /// The exchange replies to `socket`.
+    fn start_gang_exchange(
+        &mut self,
+        socket: &ShimSocket,
+        request: &ShimRequest,
+    ) -> io::Result<()> {
+        let peers = &self.gang.as_ref().expect("the worker is a gang").peers;
+        match request {
+            ShimRequest::SyncGang => peers.start_sync(socket.try_clone()?),
+            _ if self.streams.get_end() == Some(&IncarnationEnd::Suspended) => {
+                socket.send(&ShimReply::Done)
             }
+            _ => peers.start_suspension(socket.try_clone()?),
+        }
+    }
+
+    /// After a failure, closes the connections of the streams, whose next calls then get `Fenced`. In a gang it
+    /// first fences the other machines, unless the failure `is_from_gang`.
+    fn fence_streams(&mut self, is_from_gang: bool) {
+        let Some(IncarnationEnd::Failed(cause)) = self.streams.get_end() else { return };
+        match &mut self.gang {
+            Some(Gang { fence: GangFence::Spreading(_), .. }) => {}
+            Some(Gang { fence: fence @ GangFence::None, peers, .. }) => {
+                *fence = GangFence::Spreading(Vec::new());
+                for connection in self.streams.iter_connections() {
+                    let _ =
+                        self.connections.get(&connection).map(|it| it.0.send(&ShimReply::Fenced));
+                }
+                if let ExitCause::StreamFailed { stream_index, reason } = cause
+                    && !is_from_gang
+                {
+                    let _ = peers.start_fence(*stream_index, reason.clone());
+                }
+            }
+            Some(Gang { fence: GangFence::Complete, .. }) | None => {
+                for connection in self.streams.iter_connections() {
+                    self.connections.remove(&connection);
+                }
+            }
+        }
+    }
+
+    fn release_fence(&mut self) {
+        let fence =
+            self.gang.as_mut().map(|gang| std::mem::replace(&mut gang.fence, GangFence::Complete));
+        let Some(GangFence::Spreading(replies)) = fence else { return };
+        for (connection, reply) in replies {
+            let _ = self.connections.get(&connection).map(|(socket, _)| socket.send(&reply));
+        }
+    }
+
+    /// Kills the scripts around the program `pid`. Only on the first machine of a gang does its exit end the worker.
+    fn suspend_worker(&mut self, pid: Option<RawPid>) {
+        if self.streams.get_end() != Some(&IncarnationEnd::Suspended) {
+            self.streams.suspend_streams();
+            let (gang, stream_pids) =
+                (self.gang.as_ref(), self.streams.iter_unfinished_pids().chain(pid));
+            self.suspended_program =
+                kill_scripts(pid, stream_pids, gang.map(|it| it.launch_server_pid))
+                    .filter(|_| gang.is_none_or(|it| !it.peers.metadata.is_further_machine()));
         }
     }
 
@@ -203,12 +294,16 @@ impl StreamServer {
                 self.programs.record_signal(pid, signal, has_open_stream);
             }
             ShimRequest::Fail(reason) => self.streams.fail_stream(connection, reason),
-            ShimRequest::Suspend if self.streams.get_end() == Some(&IncarnationEnd::Suspended) => {}
-            ShimRequest::Suspend => {
-                self.streams.suspend_streams();
-                self.suspended_program =
-                    kill_scripts(pid, self.streams.iter_unfinished_pids().chain([pid]));
+            ShimRequest::Suspend => self.suspend_worker(Some(pid)),
+            ShimRequest::SuspendMachine => {
+                let pid = self.streams.iter_unfinished_pids().next();
+                self.suspend_worker(pid);
             }
+            ShimRequest::FenceMachine { stream_index, reason } => {
+                self.streams.record_failure(stream_index, reason);
+            }
+            ShimRequest::ReleaseFence => self.release_fence(),
+            ShimRequest::SyncGang => {}
             ShimRequest::Promote => self.activate_standby(),
             ShimRequest::EndStandby if self.is_active() => {}
             ShimRequest::EndStandby => kill_all_at_once(),

@@ -27,21 +27,25 @@ pub(super) fn kill_all_at_once() {
 
 /// Kills what could start a next stage after the exit of the program `pid`, or of a rank beside it: every
 /// descendant that has a child, except the programs of `stream_pids` and their own descendants. A filter such
-/// as `| tee log` has none, and still copies the output.
+/// as `| tee log` has none, and still copies the output. A machine of a gang may have no program, and keeps its
+/// launch server.
 ///
 /// Returns the child of the shim whose exit now ends the worker. If a daemon has started it, as in a container, its
 /// ancestors are unknown, and all descendants are killed.
 pub(super) fn kill_scripts(
-    pid: RawPid,
+    pid: Option<RawPid>,
     stream_pids: impl Iterator<Item = RawPid>,
+    launch_server_pid: Option<RawPid>,
 ) -> Option<ProcessHandle> {
     let descendants = read_descendants();
     let get_pid = |process: &ProcessStat| process.identity.pid.as_raw_pid();
-    let Some(program) = descendants.iter().find(|process| get_pid(process) == pid) else {
+    let program = descendants.iter().find(|process| Some(get_pid(process)) == pid);
+    if pid.is_some() && program.is_none() {
         kill_all_at_once();
         return None;
-    };
-    let parent_pids = HashSet::<_>::from_iter(descendants.iter().map(|process| process.parent));
+    }
+    let mut parent_pids = HashSet::<_>::from_iter(descendants.iter().map(|process| process.parent));
+    parent_pids.retain(|&parent| Some(parent) != launch_server_pid);
     let mut spared_pids = HashSet::<_>::from_iter(stream_pids);
     let mut scripts = Vec::new();
     for process in &descendants {
@@ -56,9 +60,9 @@ pub(super) fn kill_scripts(
     // A dying parent could still reap the program.
     scripts.iter().all(|script| script.wait_for_exit(CLEANUP_TIMEOUT));
     // The parent of the program may have another stream, and then ends the worker itself.
-    let mut outermost = program;
+    let mut outermost = program?;
     while spared_pids.contains(&outermost.parent) {
         outermost = descendants.iter().find(|process| get_pid(process) == outermost.parent)?;
     }
-    Some(ProcessHandle(outermost.identity))
+    (Some(outermost.parent) != launch_server_pid).then_some(ProcessHandle(outermost.identity))
 }

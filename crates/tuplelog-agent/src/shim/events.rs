@@ -96,6 +96,10 @@ impl EventSource {
 
     /// Makes the relay write what it has withheld to the file in `metadata`, unless it already has a file.
     pub fn release_output(&mut self, metadata: &WorkerMetadata) {
+        // The output of what such a machine runs goes to the launch command, and so to the first machine.
+        if metadata.is_further_machine() {
+            return;
+        }
         self.output_location.get_or_init(|| {
             self.is_release_due = true;
             OutputLocation::new(metadata)

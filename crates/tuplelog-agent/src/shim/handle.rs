@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
+use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -44,6 +45,7 @@ pub fn spawn_shim(
     directory: &DataDirectory,
     metadata: &WorkerMetadata,
     watchdog: &Watchdog,
+    gang_socket: Option<&TcpListener>,
 ) -> Result<ShimHandle, String> {
     let create_files = || {
         directory.restore_files()?;
@@ -53,7 +55,7 @@ pub fn spawn_shim(
     };
     let (record, fifo, handle) = create_files()
         .map_err(|error| format!("cannot record the worker in {:?}: {error}", directory.path()))?;
-    let pid = spawn_process(&fifo, &record, watchdog)
+    let pid = spawn_process(&fifo, &record, watchdog, gang_socket)
         .map_err(|error| format!("cannot start a process: {error}"))?;
     if metadata.standby_mode.is_some() {
         // The shim ends this priority.

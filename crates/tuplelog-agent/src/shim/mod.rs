@@ -9,7 +9,7 @@
 //! there, and gets `POLLERR` when the shim has exited. Its standard output is the record.
 //!
 //! It holds a worker back that has been started early: a cold standby before its `exec`, and a warm standby or a
-//! spare in its first open.
+//! spare in its first open. It holds each machine of a [gang](crate::gang) until all have started.
 //!
 //! Each thread counts against `pid_max`, so it has a second one only while a shared file system could
 //! hang the first: during the start of the worker, and while it copies output. While its agent is dead,
@@ -103,8 +103,15 @@ pub fn run_shim() -> io::Result<()> {
     {
         return record_exit(&record, &ExitCause::Stopped, &tail);
     }
+    let gang_socket = metadata.gang.as_ref().map(|_| spawn::take_gang_socket()).transpose()?;
+    match gang_socket.as_ref().map(|_| ShimSignal::receive()) {
+        None | Some(ShimSignal::StartGang) => {}
+        Some(ShimSignal::Stop(_)) => return record_exit(&record, &ExitCause::Stopped, &tail),
+        Some(_) => return record_exit(&record, &ExitCause::EndedWithGang, &tail),
+    }
 
-    let start_worker = || worker::start_worker(&metadata, &record, &priority, tail.clone());
+    let start_worker =
+        || worker::start_worker(&metadata, &record, &priority, tail.clone(), gang_socket);
     let cause = match run_with_watchdog(&record, start_worker) {
         Ok((Ok((worker, mut events, mut server)), early_signals)) => {
             (events.agent_pid, events.early_signals) = (agent_pid, early_signals);
@@ -131,10 +138,10 @@ pub fn run_shim() -> io::Result<()> {
                 tuplelog_transport::sync_machine();
             }
             // Whoever signals every process may have reached the worker before the shim.
-            if cause == ExitCause::Code(0) && events.take_stop_signal() {
-                ExitCause::Stopped
-            } else {
-                cause
+            match cause {
+                ExitCause::Code(0) if events.take_stop_signal() => ExitCause::Stopped,
+                ExitCause::Code(0) if metadata.is_further_machine() => ExitCause::EndedWithGang,
+                cause => cause,
             }
         }
         Ok((Err(cause), _)) => cause,
@@ -271,6 +278,26 @@ fn wait_for_worker(
                     }
                 }
             }
+            // An agent that has adopted the shim repeats this.
+            Some(Event::Signal(ShimSignal::StartGang)) => {}
+            Some(Event::Signal(ShimSignal::FinishGang)) => break Some(ExitCause::Code(0)),
+            // The command may still print the error of a stream.
+            Some(Event::Signal(ShimSignal::FailGang))
+                if kill_at.is_some() && !metadata.is_further_machine() => {}
+            Some(Event::Signal(ShimSignal::FailGang)) => {
+                // Otherwise a script could start its next stage after the death of a launcher.
+                kill_all_at_once();
+                break Some(ExitCause::EndedWithGang);
+            }
+            // No launch server exits by itself.
+            Some(Event::Exited(cause)) if metadata.is_further_machine() => match cause {
+                _ if cause.is_external() => break Some(ExitCause::Unknown),
+                _ => {
+                    break Some(ExitCause::MachineFault(format!(
+                        "its launch server ended: {cause}"
+                    )));
+                }
+            },
             Some(Event::Exited(cause)) => break Some(cause),
             Some(Event::Orphaned) => monitor.handle_agent_exit(),
             Some(Event::Monitor) => monitor.handle_event(metadata),
@@ -278,7 +305,10 @@ fn wait_for_worker(
             Some(Event::Drained) => break Some(ExitCause::Unknown),
         }
     };
-    server.serve_requests();
+    // The streams that this shim has just killed are no failure.
+    if cause != Some(ExitCause::EndedWithGang) {
+        server.serve_requests();
+    }
     if server.is_active() {
         events.release_output(metadata);
     }
@@ -290,7 +320,10 @@ fn wait_for_worker(
         }
         (None | Some(ExitCause::Code(_)), _) if server.programs.is_stopped() => ExitCause::Stopped,
         // Any other status of the worker says more, as for a kill from outside.
-        (None | Some(ExitCause::Code(0)), Some(IncarnationEnd::Failed(cause))) => cause.clone(),
+        (
+            None | Some(ExitCause::Code(0) | ExitCause::EndedWithGang),
+            Some(IncarnationEnd::Failed(cause)),
+        ) => cause.clone(),
         (Some(ExitCause::Code(0)), _) => {
             server.programs.find_failure().unwrap_or(ExitCause::Code(0))
         }

@@ -89,7 +89,10 @@ fn start_substitute(
 
 /// Returns the watchdog of the agent that has since been running for [`IDLE_TICK_COUNT`] ticks.
 async fn substitute_agent(mut watchdog: Watchdog, metadata: &WorkerMetadata) -> Watchdog {
-    let sender = LeaseHolder::Shim(metadata.process, metadata.epoch);
+    let sender = match metadata.gang.as_ref().and(metadata.agent) {
+        Some(agent) => LeaseHolder::GangShim(metadata.process, metadata.epoch, agent),
+        None => LeaseHolder::Shim(metadata.process, metadata.epoch),
+    };
     let (mut driver, mut request, mut tick_at) = (None, None, Instant::now());
     let (mut idle_tick_count, shim_pid) = (0, getpid().as_raw_pid());
     while idle_tick_count < IDLE_TICK_COUNT {

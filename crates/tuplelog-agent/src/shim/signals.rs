@@ -11,15 +11,24 @@ pub(crate) enum ShimSignal {
     Activate,
     /// The record of the spare now has an assignment.
     Assign,
+    /// The gang is `Running`, and the file of its endpoints is written.
+    StartGang,
+    /// The gang is `Finishing`.
+    FinishGang,
+    /// The gang is `Failing`.
+    FailGang,
 }
 
 impl ShimSignal {
     /// In the order of their bytes.
-    const ALL: [Self; 4] = [
+    const ALL: [Self; 7] = [
         Self::Stop(StopSignal::Terminate),
         Self::Stop(StopSignal::Kill),
         Self::Activate,
         Self::Assign,
+        Self::StartGang,
+        Self::FinishGang,
+        Self::FailGang,
     ];
 
     pub(super) fn encode(self) -> [u8; 1] {

@@ -6,6 +6,7 @@
 
 use std::ffi::{CString, OsString};
 use std::fs::File;
+use std::net::TcpListener;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 use std::{env, io};
@@ -18,24 +19,43 @@ use super::{EAGER_COMMIT_VARIABLE, SHIM_SUBCOMMAND};
 use crate::watchdog::Watchdog;
 
 const WATCHDOG_DESCRIPTOR: RawFd = 3;
+const GANG_SOCKET_DESCRIPTOR: RawFd = 4;
 
-/// Takes the watchdog that this shim has inherited, and keeps the worker from inheriting it. Call it once.
+/// Takes the watchdog that this shim has inherited. Call it once.
 pub(super) fn take_watchdog() -> io::Result<Watchdog> {
-    // SAFETY: `spawn_process` has opened the descriptor, and nothing else in a shim uses it.
-    let descriptor = unsafe { OwnedFd::from_raw_fd(WATCHDOG_DESCRIPTOR) };
-    rustix::io::fcntl_setfd(&descriptor, rustix::io::FdFlags::CLOEXEC)?;
-    Ok(Watchdog(descriptor))
+    take_descriptor(WATCHDOG_DESCRIPTOR).map(Watchdog)
 }
 
-/// Starts a shim with `fifo` as its standard input, `record` as its standard output, and `watchdog`
-/// as [`WATCHDOG_DESCRIPTOR`]. The caller must reap it.
-pub(super) fn spawn_process(fifo: &File, record: &File, watchdog: &Watchdog) -> io::Result<Pid> {
+/// Takes the listening socket that the shim of a gang has inherited. Call it once, and only in such a shim.
+pub(super) fn take_gang_socket() -> io::Result<OwnedFd> {
+    take_descriptor(GANG_SOCKET_DESCRIPTOR)
+}
+
+/// Keeps the worker from inheriting the descriptor.
+fn take_descriptor(number: RawFd) -> io::Result<OwnedFd> {
+    // SAFETY: `spawn_process` has opened the descriptor, and nothing else in a shim uses it.
+    let descriptor = unsafe { OwnedFd::from_raw_fd(number) };
+    rustix::io::fcntl_setfd(&descriptor, rustix::io::FdFlags::CLOEXEC)?;
+    Ok(descriptor)
+}
+
+/// Starts a shim with `fifo` as its standard input, `record` as its standard output, and the other
+/// arguments as the next descriptors. The caller must reap it.
+pub(super) fn spawn_process(
+    fifo: &File,
+    record: &File,
+    watchdog: &Watchdog,
+    gang_socket: Option<&TcpListener>,
+) -> io::Result<Pid> {
     let null = File::options().write(true).open("/dev/null")?;
     let mut actions = PosixSpawnFileActions::init()?;
     for (descriptor, file) in (0..).zip([fifo, record, &null]) {
         actions.add_dup2(file.as_raw_fd(), descriptor)?;
     }
     actions.add_dup2(watchdog.0.as_raw_fd(), WATCHDOG_DESCRIPTOR)?;
+    if let Some(socket) = gang_socket {
+        actions.add_dup2(socket.as_raw_fd(), GANG_SOCKET_DESCRIPTOR)?;
+    }
     let mut attributes = PosixSpawnAttr::init()?;
     attributes.set_flags(PosixSpawnFlags::from_bits_retain(libc::POSIX_SPAWN_SETSID.into()))?;
     let arguments = [c"tuplelog".into(), CString::new(SHIM_SUBCOMMAND)?];
@@ -46,8 +66,13 @@ pub(super) fn spawn_process(fifo: &File, record: &File, watchdog: &Watchdog) -> 
 }
 
 fn list_variables() -> io::Result<Vec<CString>> {
-    let removed_names =
-        [environment::READ_ONLY_REPLAY, environment::EARLY_START, EAGER_COMMIT_VARIABLE];
+    let removed_names = [
+        environment::READ_ONLY_REPLAY,
+        environment::EARLY_START,
+        environment::MACHINE_COUNT,
+        environment::LAUNCHED_MACHINE_INDEX,
+        EAGER_COMMIT_VARIABLE,
+    ];
     let format_variable = |(name, value): (OsString, OsString)| {
         Ok(CString::new([name.into_vec(), value.into_vec()].join(&b'='))?)
     };

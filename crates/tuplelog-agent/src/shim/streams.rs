@@ -103,7 +103,7 @@ impl StreamTable {
         self.end = Some(IncarnationEnd::Suspended);
     }
 
-    fn record_failure(&mut self, stream_index: u32, reason: String) {
+    pub fn record_failure(&mut self, stream_index: u32, reason: String) {
         let cause = ExitCause::StreamFailed { stream_index, reason };
         self.end.get_or_insert(IncarnationEnd::Failed(cause));
     }

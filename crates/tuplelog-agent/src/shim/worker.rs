@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, PipeWriter};
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -13,6 +14,7 @@ use rustix::io::Errno;
 use rustix::process::{self, RawPid};
 use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::job::{ExitCause, Launch, environment};
+use tuplelog_transport::STOP_SIGNALS;
 
 use super::EAGER_COMMIT_VARIABLE;
 use super::connections::StreamServer;
@@ -20,23 +22,26 @@ use super::events::EventSource;
 use super::relay::{OutputLocation, OutputTail, Relay};
 use crate::context::{ProcessSettings, create_input};
 use crate::directory::WorkerMetadata;
+use crate::gang::{GangFiles, GangPeers, LAUNCH_SERVER_SUBCOMMAND};
 use crate::priority::RecoveryPriority;
 use crate::process::{ProcessHandle, Signal};
 use crate::procfs::{ProcessStat, list_processes};
 
 /// Opens the output file, and starts the worker. It must be called by the main thread, because the
-/// parent death signal of the worker follows the thread that has started it.
+/// parent death signal of the worker follows the thread that has started it. On a further machine of a gang, the
+/// launch server is the worker.
 pub(super) fn start_worker(
     metadata: &WorkerMetadata,
     record: &File,
     priority: &RecoveryPriority,
     tail: OutputTail,
+    gang_socket: Option<OwnedFd>,
 ) -> Result<(ProcessHandle, EventSource, StreamServer), ExitCause> {
     // Creating the output directory could create the working directory too, below the mount point of
     // a file system that is away.
     check_working_directory(&metadata.launch).map_err(ExitCause::MachineFault)?;
     let location = Arc::new(OnceLock::new());
-    if !metadata.is_spare() && metadata.standby_mode.is_none() {
+    if !metadata.is_spare() && metadata.standby_mode.is_none() && !metadata.is_further_machine() {
         location.get_or_init(|| OutputLocation::new(metadata));
     }
     let open_output = || {
@@ -50,10 +55,27 @@ pub(super) fn start_worker(
     let mut server = StreamServer::bind(metadata).map_err(|error| {
         ExitCause::MachineFault(format!("cannot create the socket of the shim: {error}"))
     })?;
-    let mut settings = ProcessSettings::new(&metadata.context, |line| events.append_output(line));
+    let mut settings =
+        ProcessSettings::new(&metadata.context, &metadata.cores, |line| events.append_output(line));
     settings.has_raised_priority = priority.is_raised();
-    let worker = spawn_worker(metadata, settings, record, &output)
-        .map_err(|error| report_error(&metadata.launch, &error, &events))?;
+    let start_launch_server = |socket| {
+        let (peers, command) = prepare_launch_server(metadata, socket, &output)?;
+        let record = match metadata.is_further_machine() {
+            true => record.try_clone()?,
+            false => File::options().write(true).open("/dev/null")?,
+        };
+        let process = ProcessHandle::spawn_with_record(command, record, Some(settings.clone()))?;
+        server.join_gang(peers, process.pid() as RawPid);
+        io::Result::Ok(process)
+    };
+    let launch_server = gang_socket.map(start_launch_server).transpose().map_err(|error| {
+        ExitCause::MachineFault(format!("cannot start the launch server of the gang: {error}"))
+    })?;
+    let worker = match launch_server.filter(|_| metadata.is_further_machine()) {
+        Some(launch_server) => launch_server,
+        None => spawn_worker(metadata, settings, record, &output)
+            .map_err(|error| report_error(&metadata.launch, &error, &events))?,
+    };
     events.worker_pid = Some(worker.0.pid);
     server.programs.worker_pid = worker.pid() as RawPid;
     Ok((worker, events, server))
@@ -78,35 +100,63 @@ pub(super) fn find_blocked_start(pid: RawPid) -> Option<Vec<ProcessHandle>> {
     (!pids.any(is_progressing)).then_some(children)
 }
 
+/// Writes the files of the gang. The server ignores the signals that stop a job, so that the ranks have time to
+/// handle theirs.
+fn prepare_launch_server(
+    metadata: &WorkerMetadata,
+    socket: OwnedFd,
+    output: &PipeWriter,
+) -> io::Result<(GangPeers, Command)> {
+    let gang = metadata.gang.as_ref().expect("only a gang has a socket");
+    let files =
+        GangFiles::from_path(metadata.get_variable(environment::LAUNCH).unwrap_or_default());
+    let endpoints = files.read_endpoints()?;
+    files.write_launcher_files(&endpoints, gang.slots_per_machine)?;
+    let blocked_signals = SigSet::from_iter(STOP_SIGNALS);
+    let mut command = build_command(metadata, "/proc/self/exe", blocked_signals, output)?;
+    command.arg0("tuplelog").arg(LAUNCH_SERVER_SUBCOMMAND).arg(gang.machine_index.to_string());
+    command.arg("--cluster").arg(&gang.agent_file).stdin(socket);
+    Ok((GangPeers { metadata: metadata.clone(), endpoints }, command))
+}
+
 fn spawn_worker(
-    WorkerMetadata { launch, context, .. }: &WorkerMetadata,
+    metadata: &WorkerMetadata,
     settings: ProcessSettings,
     record: &File,
     output: &PipeWriter,
 ) -> io::Result<ProcessHandle> {
-    let (program, arguments) = launch.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
+    let command = &metadata.launch.command;
+    let (program, arguments) = command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
+    let mut command = build_command(metadata, program, SigSet::empty(), output)?;
+    command.args(arguments).stdin(create_input(&metadata.context.input)?);
+    ProcessHandle::spawn_with_record(command, record.try_clone()?, Some(settings))
+}
+
+/// Returns a command with the environment and the directory of the worker, which dies with this thread.
+fn build_command(
+    WorkerMetadata { launch, context, .. }: &WorkerMetadata,
+    program: &str,
+    blocked_signals: SigSet,
+    output: &PipeWriter,
+) -> io::Result<Command> {
     let launch_time = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
     let mut command = Command::new(program);
     command
-        .args(arguments)
         .env_remove(EAGER_COMMIT_VARIABLE)
         .envs(context.environment.iter().cloned())
         .envs(launch.environment.iter().cloned())
         .env(environment::LAUNCH_TIME, launch_time.as_millis().to_string());
-    command
-        .stdin(create_input(&context.input)?)
-        .stdout(output.try_clone()?)
-        .stderr(output.try_clone()?);
+    command.stdout(output.try_clone()?).stderr(output.try_clone()?);
     if let Some(directory) = &launch.working_directory {
         command.current_dir(directory).env("PWD", directory);
     }
-    let prepare_child = || {
-        SigSet::empty().thread_set_mask()?;
+    let prepare_child = move || {
+        blocked_signals.thread_set_mask()?;
         Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?)
     };
     // SAFETY: the closure makes only async-signal-safe calls.
     unsafe { command.pre_exec(prepare_child) };
-    ProcessHandle::spawn_with_record(command, record.try_clone()?, Some(settings))
+    Ok(command)
 }
 
 fn check_working_directory(launch: &Launch) -> Result<(), String> {

@@ -147,6 +147,10 @@ mod tests {
             slot_count: 1,
             spare_slot_count: 0,
             quarantine_reason: None,
+            free_cores: Default::default(),
+            free_gpus: Default::default(),
+            free_memory_bytes: Default::default(),
+            used_slot_count: Default::default(),
         };
         let agents = [("a", false), ("a", true), ("b", false), ("b", false)].map(build_row);
         let (mut metrics, mut output) = (Metrics(Registry::default()), String::new());

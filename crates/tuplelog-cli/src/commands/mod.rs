@@ -25,6 +25,7 @@ use std::process::ExitCode;
 
 use tracing::Level;
 
+pub use self::agent::execute_if_launch_command;
 use crate::GlobalOptions;
 
 #[derive(Debug, clap::Subcommand)]
@@ -83,6 +84,8 @@ pub enum Command {
     Shim,
     #[command(subcommand, name = tuplelog_slurm::STEP_SUBCOMMAND, hide = true)]
     SlurmStep(tuplelog_slurm::Step),
+    #[command(name = tuplelog_agent::gang::LAUNCH_SERVER_SUBCOMMAND, hide = true)]
+    LaunchServer { machine_index: usize },
     #[command(name = demo::WORKER_SUBCOMMAND, hide = true)]
     DemoWorker,
     #[command(name = tuplelog_bench::GENERATOR_SUBCOMMAND, hide = true)]
@@ -112,6 +115,9 @@ impl Command {
             Self::Node(arguments) => node::execute(global, arguments),
             Self::Demo => demo::execute(global),
             Self::Shim => agent::execute_shim(),
+            Self::LaunchServer { machine_index } => {
+                agent::execute_launch_server(global, machine_index)
+            }
             Self::DemoWorker => demo::execute_worker(),
             Self::Bench(arguments) => bench::execute(global, arguments),
             Self::BenchGenerator(options) => bench::execute_generator(&options),

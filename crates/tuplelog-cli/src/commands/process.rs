@@ -98,6 +98,8 @@ struct ProcessRow<'a> {
     state: String,
     incarnation: Incarnation,
     agent: Option<&'a str>,
+    /// Those of a gang after the first, with commas between them.
+    further_agents: Option<String>,
     standby_agent: Option<&'a str>,
     checkpoint_sequence: Option<u64>,
     checkpoint_bytes: Option<u64>,
@@ -125,6 +127,10 @@ impl<'a> ProcessRow<'a> {
             },
             incarnation: process.incarnation,
             agent: find_name(process.agent),
+            further_agents: (!process.further_agents.is_empty()).then(|| {
+                let names = process.further_agents.iter().filter_map(|&id| find_name(Some(id)));
+                Vec::from_iter(names).join(",")
+            }),
             standby_agent: find_name(process.standby_agent),
             checkpoint_sequence: process.checkpoint.map(|manifest| manifest.mark.sequence.0),
             checkpoint_bytes: process.checkpoint.map(|manifest| manifest.length),

@@ -1,6 +1,6 @@
 //! `tuplelog run`: submits a job and follows it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -15,7 +15,7 @@ use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::inspect::JobSummary;
-use tuplelog_protocol::job::{FailurePolicy, JobSpec, JobState, StandbyMode};
+use tuplelog_protocol::job::{FailurePolicy, JobSpec, JobState, ProcessGroup, StandbyMode};
 use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::parse_duration;
 
@@ -30,12 +30,14 @@ use crate::output_directory::{
     choose_directory, format_current_time, generate_default_directory, release_directory,
 };
 use crate::report::print_notice;
+use crate::shape_options::ShapeOptions;
 use crate::signals::{StopSignals, get_exit_code, is_broken_pipe};
 use crate::space_options::SpaceOptions;
 use crate::submitter_context::{ContextOptions, report_omitted_secrets};
 use crate::submitter_input::{peek_standard_input, read_input_file};
 
 const DEFAULT_MAX_FAILURE_COUNT: u32 = 5;
+const MAX_TEMPORARY_AGENT_COUNT: u32 = 16;
 /// A signal to all processes of `run | tee` may end `tee` first, so `run` waits this long for its own
 /// signal after a broken pipe.
 const BROKEN_PIPE_SIGNAL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -125,6 +127,8 @@ pub struct Arguments {
     /// make progress
     #[arg(long, value_name = "DURATION", default_value = "25s", value_parser = parse_duration)]
     suspend_timeout: Duration,
+    #[command(flatten, next_help_heading = "Machines and resources of each worker")]
+    shape_options: ShapeOptions,
     #[command(flatten, next_help_heading = "Settings of a new space")]
     space_options: SpaceOptions,
 }
@@ -292,7 +296,8 @@ impl Arguments {
         let spec = JobSpec {
             space,
             space_settings: space_options.build_settings()?,
-            groups: file.build_groups(&resolve_variables(&self.environment)?)?,
+            groups: file
+                .build_groups(&resolve_variables(&self.environment)?, &self.shape_options)?,
             output_directory: output_directory.map(|path| convert_path(path)).transpose()?,
             max_failure_count: max_failure_count.map_or(DEFAULT_MAX_FAILURE_COUNT, NonZeroU32::get),
             progress_timeout: self.progress_timeout.or(file.progress_timeout),
@@ -317,23 +322,26 @@ impl Arguments {
             name: self.name.clone(),
             count: self.count,
             command: self.command.clone(),
-            environment: BTreeMap::new(),
             working_directory: ".".into(),
-            stream_count: None,
-            program_files: Vec::new(),
-            spare_count: 0,
-            min_count: None,
-            on_failure: None,
+            ..Group::default()
         }
     }
 }
 
 fn start_cluster(spec: &JobSpec) -> anyhow::Result<LocalCluster> {
     let defaults = LocalOptions::default();
-    let process_count = spec.groups.iter().map(|group| group.count).fold(0, u32::saturating_add);
+    let count_slots =
+        |group: &ProcessGroup| group.count.saturating_mul(group.shape.slots_per_machine);
     // The default slots remain for spawned processes.
-    let slot_count = defaults.slot_count.saturating_add(process_count);
-    let options = LocalOptions { agent_count: 1, slot_count, ..defaults };
+    let slot_count =
+        spec.groups.iter().map(count_slots).fold(defaults.slot_count, u32::saturating_add);
+    let agent_count = spec.groups.iter().map(|group| group.shape.machine_count).fold(1, u32::max);
+    ensure!(
+        agent_count <= MAX_TEMPORARY_AGENT_COUNT,
+        "machine_count is {agent_count}, and a temporary cluster has at most \
+         {MAX_TEMPORARY_AGENT_COUNT} agents; pass --cluster"
+    );
+    let options = LocalOptions { agent_count, slot_count, ..defaults };
     LocalCluster::start_temporary(&std::env::current_exe()?, &options)
         .context("cannot start a temporary cluster")
 }

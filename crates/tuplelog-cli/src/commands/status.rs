@@ -85,7 +85,7 @@ impl Overview {
     async fn complete(admin: &Admin, mut status: StatusReport, rates: Option<Rates>) -> Self {
         let activity = get_activity(admin, &status).await;
         let warnings = list_warnings(&status, &activity, rates);
-        status.problems.extend(activity.jobs.iter().filter_map(describe_stopped_job));
+        status.problems.extend(activity.jobs.iter().filter_map(describe_waiting_job));
         status.healthy = status.problems.is_empty();
         Self { status, rates, warnings, activity }
     }
@@ -217,9 +217,12 @@ fn describe_ensembles(job: &JobSummary) -> impl Iterator<Item = String> {
     })
 }
 
-fn describe_stopped_job(
-    JobSummary { id, space, state, shortfall, .. }: &JobSummary,
+fn describe_waiting_job(
+    JobSummary { id, space, state, shortfall, shortage, .. }: &JobSummary,
 ) -> Option<String> {
+    if let Some(shortage) = shortage {
+        return Some(format!("job {id} in space {space:?} waits for agents: {shortage}"));
+    }
     if let Some(shortfall) = shortfall {
         return Some(format!(
             "job {id} in space {space:?} is suspended until it fits; {shortfall}"

@@ -22,6 +22,7 @@ mod exits;
 mod fencing;
 mod finished_jobs;
 mod flushes;
+mod gangs;
 mod handovers;
 mod health;
 mod hung_disk;

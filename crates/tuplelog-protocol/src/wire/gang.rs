@@ -29,8 +29,10 @@ pub enum GangPhase {
     Forming,
     /// These are the endpoints, by machine index.
     Running(Vec<GangEndpoint>),
-    /// A machine has reported its exit.
-    Ending,
+    /// The command has exited with 0, so the other machines make their files durable, and end (R32).
+    Finishing,
+    /// A machine has reported any other exit.
+    Failing,
 }
 
 /// What an agent tells the control shard about its machine of a gang.

@@ -12,7 +12,7 @@ use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement
 use crate::control::{RecoveryProgress, SuspensionRequester};
 use crate::ensemble::EnsembleSummary;
 use crate::flush::FlushStatus;
-use crate::gang::Resources;
+use crate::gang::{Resources, WorkerShape};
 use crate::health::{BrokenLink, DiskFault, EvictionCause};
 use crate::ids::{
     AgentId, AssignmentEpoch, FeedVersion, Incarnation, JobId, LogIndex, ProcessId, Sequence,
@@ -110,6 +110,8 @@ pub struct AgentSummary {
     pub used_slot_count: u32,
     /// What they have reserved.
     pub used_resources: Resources,
+    /// Those of its processes that need more than one slot.
+    pub shapes: Vec<(ProcessId, WorkerShape)>,
     /// Whether an operator has drained it.
     pub is_draining: bool,
     /// Whether its links are bad now, so that its workers move.

@@ -68,6 +68,19 @@ pub mod environment {
     /// A file to which each stream appends its progress in a replay; see [`crate::replay_report`].
     pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
 
+    /// In a gang, the number of its machines.
+    pub const MACHINE_COUNT: &str = "TUPLELOG_MACHINE_COUNT";
+    /// In a gang, the index of this machine.
+    pub const MACHINE_INDEX: &str = "TUPLELOG_MACHINE_INDEX";
+    /// The same below the launch command. The first machine lacks it, so no launcher overwrites it.
+    pub const LAUNCHED_MACHINE_INDEX: &str = "TUPLELOG_LAUNCHED_MACHINE_INDEX";
+    /// In a gang, the number of its slots on each machine.
+    pub const SLOTS_PER_MACHINE: &str = "TUPLELOG_SLOTS_PER_MACHINE";
+    /// In a gang, the path of a file with the host of each machine in one line.
+    pub const HOST_FILE: &str = "TUPLELOG_HOST_FILE";
+    /// In a gang, the path of the command that runs a shell command on one of those hosts.
+    pub const LAUNCH: &str = "TUPLELOG_LAUNCH";
+
     /// The variables that describe one worker, and that a job must not inherit from its submitter.
     pub const WORKER_VARIABLES: &[&str] = &[
         CLUSTER,
@@ -89,6 +102,12 @@ pub mod environment {
         PEER_CHECKPOINTS,
         SOURCE_IP,
         ISOLATION_DIRECTORY,
+        MACHINE_COUNT,
+        MACHINE_INDEX,
+        LAUNCHED_MACHINE_INDEX,
+        SLOTS_PER_MACHINE,
+        HOST_FILE,
+        LAUNCH,
         READ_ONLY_REPLAY,
         REPLAY_RESULT_FILE,
     ];

@@ -47,6 +47,20 @@ pub enum ShimRequest {
         /// The error.
         reason: String,
     },
+    /// Syncs every machine of the gang (R32). It is sent on a connection that holds no stream.
+    SyncGang,
+    /// From a launch server: a stream of the gang has failed. The streams of this machine make no further call,
+    /// and get no reply until `ReleaseFence`.
+    FenceMachine {
+        /// The index of that stream.
+        stream_index: u32,
+        /// What happened to it.
+        reason: String,
+    },
+    /// From a launch server: every machine of the gang is fenced.
+    ReleaseFence,
+    /// From a launch server: a stream of the gang has sent `Suspend`.
+    SuspendMachine,
 }
 
 /// Which worker a program is.
@@ -78,6 +92,17 @@ pub enum ShimReply {
     },
     /// The stream has finished under this assignment.
     Finished,
-    /// The incarnation or the assignment has ended.
+    /// The incarnation or the assignment has ended. An open stream of a gang gets it without a request.
     Fenced,
+    /// A machine of the gang was not reached, for this reason.
+    GangError(String),
+}
+
+impl ShimReply {
+    /// Returns a [`Self::GangError`] that fits a message.
+    pub fn describe_gang_error(error: &impl ToString) -> Self {
+        let mut reason = error.to_string();
+        reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
+        Self::GangError(reason)
+    }
 }

@@ -24,6 +24,8 @@ pub(super) async fn admit_connection(incoming: Incoming, mailboxes: Arc<Mailboxe
             let engine_index = mailboxes.layout.get_index(decode_lane(lane));
             mailboxes.send_to_engine(engine_index, EngineMessage::Peer { from, lane, connection });
         }
-        Purpose::PeerCheckpoints => unreachable!("the listener of a store refuses this purpose"),
+        Purpose::PeerCheckpoints | Purpose::Launch => {
+            unreachable!("the listener of a store refuses this purpose")
+        }
     }
 }

@@ -21,6 +21,7 @@ impl Checkpointer {
     /// Makes `checkpoint` the newest once the output of the program is synced.
     pub(super) fn add_checkpoint(&mut self, context: &mut Context, checkpoint: SavedCheckpoint) {
         let is_delegated = context.options.syncs_output
+            && !context.options.syncs_gang
             && self.unsynced.is_empty()
             && self.offer_checkpoint(context, Some(&checkpoint));
         let own_sync = (!is_delegated).then(|| context.request_output_sync());

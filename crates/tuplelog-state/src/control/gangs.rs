@@ -78,7 +78,10 @@ impl AssignmentRecord {
     ) -> Option<(GangAssignment, bool)> {
         let (&machine_index, machine) = self.gang.iter().find(|(_, row)| row.agent == agent)?;
         let phase = match self.gang.values().map(|row| row.endpoint.clone()).collect() {
-            _ if self.is_gang_ending() => GangPhase::Ending,
+            _ if matches!(self.gang[&0].exit, Some((ExitCause::Code(0), _))) => {
+                GangPhase::Finishing
+            }
+            _ if self.is_gang_ending() => GangPhase::Failing,
             Some(endpoints) => GangPhase::Running(endpoints),
             None => GangPhase::Forming,
         };

@@ -83,6 +83,12 @@ impl Agent {
         self.reservations.get(&id).is_some_and(|row| row.shape.is_gang())
     }
 
+    /// Iterates over the assigned processes that have another shape than the default.
+    pub fn iter_shapes(&self) -> impl Iterator<Item = (ProcessId, WorkerShape)> {
+        let shapes = self.reservations.iter().map(|(&id, row)| (id, row.shape));
+        shapes.filter(|(id, _)| self.processes.contains_key(id))
+    }
+
     /// Iterates over the assigned processes that are no gangs, and so run on this machine alone.
     pub fn local_processes(&self) -> impl Iterator<Item = ProcessId> {
         self.processes().filter(|&id| !self.has_gang(id))

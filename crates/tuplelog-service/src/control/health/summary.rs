@@ -40,6 +40,7 @@ impl HealthTable {
             process_count: agent.count_processes() as u32,
             used_slot_count: agent.count_used_slots() as u32,
             used_resources: agent.measure_usage().resources,
+            shapes: agent.iter_shapes().collect(),
             is_draining: agent.is_draining,
             is_blamed: self.is_agent_blamed(id),
             quarantine_reason: self.describe_penalty(id, now),

@@ -4,6 +4,7 @@ mod decisions;
 mod disks;
 mod flushes;
 mod formations;
+mod gangs;
 mod handovers;
 mod health;
 mod holders;

@@ -2,6 +2,7 @@
 
 use proptest::prelude::*;
 use tuplelog_protocol::control::{AgentChange, Branch, Promotion};
+use tuplelog_protocol::gang::{GangEndpoint, GangEvent, Resources, WorkerShape};
 use tuplelog_protocol::ids::AssignmentEpoch;
 use tuplelog_protocol::job::{AssignmentId, Elasticity, FailurePolicy};
 
@@ -132,7 +133,67 @@ fn build_command(
     }
 }
 
+/// Like [`build_command`], with shapes, resources, and the reports of gangs as further kinds.
+fn build_gang_command(state: &ControlState, step: (u8, u64, u64, u64)) -> ControlCommand {
+    use ControlCommand as Command;
+    let (kind, first, second, third) = step;
+    let build_resources = |count: u64| Resources {
+        core_count: count as u32,
+        memory_bytes: count,
+        gpu_count: count as u32,
+    };
+    let shape = WorkerShape {
+        machine_count: 1 + second as u32 % 3,
+        slots_per_machine: 1 + first as u32 / 6,
+        resources: build_resources(first % 3),
+    };
+    if kind >= KIND_COUNT {
+        let process = ProcessId(first);
+        let epoch = state.get_process(process).map(|row| row.epoch()).unwrap_or_default();
+        let endpoint =
+            GangEndpoint { host: "host".into(), address: ([127, 0, 0, 1], 1).into(), token: 0 };
+        let causes =
+            [ExitCause::Code(0), ExitCause::EndedWithGang, ExitCause::Code(1), ExitCause::Unknown];
+        let event = match causes.get(usize::from(kind - KIND_COUNT) / 2) {
+            Some(cause) => GangEvent::Exited(cause.clone(), String::new()),
+            None => GangEvent::Listening(endpoint),
+        };
+        return Command::ReportGangMachine(AssignmentId { process, epoch }, AgentId(third), event);
+    }
+    let mut command = build_command(state, step);
+    match &mut command {
+        Command::SubmitJob { spec, .. } | Command::UpdateJob { spec, .. } => {
+            spec.groups[0].shape = shape
+        }
+        Command::Spawn { shape: own_shape, .. } => *own_shape = shape,
+        Command::RegisterAgent(agent) => {
+            (agent.slot_count, agent.resources) = (first as u32, build_resources(second));
+        }
+        Command::AssignProcesses(placements, _) => {
+            placements[0].further_agents = (0..second % 3).map(AgentId).collect();
+        }
+        _ => {}
+    }
+    command
+}
+
 proptest! {
+    #[test]
+    fn any_commands_with_gangs_keep_the_invariants(
+        steps in prop::collection::vec((0..KIND_COUNT + 30, 0..8u64, 0..6u64, 0..4u64), 1..800),
+    ) {
+        let mut state = create_state();
+        for step in steps {
+            state.apply_and_schedule(build_gang_command(&state, step));
+            state.assert_invariants();
+            for report in state.list_gang_exits().into_iter().filter(|_| step.2 == 0) {
+                state.apply_and_schedule(ControlCommand::ReportExit(report, FailureAction::Restart));
+            }
+            state.list_jobs();
+            state.agents().values().for_each(|agent| drop(state.build_assignment_list(agent)));
+        }
+    }
+
     #[test]
     fn any_commands_keep_the_invariants(
         steps in prop::collection::vec((0..KIND_COUNT, 0..8u64, 0..6u64, 0..4u64), 1..600),

@@ -15,7 +15,7 @@ mod processes;
 mod spaces;
 mod streams;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tuplelog_protocol::call::{CallHeader, CheckpointMark};
 use tuplelog_protocol::chunk::CheckpointManifest;
@@ -201,23 +201,31 @@ impl ControlState {
 
     /// Stands in for the scheduler: ordinary slots and emptier agents first, and then loans.
     fn plan_assignment(&self) -> Option<ControlCommand> {
-        let get_free_slot = |agent: &Agent| {
-            let count = agent.count_used_slots();
-            Some((agent.get_slot_kind(count)?, count, agent.index_in_rack, agent.descriptor.id))
-        };
-        let slot = self.agents().values().filter_map(get_free_slot).min();
-        let placement = slot.and_then(|(kind, .., agent)| {
-            let waiting = self.tables.agents.queue.iter().filter(|row| row.0 >= kind);
-            let &(.., process) = waiting.min_by_key(|row| row.1)?;
-            let epoch = self.build_next_assignment(process)?.epoch;
+        let place_worker = |&(last_kind, _, process): &(SlotKind, JobId, ProcessId)| {
+            let shape = self.get_shape(process);
+            let get_free_slot = |agent: &Agent| {
+                let usage = agent.measure_usage();
+                let kind = agent.find_slot_kind(usage, &shape).filter(|kind| *kind <= last_kind)?;
+                Some((kind, usage.slot_count, agent.index_in_rack, agent.descriptor.id))
+            };
+            let slots = BTreeSet::from_iter(self.agents().values().filter_map(get_free_slot));
+            let agents = Vec::from_iter(slots.into_iter().map(|(.., agent)| agent));
+            let (&agent, further_agents) =
+                agents.get(..shape.machine_count as usize)?.split_first()?;
             Some(ProcessPlacement {
                 process,
-                epoch,
+                epoch: self.build_next_assignment(process)?.epoch,
                 agent,
                 assignment_bytes: 1,
                 previous_agent: None,
-                further_agents: Vec::new(),
+                further_agents: further_agents.to_vec(),
             })
+        };
+        let placement = self.waiting_jobs().find_map(|job| {
+            let list_queue =
+                |kind| self.waiting_processes(job, kind).map(move |id| (kind, job, id));
+            let mut waiting = list_queue(SlotKind::Ordinary).chain(list_queue(SlotKind::Spare));
+            waiting.find_map(|row| place_worker(&row))
         });
         let job = || self.waiting_jobs().find(|&job| !self.plan_slot_loans(job).is_empty());
         (placement.map(|placement| ControlCommand::AssignProcesses(vec![placement], 0)))

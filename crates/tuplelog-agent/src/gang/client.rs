@@ -1,0 +1,82 @@
+//! The launch command: `tuplelog-launch HOST COMMAND...` runs a shell command on a machine of its gang.
+
+use std::ffi::{OsStr, OsString};
+use std::io::{self, Write};
+use std::{env, process};
+
+use tuplelog_protocol::job::environment;
+
+use super::GangFiles;
+use super::messages::{LaunchConnection, LaunchRequest, LaunchResponse, create_dialer, read_piece};
+
+/// The end of the name under which the executable of an agent must call [`run_launch_command`].
+pub const LAUNCH_COMMAND_NAME: &str = "tuplelog-launch";
+
+/// The exit code of ssh for its own errors.
+const ERROR_EXIT_CODE: i32 = 255;
+
+/// Runs the command in `arguments` with the further variables `environment`, and exits with its code.
+pub fn run_launch_command(arguments: &[OsString], environment: Vec<(OsString, OsString)>) -> ! {
+    let launch = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let result = runtime.block_on(launch_command(arguments, environment));
+        // A read of the standard input cannot be cancelled.
+        runtime.shutdown_background();
+        result
+    };
+    process::exit(launch().map(i32::from).unwrap_or_else(|error| {
+        let _ = writeln!(io::stderr(), "{LAUNCH_COMMAND_NAME}: {error}");
+        ERROR_EXIT_CODE
+    }))
+}
+
+async fn launch_command(
+    arguments: &[OsString],
+    environment: Vec<(OsString, OsString)>,
+) -> io::Result<u8> {
+    let [host, words @ ..] = arguments else { return Err(describe_usage()) };
+    let path = env::var_os(environment::LAUNCH).filter(|_| !words.is_empty());
+    let endpoints = GangFiles::from_path(path.ok_or_else(describe_usage)?).read_endpoints();
+    let endpoints = endpoints.map_err(|error| {
+        io::Error::other(format!("cannot read the machines of this assignment: {error}"))
+    })?;
+    let Some(endpoint) = endpoints.iter().find(|endpoint| *endpoint.host == *host) else {
+        let hosts = Vec::from_iter(endpoints.iter().map(|endpoint| &endpoint.host));
+        return Err(io::Error::other(format!(
+            "{host:?} is no machine of this gang, which has {hosts:?}; give the MPI launcher no hosts"
+        )));
+    };
+    let command = words.join(OsStr::new(" "));
+    let run_command = async {
+        let dialer = create_dialer(|name| env::var(name).ok())?;
+        let mut connection = LaunchConnection::connect(&dialer, endpoint).await?;
+        connection.queue_message(&LaunchRequest::Run { command, environment })?;
+        relay_streams(connection).await
+    };
+    run_command.await.map_err(|error| io::Error::other(format!("{}: {error}", endpoint.host)))
+}
+
+fn describe_usage() -> io::Error {
+    io::Error::other(format!("usage, inside a gang: \"${}\" HOST COMMAND...", environment::LAUNCH))
+}
+
+async fn relay_streams(mut connection: LaunchConnection) -> io::Result<u8> {
+    let (mut input, mut is_input_due, mut has_input_ended) = (tokio::io::stdin(), true, false);
+    loop {
+        tokio::select! {
+            piece = read_piece(&mut input), if is_input_due && !has_input_ended => {
+                (is_input_due, has_input_ended) = (false, piece.0.is_empty());
+                connection.queue_message(&LaunchRequest::Input(piece))?;
+            }
+            response = connection.receive_message() => match response? {
+                LaunchResponse::Done => is_input_due = true,
+                LaunchResponse::Output(piece) => {
+                    io::stdout().write_all(&piece.0).and_then(|()| io::stdout().flush())?;
+                }
+                LaunchResponse::ErrorOutput(piece) => io::stderr().write_all(&piece.0)?,
+                LaunchResponse::Exit(code) => return Ok(code),
+                LaunchResponse::Refused(reason) => return Err(io::Error::other(reason)),
+            },
+        }
+    }
+}

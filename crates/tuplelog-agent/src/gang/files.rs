@@ -1,0 +1,137 @@
+//! The files of one machine of one assignment, and the variables that make MPI launchers use them.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, Write};
+use std::net::Ipv4Addr;
+use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::path::{Path, PathBuf};
+
+use tuplelog_protocol::gang::GangEndpoint;
+use tuplelog_protocol::job::{AssignmentId, environment};
+
+use super::LAUNCH_COMMAND_NAME;
+
+const ENDPOINTS: &str = "endpoints";
+/// One host in each line.
+const PLAIN_HOSTS: &str = "hosts";
+const HYDRA_HOSTS: &str = "hydra-hosts";
+const OPEN_MPI_HOSTS: &str = "open-mpi-hosts";
+const FILE_NAMES: [&str; 5] =
+    [ENDPOINTS, PLAIN_HOSTS, HYDRA_HOSTS, OPEN_MPI_HOSTS, LAUNCH_COMMAND_NAME];
+
+/// The variables that name a file. `OMPI_MCA_` is for Open MPI 4, and `PRTE_MCA_` for 5.
+const PATH_VARIABLES: [(&str, &str); 8] = [
+    (environment::LAUNCH, LAUNCH_COMMAND_NAME),
+    (environment::HOST_FILE, PLAIN_HOSTS),
+    ("HYDRA_LAUNCHER_EXEC", LAUNCH_COMMAND_NAME),
+    ("HYDRA_HOST_FILE", HYDRA_HOSTS),
+    ("OMPI_MCA_plm_rsh_agent", LAUNCH_COMMAND_NAME),
+    ("OMPI_MCA_orte_default_hostfile", OPEN_MPI_HOSTS),
+    ("PRTE_MCA_plm_ssh_agent", LAUNCH_COMMAND_NAME),
+    ("PRTE_MCA_prte_default_hostfile", OPEN_MPI_HOSTS),
+];
+
+/// These keep the launchers from using the hosts and the commands of a batch system, whose ranks would not be
+/// below a shim. Every daemon starts from the machine of the launcher, because the path of the launch command
+/// differs between machines. Hydra would overwrite the variables of each machine with those of that one.
+const FIXED_VARIABLES: [(&str, &str); 12] = [
+    ("HYDRA_LAUNCHER", "rsh"),
+    ("HYDRA_LAUNCHER_EXTRA_ARGS", ""),
+    ("HYDRA_RMK", "user"),
+    ("HYDRA_ENV", "none"),
+    ("OMPI_MCA_plm", "rsh"),
+    ("OMPI_MCA_plm_rsh_no_tree_spawn", "1"),
+    ("OMPI_MCA_ras", "^slurm,tm,pbs,lsf,gridengine"),
+    ("OMPI_MCA_ess", "^slurm,tm,lsf"),
+    ("PRTE_MCA_plm", "ssh"),
+    ("PRTE_MCA_plm_ssh_no_tree_spawn", "1"),
+    ("PRTE_MCA_ras", "^slurm,tm,pbs,lsf,gridengine"),
+    ("PRTE_MCA_ess", "^slurm,tm,lsf,pals"),
+];
+
+/// A job may override these. Open MPI would bind the ranks of all gangs of a machine to the same cores.
+const DEFAULT_VARIABLES: [(&str, &str); 2] = [
+    ("OMPI_MCA_hwloc_base_binding_policy", "none"),
+    ("PRTE_MCA_hwloc_default_binding_policy", "none"),
+];
+
+/// Returns whether an agent sets the variable `name` for the MPI launchers of one gang.
+pub fn is_launcher_variable(name: &str) -> bool {
+    PATH_VARIABLES.iter().chain(&FIXED_VARIABLES).any(|(other, _)| *other == name)
+}
+
+/// Their paths differ only in the extension.
+#[derive(Clone, Debug)]
+pub(crate) struct GangFiles(PathBuf);
+
+impl GangFiles {
+    pub fn new(directory: &Path, AssignmentId { process, epoch }: AssignmentId) -> Self {
+        Self(directory.join(format!("gang-{process}-{epoch}")))
+    }
+
+    /// Returns the files of which `path` is one.
+    pub fn from_path(path: impl AsRef<Path>) -> Self {
+        Self(path.as_ref().with_extension(""))
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.with_extension(name)
+    }
+
+    pub fn iter_default_variables() -> impl Iterator<Item = (&'static str, &'static str)> {
+        DEFAULT_VARIABLES.into_iter()
+    }
+
+    /// Iterates over the variables that override those of the job.
+    pub fn iter_variables(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let format_path = |(name, file)| (name, self.get_path(file).to_string_lossy().into_owned());
+        let fixed = FIXED_VARIABLES.into_iter().map(|(name, value)| (name, value.to_owned()));
+        PATH_VARIABLES.into_iter().map(format_path).chain(fixed)
+    }
+
+    /// Machines that share a host, as the agents of a local cluster
+    /// may, get further loopback addresses as their names, because a launcher would take them for one.
+    pub fn write_endpoints(&self, mut endpoints: Vec<GangEndpoint>) -> io::Result<()> {
+        let mut hosts = BTreeSet::new();
+        for (index, endpoint) in (0..).zip(&mut endpoints) {
+            if !hosts.insert(endpoint.host.clone()) {
+                let first_alias = Ipv4Addr::new(127, 255, 0, 0).to_bits();
+                endpoint.host = Ipv4Addr::from_bits(first_alias + index).to_string();
+            }
+        }
+        let temporary_path = self.get_path("new");
+        let mut options = fs::File::options();
+        let mut file =
+            options.write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+        file.write_all(&serde_json::to_vec(&endpoints)?)?;
+        fs::rename(temporary_path, self.get_path(ENDPOINTS))
+    }
+
+    pub fn read_endpoints(&self) -> io::Result<Vec<GangEndpoint>> {
+        Ok(serde_json::from_slice(&fs::read(self.get_path(ENDPOINTS))?)?)
+    }
+
+    /// Writes the host files and the launch command, which is the executable of this shim, even after an upgrade.
+    pub fn write_launcher_files(
+        &self,
+        endpoints: &[GangEndpoint],
+        slots_per_machine: u32,
+    ) -> io::Result<()> {
+        for (name, suffix) in [
+            (PLAIN_HOSTS, String::new()),
+            (HYDRA_HOSTS, format!(":{slots_per_machine}")),
+            (OPEN_MPI_HOSTS, format!(" slots={slots_per_machine}")),
+        ] {
+            let lines = endpoints.iter().map(|endpoint| format!("{}{suffix}\n", endpoint.host));
+            fs::write(self.get_path(name), String::from_iter(lines))?;
+        }
+        let command_path = self.get_path(LAUNCH_COMMAND_NAME);
+        let _ = fs::remove_file(&command_path);
+        symlink(format!("/proc/{}/exe", std::process::id()), command_path)
+    }
+
+    pub fn remove_files(&self) {
+        FILE_NAMES.into_iter().for_each(|name| _ = fs::remove_file(self.get_path(name)));
+    }
+}

@@ -1,0 +1,85 @@
+//! The messages of a launch server, and the connection that carries them.
+
+use std::ffi::OsString;
+use std::io;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tuplelog_protocol::codec::{self, Payload};
+use tuplelog_protocol::gang::GangEndpoint;
+use tuplelog_protocol::shim::ShimRequest;
+use tuplelog_transport::{ConnectError, Connection, Dialer};
+
+/// The default capacity of a pipe.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// To a launch server. The first message of a connection is the token of the endpoint instead.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum LaunchRequest {
+    /// Runs a shell command with these further variables. The responses end with `Exit` or `Refused`.
+    Run { command: OsString, environment: Vec<(OsString, OsString)> },
+    /// The next bytes of its standard input, or none at the end of that. The response is `Done`, which the next
+    /// such request awaits.
+    Input(Payload),
+    /// Passes a request to the shim. The response is `Done`.
+    Shim(ShimRequest),
+    /// Syncs the machine. The response is `Done`.
+    Sync,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum LaunchResponse {
+    Done,
+    Output(Payload),
+    ErrorOutput(Payload),
+    /// The exit code, as a shell reports it.
+    Exit(u8),
+    Refused(String),
+}
+
+pub(super) struct LaunchConnection(pub Connection);
+
+impl LaunchConnection {
+    /// Connects to `endpoint`. Only a refusal is an error: the leases decide whether a silent machine is lost.
+    pub async fn connect(dialer: &Dialer, endpoint: &GangEndpoint) -> io::Result<Self> {
+        let mut connection = loop {
+            match dialer.connect_to_launch_server(endpoint.address).await {
+                Err(ConnectError::Timeout) => {}
+                result => break Self(result.map_err(io::Error::other)?),
+            }
+        };
+        connection.queue_message(&endpoint.token)?;
+        Ok(connection)
+    }
+
+    /// The next [`Self::receive_message`] sends it.
+    pub fn queue_message(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.0.queue(message).map_err(io::Error::other)
+    }
+
+    pub async fn send_message(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.queue_message(message)?;
+        self.0.flush().await.map_err(io::Error::other)
+    }
+
+    /// Cancel-safe.
+    pub async fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        codec::decode(&self.0.receive().await.map_err(io::Error::other)?).map_err(io::Error::other)
+    }
+}
+
+/// Returns the next bytes of `reader`, or none at its end or after an error. Cancel-safe.
+pub(super) async fn read_piece(reader: &mut (impl AsyncRead + Unpin)) -> Payload {
+    let mut buffer = Vec::with_capacity(PIECE_BYTES);
+    let _ = reader.read_buf(&mut buffer).await;
+    Payload(buffer.into())
+}
+
+/// Returns the dialer of a process of the worker whose variables `get_variable` returns.
+pub(super) fn create_dialer(get_variable: impl Fn(&str) -> Option<String>) -> io::Result<Dialer> {
+    use tuplelog_protocol::job::environment::{CLUSTER, SOURCE_IP};
+    let cluster = tuplelog_transport::ClusterFile::load(get_variable(CLUSTER).unwrap_or_default());
+    let source_ip = get_variable(SOURCE_IP).and_then(|ip| ip.parse().ok());
+    Ok(Dialer::new(cluster.map_err(io::Error::other)?, source_ip))
+}
