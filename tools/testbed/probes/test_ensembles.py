@@ -1,0 +1,168 @@
+"""Members of an elastic group agree on every list and result, whenever one of them is retired."""
+
+import json
+import os
+import random
+import time
+from collections import Counter, defaultdict
+from typing import Any
+
+import pytest
+
+from testbed.cluster import Cluster
+from testbed.processes import kill_processes
+from testbed.space import SERVER_OPTIONS, Space, create_command
+from testbed.waiting import wait_until
+
+#: Each cycle updates the members, runs one collective, and passes a tuple to the next member. The
+#: file `blow-up-RANK` makes that member die at a random instant of a cycle, in every incarnation.
+PROGRAM = """
+import json, os, pathlib, random, sys, threading, numpy, tuplelog
+directory = pathlib.Path(sys.argv[1])
+
+def write_record(cycle, key, value):
+    log.write(json.dumps([process.rank, cycle, key, value]).encode() + b"\\n")
+
+def run_collective(cycle, ranks, group):
+    index, root, length = ranks.index(process.rank), cycle % len(ranks), [1, 5000][cycle % 7 == 0]
+    create_value = lambda rank, recipient=0: numpy.full(length, cycle * 1000 + rank + recipient)
+    own, values = create_value(process.rank), [create_value(rank) for rank in ranks]
+    messages = [create_value(process.rank, rank) for rank in ranks]
+    received = [create_value(rank, process.rank) for rank in ranks]
+    call, expected = [
+        (lambda: process.allreduce(own, "sum", group), sum(values)),
+        (lambda: process.allgather(own, group), values),
+        (lambda: process.broadcast(own, root, group), values[root]),
+        (lambda: process.gather(own, root, group), values if index == root else None),
+        (lambda: process.scatter(messages, root, group), received[root]),
+        (lambda: process.alltoall(messages, group), received),
+    ][cycle % 6]
+    result = call()
+    write_record(cycle, "is_correct", bool(numpy.array_equal(result, expected)))
+
+def run_cycle(cycle, fatal_stage=None):
+    def enter_stage(*stages):
+        if fatal_stage in stages:
+            threading.Timer(random.expovariate(200), os._exit, [1]).start()
+
+    enter_stage(0)
+    ranks = process.update_members()
+    if cycle >= 0:
+        write_record(cycle, "ranks", ranks)
+    if process.rank not in ranks:
+        return None
+    group, stage = tuplelog.Group("ensemble", ranks), "failed_first"
+    is_stopped = process.record(int((directory / "stop").exists()))
+    try:
+        enter_stage(1)
+        cycle, is_stopped = process.allreduce(numpy.array([cycle, is_stopped]), "max", group).tolist()
+        write_record(cycle, "ranks", ranks)
+        stage = "failed_second"
+        enter_stage(2, 3)
+        run_collective(cycle, ranks, group)
+        stage = "completed"
+    except tuplelog.MembershipChangedError:
+        pass
+    if cycle >= 0:
+        write_record(cycle, "stage", stage)
+    if stage != "completed":
+        return cycle + (cycle >= 0)
+    sender = ranks[ranks.index(process.rank) - 1]
+    enter_stage(4)
+    process.put(("ring", process.rank, cycle))
+    message = process.take_from(f"worker-{sender}", ("ring", sender, cycle))
+    write_record(cycle, f"has_message_of_{sender}", message is not None)
+    return None if is_stopped else cycle + 1
+
+with tuplelog.open() as process:
+    log = open(directory / f"{os.getpid()}.jsonl", "ab", buffering=0)
+    cycle = int(process.restored_checkpoint or (0 if process.rank < int(sys.argv[2]) else -1))
+    while cycle is not None:
+        if process.record(int((directory / f"blow-up-{process.rank}").exists())):
+            run_cycle(cycle, fatal_stage=(cycle + process.rank) % 5)
+            os._exit(1)
+        cycle = run_cycle(cycle)
+        if cycle is not None and random.random() < 0.1:
+            process.checkpoint(str(cycle).encode())
+"""
+MEMBER_COUNT, ROUND_COUNT = 6, 12
+SEEDS = [int(seed) for seed in os.environ.get("TESTBED_SEEDS", "1").split()]
+
+
+class Ensemble:
+    def __init__(self, cluster: Cluster, standby: str) -> None:
+        cluster.start("--servers", "4", "--agents", "2", "--lease", "3s", "--", *SERVER_OPTIONS)
+        self.cluster, self.space = cluster, Space(cluster, "ensemble")
+        self.directory = self.space.create_directory()
+        options = f"-n {MEMBER_COUNT} --min-count 1 --on-failure retire --max-failures 2"
+        command = create_command(PROGRAM, self.directory, MEMBER_COUNT)
+        self.space.submit_job(*options.split(), f"--standby={standby}", *command)
+
+    def read_records(self) -> list[Any]:
+        texts = [path.read_text() for path in self.directory.glob("*.jsonl")]
+        return [json.loads(line) for text in texts for line in text.split("\n")[:-1]]
+
+    def get_last_members(self) -> tuple[int, list[int]]:
+        """Returns the last completed cycle, and its ranks."""
+        records = self.read_records()
+        cycle = max((cycle for _, cycle, _, value in records if value == "completed"), default=-1)
+        lists = (value for _, own, key, value in records if (own, key) == (cycle, "ranks"))
+        return cycle, next(lists, [])
+
+    def wait_for_members(self, excluded_ranks: set[int]) -> list[int]:
+        first_cycle, _ = self.get_last_members()
+
+        def find_members() -> list[int] | None:
+            cycle, ranks = self.get_last_members()
+            return ranks if cycle > first_cycle + 2 and excluded_ranks.isdisjoint(ranks) else None
+
+        return wait_until(find_members, 90)
+
+    def inject_fault(self, generator: random.Random) -> None:
+        agent = generator.choice(self.cluster.get_nodes("agent"))
+        match generator.randrange(4):
+            case 0:
+                kill_processes([generator.choice(self.cluster.get_nodes("server")).pid])
+            case 1:
+                kill_processes(agent.list_worker_pids()[:2])
+            case 2:
+                agent.kill_machine()
+            case _:
+                kill_processes(node.pid for node in self.cluster.get_nodes("server"))
+        time.sleep(generator.choice([0, 0.5, 4]))
+        self.cluster.start()
+
+
+@pytest.mark.parametrize("standby", ["cold", "hot"])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_members_agree_under_retirements_scaling_and_kills(
+    cluster: Cluster, seed: int, standby: str
+) -> None:
+    ensemble, generator = Ensemble(cluster, standby), random.Random(seed)
+    retired_ranks: set[int] = set()
+    for _ in range(ROUND_COUNT):
+        ranks = ensemble.wait_for_members(retired_ranks)
+        # The lowest rank coordinates. Two others remain, since only members know the cycle.
+        for rank in {ranks[0], generator.choice(ranks[:-2] or ranks)} if len(ranks) > 3 else []:
+            (ensemble.directory / f"blow-up-{rank}").touch()
+            retired_ranks.add(rank)
+        time.sleep(generator.expovariate(10))
+        ensemble.inject_fault(generator)
+        count = generator.randint(len(ranks) - 1, MEMBER_COUNT + 2) if len(ranks) > 4 else 6
+        ensemble.space.control_job("scale", str(count))
+    ensemble.wait_for_members(retired_ranks)
+    (ensemble.directory / "stop").touch()
+    ensemble.space.wait_for_job()
+
+    outcomes = defaultdict(set)
+    for _, cycle, key, value in ensemble.read_records():
+        outcomes[cycle, key].add(json.dumps(value))
+    assert {key: values for key, values in outcomes.items() if len(values) > 1} == {}
+    assert [
+        key for key, values in outcomes.items() if key[1] == "is_correct" and "false" in values
+    ] == []
+    # A tuple that `take_from` did not find never appears, and one that it found is gone.
+    for _, sender, cycle in ensemble.space.read_all(("ring", int, int)):
+        assert (cycle, f"has_message_of_{sender}") not in outcomes
+    counts = Counter((key.rstrip("0123456789"), *values) for (_, key), values in outcomes.items())
+    print({outcome: count for outcome, count in counts.items() if outcome[0] != "ranks"})
