@@ -15,7 +15,7 @@ from testbed.space import SERVER_OPTIONS, Space, create_command
 from testbed.waiting import wait_until
 
 #: Each cycle updates the members, runs one collective, and passes a tuple to the next member. The
-#: file `blow-up-RANK` makes that member die at a random instant of a cycle, in every incarnation.
+#: file `blow-up-RANK` makes that member die at a random instant of its next cycle.
 PROGRAM = """
 import json, os, pathlib, random, sys, threading, numpy, tuplelog
 directory = pathlib.Path(sys.argv[1])
@@ -43,7 +43,12 @@ def run_collective(cycle, ranks, group):
 def run_cycle(cycle, fatal_stage=None):
     def enter_stage(*stages):
         if fatal_stage in stages:
-            threading.Timer(random.expovariate(200), os._exit, [1]).start()
+            # Successors make no further call, so the member is retired where this one dies.
+            marker = directory / f"crashed-{process.rank}"
+            if marker.exists():
+                os._exit(1)
+            marker.touch()
+            threading.Timer(random.expovariate(100), os._exit, [1]).start()
 
     enter_stage(0)
     ranks = process.update_members()
