@@ -110,7 +110,7 @@ pub struct WorkloadOptions {
     /// The number of spares of each job on each agent
     #[arg(long = "spares", default_value_t = 0)]
     pub spare_count: u32,
-    /// Make some checkpoints directories of 65 MiB, which are streamed
+    /// Send some payloads as files, and give some tuples and directories over 64 MiB
     #[arg(long = "large-values")]
     pub has_large_values: bool,
 }

@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::checkpoint_format::CheckpointFormat;
 use super::collectives::run_collective;
+use super::files::{match_as_file, put_as_file, uses_file};
+use super::has_large_values;
 use super::publications::{Publication, check_publication, publish_file};
 use super::streams::{broadcast_value, exchange_value};
 
@@ -193,7 +195,8 @@ impl<'a> Client<'a> {
     }
 
     pub fn run_call(&mut self, call: Call) -> Result<Outcome> {
-        self.record_call(call.clone(), |process| execute_call(process, &call))
+        let has_file = uses_file(self.state.call_count);
+        self.record_call(call.clone(), |process| execute_call(process, &call, has_file))
     }
 
     fn record_call(
@@ -294,10 +297,17 @@ fn schedule_crash(mut history: HistoryFile) {
     });
 }
 
-fn execute_call(process: &mut Process, call: &Call) -> Result<Outcome> {
+fn execute_call(process: &mut Process, call: &Call, has_file: bool) -> Result<Outcome> {
     let tuples = match call {
+        Call::Take { template, wait } | Call::Read { template, wait }
+            if has_file && *wait != Wait::Never =>
+        {
+            let is_take = matches!(call, Call::Take { .. });
+            Vec::from_iter(match_as_file(process, convert_template(template), *wait, is_take)?)
+        }
         Call::Put(tuples) => {
             match &tuples[..] {
+                [tuple] if has_file => put_as_file(process, convert_tuple(tuple))?,
                 [tuple] => process.put(convert_tuple(tuple))?,
                 _ => process.put_many(tuples.iter().map(convert_tuple).collect())?,
             }
@@ -379,12 +389,14 @@ fn describe_checkpoint(state: &State, bytes: &[u8]) -> Checkpoint {
     Checkpoint { call_count: state.call_count, digest: compute_digest(bytes) }
 }
 
-/// Most payloads are inline, 3% are one chunk, and one in 2,000 is two chunks.
+/// Most payloads are inline, 3% are one chunk, and one in 2,000 is two chunks. With large values, a
+/// quarter of those are 17 chunks.
 fn generate_payload(tag: &str, id: i64) -> Vec<u8> {
     let seed = id as u64;
     let mut random = fastrand::Rng::with_seed(seed);
     let length = match random.u32(..2000) {
         _ if tag == HALO_TAG => random.usize(..40 << 10),
+        0 if has_large_values() && random.u32(..4) == 0 => 66 << 20,
         0 => 5 << 20,
         1..60 => random.usize(30 << 10..200 << 10),
         _ => random.usize(..2 << 10),

@@ -9,6 +9,7 @@ mod checkpoint_format;
 mod client;
 mod collectives;
 pub mod coupled;
+mod files;
 pub mod idle_takers;
 mod publications;
 mod steps;
