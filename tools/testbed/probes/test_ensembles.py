@@ -60,7 +60,8 @@ def run_cycle(cycle, fatal_stage=None):
     is_stopped = process.record(int((directory / "stop").exists()))
     try:
         enter_stage(1)
-        cycle, is_stopped = process.allreduce(numpy.array([cycle, is_stopped]), "max", group).tolist()
+        operand = numpy.array([cycle, is_stopped])
+        cycle, is_stopped = process.allreduce(operand, "max", group).tolist()
         write_record(cycle, "ranks", ranks)
         stage = "failed_second"
         enter_stage(2, 3)
