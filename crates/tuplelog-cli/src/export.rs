@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tempfile::NamedTempFile;
+use tuplelog::restart_directory::{create_tree, is_tree};
 use tuplelog::{Bytes, OpenOptions, Variables};
 use tuplelog_admin::{Admin, DEFAULT_TIMEOUT};
 use tuplelog_protocol::ids::{ShardId, TupleId};
@@ -129,7 +130,7 @@ pub async fn export_checkpoint<'a>(
     let data = (process.share_restored_checkpoint()).with_context(|| {
         format!("process {name:?} has no durable checkpoint, and no agent has a copy")
     })?;
-    if process.has_restored_directory() {
+    if is_tree(&data) {
         process.export_restored_directory(file).await?;
         rustix::fs::syncfs(output.file.as_file())?;
     } else {
@@ -151,6 +152,11 @@ fn write_checkpoint(
     format: CheckpointFormat,
 ) -> anyhow::Result<()> {
     match format {
+        _ if is_tree(data) => {
+            create_tree(data, output.path)
+                .with_context(|| format!("cannot create {:?}", output.path))?;
+            return Ok(rustix::fs::syncfs(output.file.as_file())?);
+        }
         CheckpointFormat::Raw => output.file.write_all(data)?,
         CheckpointFormat::Npz => {
             let variables = Variables::decode(data).ok().with_context(|| {

@@ -12,7 +12,7 @@ pub fn is_in_worker() -> bool {
     environment::is_started_by_agent() || is_in_replay()
 }
 
-fn is_in_replay() -> bool {
+pub fn is_in_replay() -> bool {
     std::env::var_os(environment::READ_ONLY_REPLAY).is_some()
 }
 
@@ -35,7 +35,7 @@ impl GlobalOptions {
             self.external || !is_in_worker(),
             "`tuplelog {command}` is refused inside a worker: it is not in the log of the worker, so \
              a restart would repeat it or lose its result; make the call in a program that opens \
-             the process, or pass --external if the script tolerates that"
+             the process, run the script under `tuplelog exec`, or pass --external if the script tolerates that"
         );
         Ok(())
     }

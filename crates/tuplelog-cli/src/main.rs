@@ -2,6 +2,7 @@
 
 mod awaited_streams;
 mod commands;
+mod exec;
 mod export;
 mod fields;
 mod finished_peers;
@@ -26,6 +27,7 @@ mod space_copy;
 mod space_options;
 mod submitter_context;
 mod submitter_input;
+mod tuple_calls;
 mod worker_output;
 
 use std::any::TypeId;
@@ -101,7 +103,10 @@ fn main() -> ExitCode {
     commands::execute_if_launch_command();
     let CommandLine { global, command } = parse_command_line();
     setup::initialize_logging(global.log_format, command.get_default_log_level());
-    setup::raise_descriptor_limit();
+    // Its command would inherit the limit.
+    if !matches!(command, commands::Command::Exec(_)) {
+        setup::raise_descriptor_limit();
+    }
     setup::reset_sigchld();
     setup::seed_random_numbers();
     command.execute(&global).unwrap_or_else(|error| {

@@ -377,6 +377,12 @@ impl AsyncProcess {
         run_blocking(read_file).await
     }
 
+    /// Returns the fatal error of the handle, if it has one.
+    #[doc(hidden)]
+    pub fn check_failure(&self) -> Result<()> {
+        self.inspect_session(|session| session.failure().cloned()).map_or(Ok(()), Err)
+    }
+
     pub(crate) fn fail_session(&self, error: Error) {
         if let Ok(driver) = self.driver.get() {
             driver.fail_session(error);
@@ -433,7 +439,8 @@ impl AsyncProcess {
     }
 
     /// Restarts the progress timeout, during a wait that is no call of the session.
-    pub(crate) fn record_activity(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn record_activity(&self) -> Result<()> {
         let is_computing = self.exchange_start.is_some();
         self.driver.get()?.lock().session_mut().set_computing(Instant::now(), is_computing);
         Ok(())

@@ -53,7 +53,8 @@ mod process;
 mod program;
 mod publish;
 mod replay_result;
-mod restart_directory;
+#[doc(hidden)]
+pub mod restart_directory;
 #[doc(hidden)]
 pub mod restart_file;
 mod session_driver;

@@ -66,6 +66,7 @@ pub struct OpenOptions {
     sync_output: Option<bool>,
     mode: OpenMode,
     is_external: bool,
+    has_fixed_intervals: bool,
     stream_index: Option<u32>,
     script: Option<Script>,
     copy_target: Option<CopyTarget>,
@@ -172,6 +173,13 @@ impl OpenOptions {
     #[must_use]
     pub fn script(self, script: Script) -> Self {
         Self { script: Some(script), ..self }
+    }
+
+    /// For `tuplelog exec`: declares that checkpoints do not follow `is_checkpoint_due`.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn fixed_intervals(self) -> Self {
+        Self { has_fixed_intervals: true, ..self }
     }
 
     /// For `job branch`: writes a copy to the reserved `space`, as part of no worker.
@@ -410,6 +418,7 @@ impl OpenOptions {
             deadline: self.deadline.or(is_replay.then_some(REPLAY_DEADLINE)),
             copy_target: self.copy_target,
             syncs_gang: stream.index == 0 && machine_count > Some(1),
+            has_fixed_intervals: self.has_fixed_intervals,
             syncs_output: self
                 .sync_output
                 .or(parse_variable(variables, environment::SYNC_OUTPUT)?)

@@ -82,7 +82,7 @@ impl Process {
     /// Returns the fatal error of the handle, if it has one.
     #[doc(hidden)]
     pub fn check_failure(&self) -> Result<()> {
-        self.process.inspect_session(|session| session.failure().cloned()).map_or(Ok(()), Err)
+        self.process.check_failure()
     }
 
     /// Returns [`Error::Forked`] in the child of a `fork`.

@@ -18,8 +18,8 @@ pub(super) fn list_descendants() -> impl Iterator<Item = ProcessHandle> {
     read_descendants().into_iter().map(|process| ProcessHandle(process.identity))
 }
 
-/// Kills every descendant so that none can react to the death of another.
-pub(super) fn kill_all_at_once() {
+/// Kills every descendant of this OS process so that none can react to the death of another.
+pub fn kill_all_at_once() {
     for signal in [Signal::STOP, Signal::KILL] {
         list_descendants().for_each(|process| process.send_signal(signal));
     }

@@ -16,7 +16,7 @@
 //! stopped or hung, another one [sends heartbeats](renewals).
 
 mod connections;
-mod descendants;
+pub(crate) mod descendants;
 mod events;
 mod handle;
 mod programs;

@@ -7,6 +7,7 @@ mod check;
 mod completions;
 mod credentials;
 mod demo;
+mod exec;
 mod init;
 mod job;
 mod local;
@@ -36,6 +37,18 @@ pub enum Command {
     Run(run::Arguments),
     /// As the script of `sbatch`: run a cluster and a job, and requeue until the job ends
     Slurm(tuplelog_slurm::Options),
+    /// As the command of a worker, run an unmodified program or script whose state is a directory
+    Exec(exec::Arguments),
+    /// Inside `exec`, save the state directory
+    Checkpoint(exec::CheckpointArguments),
+    /// Inside `exec`, move an output file to its final path, durably and once
+    Publish(exec::PublishArguments),
+    /// Inside `exec`, print the ranks of the members of an elastic group
+    Members(exec::MembersArguments),
+    /// Inside `exec`, report the model time for `status`
+    Progress(exec::ProgressArguments),
+    /// Inside `exec`, exit with 0 if the job is being suspended, and otherwise with 3
+    SuspendRequested,
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Local(local::Arguments),
@@ -98,6 +111,12 @@ impl Command {
             Self::Run(arguments) => run::execute(global, arguments),
             Self::Slurm(options) => Ok(tuplelog_slurm::run_allocation(options)),
             Self::SlurmStep(step) => tuplelog_slurm::run_step(step),
+            Self::Exec(arguments) => exec::execute(global, arguments),
+            Self::Checkpoint(arguments) => exec::execute_checkpoint(global, arguments),
+            Self::Publish(arguments) => exec::execute_publish(global, arguments),
+            Self::Members(arguments) => exec::execute_members(global, arguments),
+            Self::Progress(arguments) => exec::execute_progress(global, arguments),
+            Self::SuspendRequested => exec::execute_suspend_requested(global),
             Self::Local(arguments) => local::execute(global, arguments),
             Self::Init(arguments) => init::execute(global, arguments),
             Self::Backup(arguments) => backup::execute(global, arguments),

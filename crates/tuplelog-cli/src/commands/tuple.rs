@@ -1,11 +1,11 @@
-//! `tuplelog tuple`. Each put, take or read is a short logical process of its own.
+//! `tuplelog tuple`. Each put, take or read is a short logical process of its own, or a call of `tuplelog exec`.
 
 use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use rustix::io::Errno;
 use serde_json::json;
 use tuplelog::{AsyncProcess, OpenOptions, Selection};
@@ -19,6 +19,7 @@ use tuplelog_protocol::value::Value;
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
+use crate::exec::{Call, is_in_exec, send_call};
 use crate::export::export_tuples;
 use crate::fields::{
     convert_to_json, format_contents, parse_pattern, parse_selection, parse_value,
@@ -26,6 +27,7 @@ use crate::fields::{
 use crate::payloads::{ensure_space_exists, list_tuple_page, load_tuples};
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
+use crate::tuple_calls::{MatchCall, PutCall};
 
 /// Stands for no limit. A signal ends a wait by expiring its timeout, so the call must have one.
 const MAX_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
@@ -53,7 +55,7 @@ pub enum Arguments {
         #[command(flatten)]
         arguments: MatchArguments,
         /// Download only this slice of each field that `array` matches, such as 3,10:20,::2
-        #[arg(long, value_name = "INDEX", value_delimiter = ',', allow_hyphen_values = true, conflicts_with = "file", value_parser = parse_selection)]
+        #[arg(long, value_name = "INDEX", value_delimiter = ',', allow_hyphen_values = true, conflicts_with_all = ["file", "from"], value_parser = parse_selection)]
         slice: Vec<Selection>,
     },
     /// List the live tuples, without logging or pinning them
@@ -99,33 +101,22 @@ pub struct MatchArguments {
     /// Match one more field of bytes, and stream it to this file, which is replaced atomically
     #[arg(long, value_name = "PATH")]
     file: Option<PathBuf>,
+    /// Inside `exec`, exit with 3 once this member of an elastic group has ended and there is no match
+    #[arg(long, value_name = "MEMBER", conflicts_with_all = ["timeout", "file"])]
+    from: Option<String>,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments {
         Arguments::Put { space, fields, file } => {
-            global.check_unlogged_change("tuple put")?;
-            let tuple = Tuple(fields);
-            tuple.validate()?;
-            let mut process = space.open_process(global).await?;
-            let result = match file {
-                Some(path) => process.put_file(tuple.clone(), path).await,
-                None => process.put(tuple.clone()).await,
-            };
-            finish_after_refusal(&mut process, result).await?;
-            process
-                .finish()
-                .await
-                .context("the tuple was put, but its process was not finished")?;
-            global.print_report(&convert_to_json(&tuple), &tuple.to_string())?;
+            put_tuple(global, space, Tuple(fields), file).await?
         }
         Arguments::Take(arguments) => {
-            global.check_unlogged_change("tuple take")?;
-            return match_tuple(global, arguments, Access::Take, &[]).await;
+            return match_tuple(global, arguments, Access::Take, Vec::new()).await;
         }
         Arguments::Read { arguments, slice } => {
-            return match_tuple(global, arguments, Access::Read, &slice).await;
+            return match_tuple(global, arguments, Access::Read, slice).await;
         }
         Arguments::List { space, fields, limit } => {
             list_tuples(global, &space.space, fields, limit).await?
@@ -174,21 +165,60 @@ impl SpaceName {
     }
 }
 
+async fn put_tuple(
+    global: &GlobalOptions,
+    space: SpaceName,
+    tuple: Tuple,
+    file: Option<PathBuf>,
+) -> anyhow::Result<()> {
+    tuple.validate()?;
+    let call = PutCall { tuple: tuple.clone(), file: file.map(Into::into) };
+    let print_tuple = || Ok(global.print_report(&convert_to_json(&tuple), &tuple.to_string())?);
+    if is_in_exec() && !global.external {
+        return send_call(global, Some(space.space), Call::Put(call), |_| print_tuple()).await;
+    }
+    global.check_unlogged_change("tuple put")?;
+    let mut process = space.open_process(global).await?;
+    let result = call.run(&mut process).await;
+    finish_after_refusal(&mut process, result).await?;
+    process.finish().await.context("the tuple was put, but its process was not finished")?;
+    print_tuple()
+}
+
+fn print_match(global: &GlobalOptions, tuple: Option<&Tuple>) -> io::Result<ExitCode> {
+    let Some(tuple) = tuple else {
+        return global.print_report(&json!(null), "no match").map(|()| NO_MATCH_EXIT_CODE.into());
+    };
+    global
+        .print_report(&convert_to_json(tuple), &format_contents(tuple))
+        .map(|()| ExitCode::SUCCESS)
+}
+
 async fn match_tuple(
     global: &GlobalOptions,
     arguments: MatchArguments,
     access: Access,
-    slice: &[Selection],
+    slice: Vec<Selection>,
 ) -> anyhow::Result<ExitCode> {
-    let template = Template(arguments.fields);
+    let MatchArguments { space, fields, timeout, file, from: sender } = arguments;
+    let (template, file) = (Template(fields), file.map(Into::into));
     template.validate()?;
+    let call = MatchCall { template, access, timeout, file, slice, sender };
+    if is_in_exec() && !global.external {
+        let print_result = |tuple: Option<Tuple>| Ok(print_match(global, tuple.as_ref())?);
+        return send_call(global, Some(space.space), Call::Match(call), print_result).await;
+    }
+    ensure!(call.sender.is_none(), "--from works only in the command of `tuplelog exec`");
+    if access == Access::Take {
+        global.check_unlogged_change("tuple take")?;
+    }
     let mut signals = StopSignals::install()?;
-    let (start_time, timeout) = (Instant::now(), arguments.timeout.unwrap_or(MAX_TIMEOUT));
+    let (start_time, timeout) = (Instant::now(), timeout.unwrap_or(MAX_TIMEOUT));
     tokio::select! {
-        result = arguments.space.wait_until_created(global, timeout) => result?,
+        result = space.wait_until_created(global, timeout) => result?,
         signal = signals.receive_signal() => return Ok(get_exit_code(signal)),
     }
-    let mut process = arguments.space.open_process(global).await?;
+    let mut process = space.open_process(global).await?;
     let remaining = timeout.saturating_sub(start_time.elapsed()).min(MAX_TIMEOUT);
     let mut stop_signal = None;
     let stop = async { stop_signal = Some(signals.receive_signal().await) };
@@ -198,32 +228,22 @@ async fn match_tuple(
         "`tuplelog process history {name}` prints the result, and `tuplelog process finish {name}` \
          then frees it"
     );
-    let call = async |process: &mut AsyncProcess| match (access, arguments.file) {
-        (Access::Take, Some(path)) => process.take_file(&template, path, Some(remaining)).await,
-        (Access::Read, Some(path)) => process.read_file(&template, path, Some(remaining)).await,
-        (Access::Take, None) => process.take_timeout(&template, remaining).await,
-        (Access::Read, None) if slice.is_empty() => {
-            process.read_timeout(&template, remaining).await
-        }
-        (Access::Read, None) => process.read_slice(&template, slice, Some(remaining)).await,
-    };
+    let call = MatchCall { timeout: Some(remaining), ..call };
+    let call = async |process: &mut AsyncProcess| call.run(process).await;
     let tuple = match process.run_until(call, stop).await {
         Err(cause) if cause.is_fatal() => bail!("{cause}; the call may have matched: {advice}"),
         result => finish_after_refusal(&mut process, result).await?,
     };
     let exit_code = match (tuple, stop_signal) {
         (Some(tuple), _) => {
-            (global.print_report(&convert_to_json(&tuple), &format_contents(&tuple)))
-                .and_then(|()| sync_output())
+            print_match(global, Some(&tuple))
+                .and_then(|_| sync_output())
                 // This is no `io::Error`, so that a broken pipe is reported too.
                 .map_err(|cause| anyhow!("cannot print the tuple: {cause}; {advice}"))?;
             ExitCode::SUCCESS
         }
         (None, Some(signal)) => get_exit_code(signal),
-        (None, None) => {
-            global.print_report(&json!(null), "no match")?;
-            ExitCode::from(NO_MATCH_EXIT_CODE)
-        }
+        (None, None) => print_match(global, None)?,
     };
     // The result has been delivered, so a failure status would make a script discard it.
     if let Err(cause) = process.finish().await {

@@ -18,6 +18,7 @@ mod draining;
 mod drives;
 mod early_starts;
 mod events;
+mod exec;
 mod exits;
 mod fencing;
 mod finished_jobs;

@@ -67,6 +67,10 @@ pub mod environment {
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
     /// A file to which each stream appends its progress in a replay; see [`crate::replay_report`].
     pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
+    /// The abstract socket on which `tuplelog exec` takes the calls of its command.
+    pub const EXEC_SOCKET: &str = "TUPLELOG_EXEC_SOCKET";
+    /// The working directory of `tuplelog exec` itself.
+    pub const ORIGINAL_DIRECTORY: &str = "TUPLELOG_ORIGINAL_DIRECTORY";
 
     /// In a gang, the number of its machines.
     pub const MACHINE_COUNT: &str = "TUPLELOG_MACHINE_COUNT";
@@ -110,6 +114,7 @@ pub mod environment {
         LAUNCH,
         READ_ONLY_REPLAY,
         REPLAY_RESULT_FILE,
+        EXEC_SOCKET,
     ];
 
     /// Returns whether an agent has started this OS process, or an ancestor of it.

@@ -91,7 +91,7 @@ pub(crate) fn identify_program(
     libraries.retain(|library| !is_system_file(&library.path) && !is_generated(library));
     for library in &libraries {
         let name = name_library(library, &libraries);
-        if !name.starts_with(CLIENT_LIBRARY_PREFIX) {
+        if !name.starts_with(CLIENT_LIBRARY_PREFIX) && name != CLIENT_PACKAGE {
             add_loaded_file(format!("library {name}"), library.compute_digest(&mut hasher))?;
         }
     }

@@ -25,11 +25,32 @@ const CLOCK_TICK: Duration = Duration::from_millis(11);
 const COARSE_CLOCK_TICK: Duration = Duration::from_millis(1011);
 const COPIED_BLOCK_BYTES: u64 = 64 << 20;
 
+/// The time since the epoch at which the status of an entry last changed, by the clock of its file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChangeTime(Duration);
+
+impl From<&Statx> for ChangeTime {
+    fn from(Statx { stx_ctime: time, .. }: &Statx) -> Self {
+        Self(Duration::new(time.tv_sec.max(0) as u64, time.tv_nsec))
+    }
+}
+
+/// Makes a network file system ask its server.
+fn read_status(path: &Path) -> io::Result<Statx> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
+    Ok(rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS)?)
+}
+
+/// Returns that of `path` itself, if it is a symbolic link.
+pub fn read_change_time(path: &Path) -> io::Result<ChangeTime> {
+    Ok((&read_status(path)?).into())
+}
+
 /// What changes with every write, rename or replacement of an entry.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Version {
     inode: u64,
-    changed_at: (i64, u32),
+    changed_at: ChangeTime,
 }
 
 #[derive(Default)]
@@ -60,9 +81,7 @@ impl Scan {
         writers: &mut WriterCheck,
     ) -> io::Result<Vec<PathBuf>> {
         let absolute_path = root.join(path);
-        // A network file system must ask its server.
-        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
-        let status = rustix::fs::statx(CWD, &absolute_path, flags, StatxFlags::BASIC_STATS)?;
+        let status = read_status(&absolute_path)?;
         let (mode, mut names) = (u32::from(status.stx_mode), Vec::new());
         let kind = match FileType::from_raw_mode(mode) {
             FileType::Directory => {
@@ -82,8 +101,8 @@ impl Scan {
             FileType::Symlink => describe_link(root, &absolute_path)?,
             _ => return Err(io::Error::other("it is no regular file, directory or symbolic link")),
         };
-        let Statx { stx_ino: inode, stx_ctime, stx_mtime, .. } = status;
-        self.versions.push(Version { inode, changed_at: (stx_ctime.tv_sec, stx_ctime.tv_nsec) });
+        let Statx { stx_ino: inode, stx_mtime, .. } = status;
+        self.versions.push(Version { inode, changed_at: (&status).into() });
         self.entries.push(Entry {
             path: path.as_os_str().as_bytes().to_vec(),
             kind,
@@ -138,13 +157,28 @@ impl Capture {
             return Err(io::Error::other("it is not a directory"));
         }
         let Scan { entries, versions, .. } = Scan::run(&root)?;
-        let is_coarse = versions.iter().all(|version| version.changed_at.1 == 0);
+        let is_coarse = versions.iter().all(|version| version.changed_at.0.subsec_nanos() == 0);
         std::thread::sleep(if is_coarse { COARSE_CLOCK_TICK } else { CLOCK_TICK });
         Ok(Self { root, index: Index::new(entries), versions })
     }
 
     pub fn get_length(&self) -> u64 {
         self.index.get_length()
+    }
+
+    pub fn check_not_newer(&self, ChangeTime(marked_at): ChangeTime) -> io::Result<()> {
+        for (entry, version) in self.index.entries.iter().zip(&self.versions).rev() {
+            // The creation of a marker changes its directory, which may get the later time of the two.
+            let tolerance =
+                if entry.kind == EntryKind::Directory { CLOCK_TICK } else { Duration::ZERO };
+            if version.changed_at.0 > marked_at + tolerance {
+                return Err(name_path(
+                    entry.get_path(),
+                    &io::Error::other("it is newer than the marker"),
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Returns `length` bytes of the stored form. The read of its end fails unless the tree is unchanged.

@@ -21,10 +21,12 @@ use tokio::sync::{mpsc, watch};
 use tuplelog_session::{CheckpointData, Durability, Session};
 
 use self::capture::Capture;
+pub use self::capture::{ChangeTime, read_change_time};
 use self::extraction::StagedTree;
 pub use self::extraction::remove_tree;
 pub(crate) use self::index::MAGIC;
 use crate::host_program::run_blocking;
+use crate::limits::CHUNK_BYTES;
 use crate::restart_file::{PredecessorWait, describe_error};
 use crate::{AsyncProcess, Result};
 
@@ -34,30 +36,40 @@ const MAX_MEMORY_BYTES: u64 = 64 << 20;
 const QUEUED_CHUNK_COUNT: usize = 4;
 
 impl AsyncProcess {
-    /// Returns whether the restored checkpoint is a directory.
-    pub fn has_restored_directory(&self) -> bool {
-        self.restored_checkpoint().is_some_and(|data| data.starts_with(MAGIC))
-    }
-
     pub(crate) async fn run_directory_checkpoint(
         &mut self,
         path: PathBuf,
         durability: Durability,
     ) -> Result<()> {
         self.claim_checkpoint_path(&path).await?;
-        let data = self.capture_directory(path, durability).await?;
+        let data = self.capture_directory(path, durability, None).await?;
         self.run_checkpoint(data, durability).await
+    }
+
+    /// Like [`Self::checkpoint_directory`], beside a running model that has declared its files complete at
+    /// `marked_at`. It is refused if any entry is newer, because the model may have begun its next set.
+    #[doc(hidden)]
+    pub async fn checkpoint_marked_directory(
+        &mut self,
+        path: PathBuf,
+        marked_at: ChangeTime,
+    ) -> Result<()> {
+        self.claim_checkpoint_path(&path).await?;
+        let data = self.capture_directory(path, Durability::Eventual, Some(marked_at)).await?;
+        self.run_checkpoint(data, Durability::Eventual).await
     }
 
     async fn capture_directory(
         &mut self,
         path: PathBuf,
         durability: Durability,
+        marked_at: Option<ChangeTime>,
     ) -> Result<CheckpointData> {
         let scanned_path = path.clone();
         let describe = move |cause| describe_error("read restart directory", &path, &cause);
         let capture =
             run_blocking(move || Capture::start(&scanned_path)).await.map_err(&describe)?;
+        marked_at.map_or(Ok(()), |time| capture.check_not_newer(time)).map_err(&describe)?;
         let length = capture.get_length();
         if length <= MAX_MEMORY_BYTES {
             let data = run_blocking(move || capture.read_range(0, length as usize)).await;
@@ -85,7 +97,7 @@ impl AsyncProcess {
     /// the blocks, whereas `TMPDIR` is often small or in memory.
     async fn create_snapshot(&self, capture: Capture) -> Result<io::Result<File>> {
         let (sender, mut progress) = watch::channel(());
-        let copy_tree = move || {
+        let copy_to_snapshot = move || {
             let parent = capture.root.parent().unwrap_or(&capture.root);
             let snapshot = tempfile::tempfile_in(parent).map_err(|cause| {
                 io::Error::other(format!("cannot create its snapshot in {parent:?}: {cause}"))
@@ -99,7 +111,7 @@ impl AsyncProcess {
             }
             Ok(())
         };
-        let (snapshot, result) = tokio::join!(run_blocking(copy_tree), record_progress);
+        let (snapshot, result) = tokio::join!(run_blocking(copy_to_snapshot), record_progress);
         result.map(|()| snapshot)
     }
 
@@ -110,7 +122,7 @@ impl AsyncProcess {
         if self.has_saved_checkpoint {
             return refuse("this handle has saved a newer checkpoint; restore before that");
         }
-        if self.restored_checkpoint().is_some() && !self.has_restored_directory() {
+        if self.restored_checkpoint().is_some_and(|data| !is_tree(data)) {
             return refuse("the checkpoint was not saved by `checkpoint_directory`");
         }
         if is_working_directory_in(path) {
@@ -139,8 +151,9 @@ impl AsyncProcess {
     }
 
     async fn extract_restored_tree(&self, destination: PathBuf) -> Result<io::Result<StagedTree>> {
-        let (sender, chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
-        let reader = ChunkQueue { chunks, current: Bytes::new() };
+        let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
+        let reader =
+            ConcatenatedChunks::new(std::iter::from_fn(move || chunks.blocking_recv().map(Ok)));
         let extraction = run_blocking(|| StagedTree::extract(destination, reader));
         let (tree, download) = tokio::join!(extraction, self.send_restored_chunks(sender));
         download.map(|()| tree)
@@ -183,6 +196,27 @@ impl AsyncProcess {
     }
 }
 
+/// Returns whether the checkpoint `data` is a directory.
+pub fn is_tree(data: &[u8]) -> bool {
+    data.starts_with(MAGIC)
+}
+
+/// Creates the absolute `destination` from the checkpoint `data`, which is not streamed.
+pub fn create_tree(data: &[u8], destination: &Path) -> io::Result<()> {
+    StagedTree::extract(destination.to_owned(), data)?.create_destination()
+}
+
+/// Creates the absolute `destination` as a restore of a checkpoint of `source` would.
+pub fn copy_tree(source: &Path, destination: &Path) -> io::Result<()> {
+    let capture = Capture::start(source)?;
+    let length = capture.get_length();
+    let chunks = (0..length).step_by(CHUNK_BYTES).map(|offset| {
+        capture.read_range(offset, (length - offset).min(CHUNK_BYTES as u64) as usize)
+    });
+    StagedTree::extract(destination.to_owned(), ConcatenatedChunks::new(chunks))?
+        .create_destination()
+}
+
 fn is_working_directory_in(path: &Path) -> bool {
     let paths = std::env::current_dir().ok().zip(path.canonicalize().ok());
     paths.is_some_and(|(working_directory, path)| working_directory.starts_with(path))
@@ -201,16 +235,21 @@ fn close_file(file: File) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// The chunks of a download, for a thread that may block.
-struct ChunkQueue {
-    chunks: mpsc::Receiver<Bytes>,
+struct ConcatenatedChunks<I> {
+    chunks: I,
     current: Bytes,
 }
 
-impl BufRead for ChunkQueue {
+impl<I> ConcatenatedChunks<I> {
+    fn new(chunks: I) -> Self {
+        Self { chunks, current: Bytes::new() }
+    }
+}
+
+impl<I: Iterator<Item = io::Result<Bytes>>> BufRead for ConcatenatedChunks<I> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         if self.current.is_empty() {
-            self.current = self.chunks.blocking_recv().unwrap_or_default();
+            self.current = self.chunks.next().transpose()?.unwrap_or_default();
         }
         Ok(&self.current)
     }
@@ -220,7 +259,7 @@ impl BufRead for ChunkQueue {
     }
 }
 
-impl Read for ChunkQueue {
+impl<I: Iterator<Item = io::Result<Bytes>>> Read for ConcatenatedChunks<I> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = self.fill_buf()?.read(buffer)?;
         self.consume(length);

@@ -28,7 +28,7 @@ fn describe_tree(root: &Path) -> BTreeMap<PathBuf, (u32, u64, std::time::SystemT
 }
 
 /// Returns a temporary directory, and the directory `saved` in it, which has `files`.
-fn create_tree(files: &[(&str, &str)]) -> (TempDir, PathBuf) {
+fn create_files(files: &[(&str, &str)]) -> (TempDir, PathBuf) {
     let directory = TempDir::new().unwrap();
     let root = directory.path().join("saved");
     fs::create_dir(&root).unwrap();
@@ -59,7 +59,7 @@ fn list_names(path: &Path) -> Vec<String> {
 fn restore_gives_the_saved_tree_however_that_was_read() {
     let large_contents = "0123456789".repeat(200_001);
     let files = [("a/b/large", &*large_contents), ("a/empty", ""), ("z", "text"), ("zz", "")];
-    let (directory, root) = create_tree(&files);
+    let (directory, root) = create_files(&files);
     fs::write(root.join(OsStr::from_bytes(b"name \xff\n")), "bytes").unwrap();
     fs::create_dir(root.join("empty")).unwrap();
     fs::hard_link(root.join("z"), root.join("a/other-name")).unwrap();
@@ -92,11 +92,11 @@ fn restore_gives_the_saved_tree_however_that_was_read() {
 #[test]
 fn restore_keeps_the_files_that_the_checkpoint_lacks_and_follows_no_link() {
     let (_directory, root) =
-        create_tree(&[("ocean", "new"), ("ice/state", "new"), ("link/x", "new")]);
+        create_files(&[("ocean", "new"), ("ice/state", "new"), ("link/x", "new")]);
     let data = read_capture(&Capture::start(&root).unwrap()).unwrap();
-    let (outside_directory, outside) = create_tree(&[("x", "outside")]);
+    let (outside_directory, outside) = create_files(&[("x", "outside")]);
     let (directory, destination) =
-        create_tree(&[("ocean", "old"), ("ice/state", "old"), ("ice/notes", "mine")]);
+        create_files(&[("ocean", "old"), ("ice/state", "old"), ("ice/notes", "mine")]);
     symlink(&outside, destination.join("link")).unwrap();
     fs::create_dir_all(directory.path().join(".saved.tuplelog-restore-crashed/part")).unwrap();
     fs::write(directory.path().join("saved.displaced-1"), "earlier").unwrap();
@@ -113,9 +113,9 @@ fn restore_keeps_the_files_that_the_checkpoint_lacks_and_follows_no_link() {
 
 #[test]
 fn incomplete_restore_leaves_the_destination_unchanged() {
-    let (_directory, root) = create_tree(&[("a", "new"), ("b", "new")]);
+    let (_directory, root) = create_files(&[("a", "new"), ("b", "new")]);
     let data = read_capture(&Capture::start(&root).unwrap()).unwrap();
-    let (directory, destination) = create_tree(&[("a", "old"), ("b", "old")]);
+    let (directory, destination) = create_files(&[("a", "old"), ("b", "old")]);
     let expected = describe_tree(&destination);
     for data in
         (0..data.len()).map(|length| data[..length].to_vec()).chain([[&data[..], b"x"].concat()])
@@ -167,7 +167,7 @@ fn change_during_the_capture_is_refused() {
         },
     ];
     for change_tree in changes {
-        let (_directory, root) = create_tree(&[("a/first", "text"), ("second", "text")]);
+        let (_directory, root) = create_files(&[("a/first", "text"), ("second", "text")]);
         let capture = Capture::start(&root).unwrap();
         change_tree(&root);
         let copy_result = capture.copy_to_file(&tempfile::tempfile().unwrap(), || Ok(()));
@@ -179,7 +179,7 @@ fn change_during_the_capture_is_refused() {
 
 #[test]
 fn entry_that_cannot_be_restored_is_refused_by_name() {
-    let (_directory, root) = create_tree(&[]);
+    let (_directory, root) = create_files(&[]);
     let path = root.join("entry");
     let expect_refusal = |cause: &str| {
         let error = Capture::start(&root).err().unwrap().to_string();

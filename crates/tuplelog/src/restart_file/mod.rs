@@ -137,7 +137,7 @@ impl RestartFiles {
     /// are created: the program may have done that only on the machine of its last incarnation.
     pub fn write_file(&mut self, path: &Path, data: &[u8]) -> Result<()> {
         let mut write_target = || -> io::Result<()> {
-            if data.starts_with(crate::restart_directory::MAGIC) {
+            if crate::restart_directory::is_tree(data) {
                 return Err(io::Error::other(
                     "the checkpoint is a directory; call `restore_directory`",
                 ));

@@ -12,7 +12,7 @@ use crate::{ArgumentError, AsyncProcess, FieldType, Order, Pattern, Result, Temp
 
 /// The indexes that a slice has of one dimension, counted from 0. `(10..20).into()` is a `Strided` one
 /// with step 1, and `(..).into()` is the whole dimension.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum Selection {
     /// `count` indexes from `start`, at a distance of `step`. All must exist.

@@ -1,0 +1,138 @@
+//! What the `tuplelog` commands inside `tuplelog exec` ask of its process.
+
+use std::ffi::OsString;
+use std::io::ErrorKind;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use tuplelog::{ArgumentError, AsyncProcess, Error, Result, Tuple, tuple};
+use tuplelog_protocol::call::Access;
+
+use super::Supervisor;
+use crate::tuple_calls::{MatchCall, PutCall};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum CheckpointMode {
+    Background,
+    IfDue,
+    Wait,
+    Suspend,
+}
+
+/// The result of each is an optional tuple. Its paths are absolute, and need not be UTF-8.
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    Put(PutCall),
+    Match(MatchCall),
+    Checkpoint(CheckpointMode),
+    /// `list_members` of a group, or else `update_members`. The result has the ranks.
+    Members(Option<String>),
+    Progress {
+        model_time: f64,
+        end_time: f64,
+        unit: String,
+    },
+    /// The result is present if it is.
+    IsSuspendRequested,
+    Publish {
+        source: OsString,
+        destination: OsString,
+    },
+}
+
+impl Call {
+    pub(super) fn get_command_name(&self) -> &'static str {
+        match self {
+            Self::Put(_) => "tuple put",
+            Self::Match(MatchCall { access: Access::Take, .. }) => "tuple take",
+            Self::Match(_) => "tuple read",
+            Self::Checkpoint(_) => "checkpoint",
+            Self::Members(_) => "members",
+            Self::Progress { .. } => "progress",
+            Self::IsSuspendRequested => "suspend-requested",
+            Self::Publish { .. } => "publish",
+        }
+    }
+}
+
+impl Supervisor {
+    /// Breaks once the process is suspended.
+    pub(super) async fn run_call(&mut self, call: Call) -> Result<ControlFlow<(), Option<Tuple>>> {
+        let process = &mut self.process;
+        let output = match call {
+            Call::Put(call) => call.run(process).await.map(|()| None)?,
+            Call::Match(call) => call.run(process).await?,
+            Call::Members(group) => {
+                let ranks = match group {
+                    Some(group) => process.list_members(&group).await?,
+                    None => process.update_members().await?,
+                };
+                Some(Tuple(ranks.into_iter().map(Into::into).collect()))
+            }
+            Call::Progress { model_time, end_time, unit } => {
+                process.report_progress(model_time, end_time, &unit).map(|()| None)?
+            }
+            Call::Checkpoint(CheckpointMode::Suspend) => {
+                return process
+                    .suspend_directory(&self.state_directory)
+                    .await
+                    .map(ControlFlow::Break);
+            }
+            Call::Checkpoint(CheckpointMode::IfDue) if !process.is_checkpoint_due() => None,
+            Call::Checkpoint(mode) => {
+                match mode {
+                    CheckpointMode::Wait => {
+                        process.checkpoint_directory_and_wait(&self.state_directory).await?
+                    }
+                    _ => process.checkpoint_directory(&self.state_directory).await?,
+                }
+                self.restart_sequence = process.sequence();
+                if let Some(marker) = &mut self.marker {
+                    marker.skip_current_version().await;
+                }
+                None
+            }
+            Call::IsSuspendRequested => process.is_suspend_requested().await?.then(|| tuple![true]),
+            Call::Publish { source, destination } => {
+                publish_file(process, source.into(), destination.as_ref()).await.map(|()| None)?
+            }
+        };
+        Ok(ControlFlow::Continue(output))
+    }
+}
+
+async fn publish_file(
+    process: &mut AsyncProcess,
+    source: PathBuf,
+    destination: &Path,
+) -> Result<()> {
+    let refuse =
+        |cause| Err(ArgumentError::Other(format!("cannot publish {source:?}: {cause}")).into());
+    match source.symlink_metadata() {
+        Err(cause) => return refuse(cause.to_string()),
+        Ok(metadata) if !metadata.is_file() => return refuse("it is not a regular file".into()),
+        Ok(_) if source.canonicalize().ok() == destination.canonicalize().ok() => {
+            return refuse("it is the destination; write it under another name".into());
+        }
+        Ok(_) => {}
+    }
+    let staging_path = process.create_staging_path(destination).await?;
+    let result = tokio::task::spawn_blocking(move || move_file(&source, &staging_path)).await;
+    // The error is fatal, as those of `publish` are, because a replay need not repeat it.
+    result.expect("a move does not panic").map_err(|cause| {
+        Error::Configuration(format!("cannot publish {destination:?}: {cause}"))
+    })?;
+    process.publish(destination).await
+}
+
+fn move_file(source: &Path, destination: &Path) -> io::Result<()> {
+    match fs::rename(source, destination) {
+        Err(cause) if cause.kind() == ErrorKind::CrossesDevices => {
+            fs::copy(source, destination)?;
+            fs::remove_file(source)
+        }
+        result => result,
+    }
+}

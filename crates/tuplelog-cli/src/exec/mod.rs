@@ -1,0 +1,194 @@
+//! Holds the process of a worker whose command does not link the client.
+//!
+//! The `tuplelog` commands that it starts send their [`Call`]s here, one at a time. Whatever could make the
+//! script continue without the result of a logged call ends the incarnation, whose successor replays that.
+
+mod calls;
+mod connection;
+mod marker;
+mod workspace;
+
+use std::ffi::OsString;
+use std::ops::ControlFlow;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::{ExitCode, ExitStatus};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use rustix::fs::{Access, access};
+use tokio::process::{Child, Command};
+use tuplelog::{AsyncProcess, OpenOptions, SUSPENDED_EXIT_CODE, Script, Sequence};
+use tuplelog_protocol::job::environment;
+
+pub use self::calls::{Call, CheckpointMode};
+use self::connection::{Caller, Listener, Request};
+pub use self::connection::{is_in_exec, send_call};
+use self::marker::Marker;
+use self::workspace::Workspace;
+use crate::GlobalOptions;
+use crate::in_worker::is_in_worker;
+
+/// How often the marker, the lock of a predecessor and the failure of the handle are checked.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The directory that holds the whole state of the command. It is restored before the command starts
+    #[arg(long, value_name = "DIR")]
+    state_dir: OsString,
+    /// Save the state whenever the running model has written this file, which it must write last
+    #[arg(long, value_name = "FILE")]
+    marker: Option<OsString>,
+    /// Run each incarnation in a new working directory below this one, which is deleted afterwards
+    #[arg(long, value_name = "DIR")]
+    scratch_dir: Option<PathBuf>,
+    /// The program and its arguments
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+struct Supervisor {
+    process: AsyncProcess,
+    cluster_path: PathBuf,
+    state_directory: PathBuf,
+    marker: Option<Marker>,
+    /// The last call before the newest checkpoint that the script has asked for, or was started from.
+    restart_sequence: Sequence,
+}
+
+pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    ensure!(
+        is_in_worker() && !is_in_exec(),
+        "`tuplelog exec` must be the command of a worker, as in `tuplelog run -- tuplelog exec ...`"
+    );
+    let cluster_path = global.get_cluster_path()?;
+    let Arguments { state_dir, marker, scratch_dir, command } = arguments;
+    let program = find_program(command[0].as_ref())?;
+    let script = Script { path: Some(program.clone()), modules: Vec::new() };
+    let options = OpenOptions::new().cluster(&cluster_path).script(script).fixed_intervals();
+    let mut process = options.open_async().await?;
+    let workspace =
+        Workspace::prepare(&mut process, &cluster_path, state_dir.as_ref(), scratch_dir).await?;
+    let marker = match marker {
+        Some(path) => Some(Marker::new(workspace.working_directory.join(path)).await),
+        None => None,
+    };
+    let listener = Listener::bind()?;
+    let mut launch = Command::new(&program);
+    launch.arg0(&command[0]).args(&command[1..]);
+    launch.env(environment::EXEC_SOCKET, &listener.name).env(environment::PROCESS, process.name());
+    // A spare learns these only from its open.
+    if let Some((rank, size)) = process.rank().zip(process.size()) {
+        launch.env(environment::RANK, rank.to_string()).env(environment::SIZE, size.to_string());
+    }
+    workspace.configure_command(&mut launch)?;
+    let mut child = launch.spawn().with_context(|| format!("cannot start {program:?}"))?;
+    let (state_directory, restart_sequence) =
+        (workspace.state_directory.clone(), process.sequence());
+    let mut supervisor =
+        Supervisor { process, cluster_path, state_directory, marker, restart_sequence };
+    let result = supervisor.serve_calls(&listener, &mut child).await;
+    // The script must not see that its last `tuplelog` command fails.
+    if !matches!(result, Ok(Some(_))) {
+        tuplelog_agent::kill_all_at_once();
+    }
+    let exit_code = match result? {
+        Some(status) if status.success() => {
+            supervisor.process.finish().await?;
+            0
+        }
+        Some(status) => {
+            let code = status.code().or(status.signal().map(|signal| 128 + signal));
+            return Ok(code.map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)));
+        }
+        None => SUSPENDED_EXIT_CODE,
+    };
+    workspace.remove_scratch_directories();
+    Ok(exit_code.into())
+}
+
+/// Returns an absolute path, because the command may run in another directory.
+fn find_program(name: &Path) -> anyhow::Result<PathBuf> {
+    let directories = match name.as_os_str().as_bytes().contains(&b'/') {
+        true => vec![PathBuf::new()],
+        false => std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default()).collect(),
+    };
+    let is_executable = |path: &PathBuf| path.is_file() && access(path, Access::EXEC_OK).is_ok();
+    let path = directories.iter().map(|directory| directory.join(name)).find(is_executable);
+    Ok(std::path::absolute(path.with_context(|| format!("there is no executable file {name:?}"))?)?)
+}
+
+impl Supervisor {
+    /// Returns the status of the command, or `None` if it has suspended the process.
+    async fn serve_calls(
+        &mut self,
+        listener: &Listener,
+        child: &mut Child,
+    ) -> anyhow::Result<Option<ExitStatus>> {
+        let mut poll_at = tokio::time::Instant::now();
+        loop {
+            tokio::select! {
+                biased;
+                caller = listener.accept_caller() => {
+                    if self.serve_call(caller?, listener, child).await?.is_break() {
+                        return Ok(None);
+                    }
+                }
+                status = child.wait() => return Ok(Some(status?)),
+                () = tokio::time::sleep_until(poll_at) => {
+                    let started_at = tokio::time::Instant::now();
+                    self.process.check_failure()?;
+                    if let Some(marker) = &mut self.marker {
+                        marker.save_if_written(&mut self.process, &self.state_directory, self.restart_sequence).await?;
+                    }
+                    // A capture that keeps failing takes at most half the time.
+                    poll_at = tokio::time::Instant::now() + started_at.elapsed().max(POLL_INTERVAL);
+                }
+            }
+        }
+    }
+
+    async fn serve_call(
+        &mut self,
+        mut caller: Caller,
+        listener: &Listener,
+        child: &mut Child,
+    ) -> anyhow::Result<ControlFlow<()>> {
+        let Request { cluster_path, space, call } = caller.receive_request().await?;
+        let name = call.get_command_name();
+        let is_same_cluster =
+            Path::new(&cluster_path).canonicalize().ok() == self.cluster_path.canonicalize().ok();
+        let reply = if !is_same_cluster || space.is_some_and(|space| space != self.process.space())
+        {
+            Err(format!(
+                "inside `tuplelog exec`, `tuplelog {name}` can use only the cluster and the space of its \
+                 worker; pass --external for an effect outside the log"
+            ))
+        } else {
+            let result = tokio::select! {
+                biased;
+                _ = listener.accept_caller() => bail!(
+                    "another `tuplelog` command was started during `tuplelog {name}`, and a replay could \
+                     not repeat their order; run them one after the other"
+                ),
+                () = caller.wait_for_disconnect() => bail!(
+                    "`tuplelog {name}` was killed during its call; to limit a wait, pass it --timeout"
+                ),
+                _ = child.wait() => bail!("the command exited during `tuplelog {name}`; wait for that"),
+                result = self.run_call(call) => result,
+            };
+            match result {
+                Ok(ControlFlow::Break(())) => return Ok(ControlFlow::Break(())),
+                Ok(ControlFlow::Continue(output)) => Ok(output),
+                Err(error) if error.is_fatal() => return Err(error.into()),
+                Err(error) => Err(error.to_string()),
+            }
+        };
+        caller.deliver_reply(&reply).await.with_context(|| {
+            format!("`tuplelog {name}` ended before it had printed its result, which a replay delivers again")
+        })?;
+        Ok(ControlFlow::Continue(()))
+    }
+}

@@ -1,0 +1,308 @@
+//! Scripts under `tuplelog exec`.
+//!
+//! A worker may be restarted at any time. So each script waits for a file or a tuple of the test, and causes its
+//! one fault only if it can create a directory for that.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde_json::json;
+use tempfile::TempDir;
+use tuplelog::{ANY, Tuple, template, tuple};
+use tuplelog_local::{LocalOptions, Signal};
+
+use crate::support::{Background, EXECUTABLE, TestCluster, wait_until};
+
+const PROLOGUE: &str = r#"#!/bin/bash
+set -eu
+home=$TUPLELOG_ORIGINAL_DIRECTORY
+is_first() { mkdir "$home/once-$1" 2>/dev/null; }
+wait_for_file() { until [ -e "$home/$1" ]; do sleep 0.05; done; }
+"#;
+
+struct Fixture {
+    cluster: TestCluster,
+    directory: TempDir,
+}
+
+impl Fixture {
+    fn create(agent_count: u32, script: &str) -> Self {
+        let options = LocalOptions { server_count: 1, agent_count, ..Default::default() };
+        let fixture =
+            Self { cluster: TestCluster::start_with(options), directory: TempDir::new().unwrap() };
+        fixture.write_file("cycle.sh", &[PROLOGUE, script].concat());
+        fs::set_permissions(fixture.get_path("cycle.sh"), Permissions::from_mode(0o755)).unwrap();
+        fixture
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn write_file(&self, name: &str, text: &str) {
+        fs::create_dir_all(self.get_path(name).parent().unwrap()).unwrap();
+        fs::write(self.get_path(name), text).unwrap();
+    }
+
+    fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.get_path(name)).unwrap_or_default()
+    }
+
+    fn wait_for_file(&self, name: &str) {
+        wait_until(name, || self.get_path(name).exists().then_some(()));
+    }
+
+    fn start_job(&self, run_options: &str, exec_options: &str) -> Background {
+        let mut command = self.cluster.build_command(&format!(
+            "run --space test --name member --env PATH --env TUPLELOG_SYNC_OUTPUT=false {run_options} -- \
+             tuplelog exec --state-dir RESTART {exec_options} -- ./cycle.sh"
+        ));
+        let directory = Path::new(EXECUTABLE).parent().unwrap().display();
+        command.env("PATH", format!("{directory}:{}", std::env::var("PATH").unwrap()));
+        Background::spawn(command.current_dir(&self.directory))
+    }
+
+    fn list_results(&self) -> Vec<Tuple> {
+        let mut reader = self.cluster.open_process(&format!("reader-{}", fastrand::u64(..)));
+        let mut results = reader.read_all(&template!["result", ANY, ANY], None).unwrap();
+        results.sort_by_key(Tuple::to_string);
+        results
+    }
+
+    fn put_terms(&self, terms: &[i64]) {
+        let terms = terms.iter().enumerate().map(|(step, &term)| tuple!["term", step as i64, term]);
+        self.cluster.open_process("loader").put_many(terms.collect()).unwrap();
+    }
+
+    fn wait_for_output(&self, text: &str) {
+        wait_until(text, || {
+            let output = self.cluster.build_command("job logs test").output().unwrap();
+            String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
+                .contains(text)
+                .then_some(())
+        });
+    }
+}
+
+/// Adds three terms to the initial sum. `fault` runs before each checkpoint.
+fn create_sum_script(fault: &str) -> String {
+    format!(
+        r#"read -r step sum < RESTART/state
+while [ "$step" -lt 3 ]; do
+  term=$(tuplelog tuple take term "$step" int | tr -d ')' | cut -d, -f3)
+  sum=$((sum + term))
+  tuplelog tuple put result "$step" "$sum"
+  echo "$sum" > output
+  tuplelog publish output "$home/day-$step"
+  step=$((step + 1))
+  echo "$step $sum" > RESTART/state
+  {fault}
+  tuplelog checkpoint
+done
+"#
+    )
+}
+
+fn check_sums(fixture: &Fixture) {
+    let expected = [tuple!["result", 0, 101], tuple!["result", 1, 121], tuple!["result", 2, 421]];
+    assert_eq!(fixture.list_results(), expected);
+    assert_eq!(
+        ["day-0", "day-1", "day-2"].map(|name| fixture.read_file(name)),
+        ["101\n", "121\n", "421\n"]
+    );
+}
+
+#[test]
+fn script_that_dies_before_each_checkpoint_gets_its_state_and_its_calls_again() {
+    for (options, final_state) in [("", "3 421\n"), ("--scratch-dir scratch", "0 100\n")] {
+        let fixture =
+            Fixture::create(1, &create_sum_script("if is_first $step; then kill -9 $$; fi"));
+        fixture.write_file("RESTART/state", "0 100\n");
+        fixture.put_terms(&[1, 20, 300]);
+        fixture.start_job("", options).expect_exit(0);
+        check_sums(&fixture);
+        assert_eq!(fixture.read_file("RESTART/state"), final_state);
+        assert_eq!(fs::read_dir(fixture.get_path("scratch")).into_iter().flatten().count(), 0);
+    }
+}
+
+#[test]
+fn successor_waits_for_a_paused_predecessor_that_has_its_state_directory() {
+    run_with_paused_predecessor("");
+}
+
+#[test]
+fn successor_in_a_scratch_directory_runs_beside_a_paused_predecessor() {
+    run_with_paused_predecessor("--scratch-dir scratch");
+}
+
+fn run_with_paused_predecessor(options: &str) {
+    let fault = r#"if [ $step = 2 ] && is_first pause; then
+        while :; do echo "0 0" > RESTART/state || :; touch "$home/writing"; sleep 0.01; done
+    fi
+    [ $step != 2 ] || { touch "$home/replayed"; wait_for_file proceed; read -r step sum < RESTART/state; }"#;
+    let fixture = Fixture::create(2, &create_sum_script(fault));
+    fixture.write_file("RESTART/state", "0 100\n");
+    fixture.put_terms(&[1, 20, 300]);
+    let job = fixture.start_job("", options);
+    fixture.wait_for_file("writing");
+    let cluster = &fixture.cluster;
+    let agent = cluster.get_json("process inspect member-0")["agent"].as_str().unwrap().to_owned();
+    // Its script keeps writing, as on a machine that is cut off from the servers.
+    let predecessor = cluster.find_worker("member-0").handle;
+    cluster.0.pause_node(&agent).unwrap();
+    predecessor.send_signal(Signal::STOP);
+    match options {
+        "" => fixture.wait_for_output("waiting until the earlier incarnation"),
+        _ => fixture.wait_for_file("replayed"),
+    }
+    predecessor.send_signal(Signal::CONT);
+    cluster.0.resume_node(&agent).unwrap();
+    wait_until("the predecessor has ended", || {
+        cluster.0.list_workers(&agent).unwrap().is_empty().then_some(())
+    });
+    fixture.write_file("proceed", "");
+    job.expect_exit(0);
+    check_sums(&fixture);
+}
+
+#[test]
+fn members_exchange_files_and_continue_without_one_that_is_retired() {
+    let script = r#"rank=$TUPLELOG_RANK
+    [ $rank != 1 ] || exit 1
+    echo "state $rank" > state
+    tuplelog tuple put --file state state $((2 - rank))
+    tuplelog tuple take --file received state $rank
+    tuplelog progress 1 30 days
+    code=0; tuplelog tuple take --from member-1 state 1 bytes || code=$?
+    members=$(tuplelog members)
+    if is_first $rank; then kill -9 $$; fi
+    tuplelog tuple put result $rank "$(cat received), $code, $members, $(tuplelog members member)"
+    tuplelog members"#;
+    let fixture = Fixture::create(1, script);
+    let options = "-n 3 --min-count 2 --on-failure retire --max-failures 3";
+    fixture.start_job(options, "--scratch-dir scratch").expect_exit(0);
+    let expected =
+        [tuple!["result", 0, "state 2, 3, 0 2, 0 2"], tuple!["result", 2, "state 0, 3, 0 2, 0 2"]];
+    assert_eq!(fixture.list_results(), expected);
+}
+
+#[test]
+fn result_that_a_command_could_not_print_is_delivered_again() {
+    let script = r#"if is_first full; then
+        tuplelog tuple take term 0 int > /dev/full || :
+        tuplelog tuple put result 0 lost
+    fi
+    tuplelog tuple put result 0 "$(tuplelog --json tuple take term 0 int | tr -d ' \n')""#;
+    let fixture = Fixture::create(1, script);
+    fixture.put_terms(&[7]);
+    fixture.start_job("", "").expect_exit(0);
+    assert_eq!(fixture.list_results(), [tuple!["result", 0, r#"["term",0,7]"#]]);
+}
+
+#[test]
+fn concurrent_or_killed_command_ends_the_incarnation() {
+    for (script, cause) in [
+        ("tuplelog tuple take a 1 & tuplelog tuple take b 1; wait", "run them one after the other"),
+        ("while :; do timeout 1 tuplelog tuple take a 1 || :; done", "its call"),
+    ] {
+        let fixture = Fixture::create(1, script);
+        let (output, error) = fixture.start_job("--max-failures 1", "").expect_exit(1);
+        assert!(format!("{output}{error}").contains(cause), "{output}{error}");
+    }
+}
+
+#[test]
+fn refused_command_has_no_effect_and_the_script_continues() {
+    let script = r#"expect() { code=0; "${@:2}" 2>> "$home/errors" || code=$?; [ $code = "$1" ]; }
+    expect 3 tuplelog tuple take --timeout 0 missing 1
+    expect 3 tuplelog suspend-requested
+    expect 1 tuplelog tuple put --space other result 0 0
+    expect 1 tuplelog publish missing day-1
+    expect 1 tuplelog exec --state-dir other -- true
+    expect 1 tuplelog checkpoint 3> RESTART/open
+    tuplelog tuple put result 0 0"#;
+    let fixture = Fixture::create(1, script);
+    fixture.start_job("", "").expect_exit(0);
+    assert_eq!(fixture.list_results(), [tuple!["result", 0, 0]]);
+    for cause in ["pass --external", "cannot publish", "command of a worker", "open for writing"] {
+        assert!(fixture.read_file("errors").contains(cause), "{cause}");
+    }
+    let (_, error) = fixture.cluster.expect_exit("checkpoint", 1);
+    assert!(error.contains("only in the command of `tuplelog exec`"), "{error}");
+}
+
+#[test]
+fn state_directory_of_another_worker_is_refused() {
+    let fixture = Fixture::create(1, "");
+    let (output, error) = fixture.start_job("-n 2 --max-failures 1", "").expect_exit(1);
+    assert!(format!("{output}{error}").contains("its own --state-dir"), "{output}{error}");
+}
+
+#[test]
+fn marker_saves_complete_restart_files_only_after_a_checkpoint_of_the_script() {
+    let script = r#"if [ ! -e RESTART/forecasting ]; then
+        tuplelog tuple put result 0 started
+        touch RESTART/done; wait_for_file early-refused
+        touch RESTART/forecasting; tuplelog checkpoint --wait
+    fi
+    if [ ! -e RESTART/ocean ]; then
+        echo 1 > RESTART/ocean; echo 1 > RESTART/ice; touch RESTART/done; wait_for_file saved
+    fi
+    if is_first torn; then
+        exec 3> RESTART/ice; touch RESTART/done; sleep 0.1; echo 2 > RESTART/ocean; exec 3>&-
+        touch "$home/torn"; wait_for_file crash; kill -9 $$
+    fi
+    tuplelog tuple put result 1 "$(cat RESTART/ocean) $(cat RESTART/ice)""#;
+    let fixture = Fixture::create(1, script);
+    let job = fixture.start_job("", "--marker RESTART/done");
+    fixture.wait_for_output("has made a call since its last `tuplelog checkpoint`");
+    fixture.write_file("early-refused", "");
+    wait_until("the files of the marker have left the machine", || {
+        let path = fixture.get_path(&format!("export-{}", fastrand::u64(..)));
+        fixture.cluster.build_command("process export member-0").arg(&path).output().unwrap();
+        path.join("ocean").exists().then_some(())
+    });
+    wait_until("status has the recovery time", || {
+        let rows = fixture.cluster.get_json("status")["restart_file_recoveries"].clone();
+        (rows[0]["process"] == "member-0" && rows[0]["interval_seconds"].as_u64() > Some(0))
+            .then_some(())
+    });
+    fixture.write_file("saved", "");
+    fixture.wait_for_file("torn");
+    fixture.wait_for_output("are not saved: cannot read restart directory");
+    std::thread::sleep(Duration::from_secs(1));
+    fixture.write_file("crash", "");
+    job.expect_exit(0);
+    assert_eq!(
+        fixture.list_results(),
+        [tuple!["result", 0, "started"], tuple!["result", 1, "1 1"]]
+    );
+}
+
+#[test]
+fn suspended_script_is_resumed_and_branched() {
+    let stop = r#"if [ $step = 1 ]; then
+        until tuplelog suspend-requested; do touch "$home/polling"; sleep 0.05; done
+        tuplelog checkpoint --suspend
+        touch "$home/continued"
+    fi"#;
+    let fixture = Fixture::create(1, &create_sum_script(stop));
+    fixture.write_file("RESTART/state", "0 100\n");
+    fixture.put_terms(&[1, 20, 300]);
+    fixture.cluster.expect_exit("process finish loader", 0);
+    fixture.start_job("--detach", "--scratch-dir scratch").expect_exit(0);
+    fixture.wait_for_file("polling");
+    let cluster = &fixture.cluster;
+    cluster.expect_exit("job suspend test", 0);
+    cluster.expect_exit("job branch test copy", 0);
+    for space in ["test", "copy"] {
+        cluster.expect_exit(&format!("job resume {space}"), 0);
+        let result =
+            cluster.get_json(&format!("tuple read --space {space} --timeout 120 result 2 int"));
+        assert_eq!(result, json!(["result", 2, 421]));
+    }
+    assert!(!fixture.get_path("continued").exists());
+}
