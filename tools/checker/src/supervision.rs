@@ -89,7 +89,7 @@ fn check_restarts(
                 newer.promotion_ns.is_some(),
                 faults,
             )
-            || was_drained(older, newer.get_takeover_time(), faults)
+            || was_drained(streams, older, newer.get_takeover_time(), faults)
         {
             continue;
         }
@@ -129,7 +129,7 @@ fn check_early_starts(
         if older.call_times.last().is_some_and(|&(invoke_ns, _)| invoke_ns > start_ns)
             && !faults.iter().any(is_stopped)
             && !was_stalled(streams, older, start_ns, false, faults)
-            && !was_drained(older, start_ns, faults)
+            && !was_drained(streams, older, start_ns, faults)
         {
             let description = format!(
                 "a worker of {:?} started at {start_ns} ns, while incarnation {} ran and had a lease",
@@ -151,10 +151,21 @@ fn check_quorum_losses(process: &Process, faults: &[HealedFault], report: &mut R
     }
 }
 
-fn was_drained(older: &Incarnation, takeover_ns: u64, faults: &[HealedFault]) -> bool {
+/// Returns whether a stream of the incarnation `older` ran on one of `machines`. Only those of a gang differ.
+fn ran_on(streams: &[&Process], older: &Incarnation, machines: &[String]) -> bool {
+    let mut siblings = streams.iter().filter_map(|stream| stream.find_incarnation(older.number));
+    siblings.any(|sibling| machines.contains(&sibling.machine))
+}
+
+fn was_drained(
+    streams: &[&Process],
+    older: &Incarnation,
+    takeover_ns: u64,
+    faults: &[HealedFault],
+) -> bool {
     faults.iter().any(|(fault, end_ns)| {
         let last_call_ns = older.call_times.last().map_or(older.start_ns, |times| times.0);
-        fault.drained_machines.contains(&older.machine)
+        ran_on(streams, older, &fault.drained_machines)
             && fault.start_ns <= takeover_ns
             && last_call_ns <= end_ns.saturating_add(RENEWAL_ALLOWANCE_NS)
     })
@@ -202,9 +213,9 @@ fn was_stalled(
     let get_lease_stall = |fault: &Fault| {
         fault.lease_ms.saturating_mul(1_000_000).saturating_sub(RENEWAL_ALLOWANCE_NS)
     };
-    has_stall(&|fault| fault.suspected_machines.contains(&older.machine), get_lease_stall)
+    has_stall(&|fault| ran_on(streams, older, &fault.suspected_machines), get_lease_stall)
         || is_promotion
-            && has_stall(&|fault| fault.silent_machines.contains(&older.machine), |_| {
+            && has_stall(&|fault| ran_on(streams, older, &fault.silent_machines), |_| {
                 MIN_STANDBY_STALL_NS
             })
 }

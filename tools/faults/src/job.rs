@@ -113,6 +113,9 @@ pub struct WorkloadOptions {
     /// Send some payloads as files, and give some tuples and directories over 64 MiB
     #[arg(long = "large-values")]
     pub has_large_values: bool,
+    /// The machines of each worker with several streams; with more than one, it is a gang
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=3))]
+    pub machine_count: u32,
 }
 
 /// `tuplelog run` of the random steps, and the other jobs beside it.
@@ -136,10 +139,14 @@ impl Job {
             command.args(["run", "-n", &count.to_string(), "--progress-timeout", PROGRESS_TIMEOUT]);
             command.arg("--output-dir").arg(output_directory.join("workers"));
             command.args(["--stream-count", &stream_count.to_string()]);
-            command.arg(format!("--standby={:?}", options.standby).to_lowercase());
-            command.arg(format!("--spares={}", options.spare_count));
-            if options.standby != StandbyMode::Cold {
-                command.arg("--env").arg(format!("{}=1", workload::EARLY_START_VARIABLE));
+            if stream_count > 1 && options.machine_count > 1 {
+                command.arg(format!("--machine-count={}", options.machine_count));
+            } else {
+                command.arg(format!("--standby={:?}", options.standby).to_lowercase());
+                command.arg(format!("--spares={}", options.spare_count));
+                if options.standby != StandbyMode::Cold {
+                    command.arg("--env").arg(format!("{}=1", workload::EARLY_START_VARIABLE));
+                }
             }
             if options.has_large_values {
                 command.arg("--env").arg(format!("{}=1", workload::LARGE_VALUES_VARIABLE));

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::process::{Child, Command};
 
 use anyhow::{Result, ensure};
+use tuplelog_protocol::job::environment;
 
 /// The error of a stream whose neighbor has ended, which ends their incarnation.
 #[derive(Debug, thiserror::Error)]
@@ -18,13 +19,28 @@ pub fn launch_streams(stream_count: u32) -> Result<()> {
     writers.rotate_left(1);
     let mut children = Vec::new();
     for (index, (reader, writer)) in readers.into_iter().zip(writers).enumerate() {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(std::env::args_os().skip(1)).arg(format!("--stream={index}"));
-        children.push(command.stdin(reader).stdout(writer).spawn()?);
+        children.push(build_stream_command(index)?.stdin(reader).stdout(writer).spawn()?);
     }
     let statuses = children.iter_mut().map(Child::wait).collect::<io::Result<Vec<_>>>()?;
     ensure!(statuses[0].success(), "stream 0 ended with {}", statuses[0]);
     Ok(())
+}
+
+/// The streams of a gang go to its machines in turn.
+fn build_stream_command(stream_index: usize) -> Result<Command> {
+    let arguments = std::env::args().skip(1).chain([format!("--stream={stream_index}")]);
+    let program = std::env::current_exe()?;
+    let Some(launcher) = std::env::var_os(environment::LAUNCH) else {
+        let mut command = Command::new(program);
+        command.args(arguments);
+        return Ok(command);
+    };
+    let hosts = std::fs::read_to_string(std::env::var(environment::HOST_FILE)?)?;
+    let words = [program.display().to_string()].into_iter().chain(arguments);
+    let mut command = Command::new(launcher);
+    command.args(hosts.lines().cycle().nth(stream_index)).arg("exec");
+    command.args(words.map(|word| format!("'{}'", word.replace('\'', r"'\''"))));
+    Ok(command)
 }
 
 /// Sends `value` to the next stream, and returns that of the previous one.
