@@ -294,3 +294,25 @@ The same reader checked [the readmission of a voter whose check came early](excl
 readmission earlier or declines an exclusion, and either is safe at any time, since a readmission still leaves its evidence first. The remembered check is cleared when an exclusion is written,
 so a check from before the outage cannot end it. Two costs remain. A server now announces its separate data 1 s after its start instead of before it opens its logs, which matters only at the first start
 of the first such server. And a failure to announce is retried without the warning that it had.
+
+## Gangs, directories, files, ensembles, relayed fences and differences of maps
+
+A model that wrote none of these features read each hunk since d6af04a5 that removes a line from a test, the simulator or the checker. Changes that only follow a new field or name are omitted.
+
+| Test | Verdict |
+|---|---|
+| Two tests of spares expect `TUPLELOG_RANK=unknown-until-open` instead of no variable. | As strict. They follow the new default. |
+| `server_gets_its_first_map_only_from_a_confirmed_leader`, `refused_server_gives_no_routes`, and two tests of bypassed voters | The same assertions, through the tables of differences. |
+| The harness of the control service keeps the last lease usage that a reply had. | Necessary: only servers with a control replica get one now. |
+| `assert_processes_are_kept` compares in format 9. | As strict, and it asserts that no old manifest is streamed. |
+| Six tests of the limit of a tuple or a collective name 4 GiB. | They follow the limit, and still exceed it by the least amount or more. |
+| `test_largest_tuple_is_accepted`, `large_values_arrive_intact_and_are_replayed` | **Narrower.** They sent a tuple of exactly the limit through a cluster, and now send 64 MiB and a little. Only validation is tested at 4 GiB. Such an array was [put, sliced, taken and replayed](fault-check-of-scale.md) once. |
+| `allgather_counts_only_the_contents_of_its_values`, now `allgather_spans_several_rounds` | **Narrower.** No test gathers exactly the limit. |
+| Three cases that refused a masked array | It is now a value. A masked array of strings, `numpy.ma.masked` and a view of the data are still refused. |
+| The simulator inspects forwarded requests too. | Stricter: the check of the replay barrier now sees relayed fences. |
+| The model of the scheduler in the tests of the control state places gangs. | The same order for other workers. |
+| The Slurm scenarios wait for passes in the log of `tuplelog slurm` instead of wrapping `sleep`. | As strict. The backoff must now last 62 s instead of 61. |
+| `variables_of_script_do_not_replace_exported_ones` | Deleted with the shell variables that it tested. |
+
+That model changed these itself, so they have had no second reader. The checker excuses a restart by a fault on the machine of any stream of the incarnation, which differs only in a gang. One
+in four processes of the harness saves directories, which changes the format of some ranks. The new fault `remove-server` changes the order of the recovery faults of a seed, and no other round.

@@ -52,9 +52,9 @@ def test_limits(space: Space) -> None:
         invalid_calls: list[Callable[[], object]] = [
             lambda: process.put(()),
             lambda: process.put((0,) * 65),
-            lambda: process.put((bytes(64 * MIB + 1),)),
-            lambda: process.put((bytes(32 * MIB), bytes(32 * MIB), b"x")),
-            lambda: process.put((bytes(64 * MIB), "x" * 129)),
+            lambda: process.put((bytes(4096 * MIB + 1),)),
+            lambda: process.put((bytes(2048 * MIB), bytes(2048 * MIB), b"x")),
+            lambda: process.put((bytes(4096 * MIB), "x" * 129)),
             lambda: process.put((2**63,)),
             lambda: process.put((numpy.zeros((1,) * 17),)),
             lambda: process.put_many([("batch", 1), ()]),
