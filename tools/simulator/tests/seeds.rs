@@ -4,7 +4,8 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use tuplelog_simulator::{ScenarioClass, simulate};
 
 /// These stalled for more than 60 s, or never restored their redundancy.
-const FORMER_STALLS: [u64; 7] = [523, 4088122, 4092607, 4097373, 4099562, 5015390, 5015483];
+const FORMER_STALLS: [u64; 8] =
+    [523, 4088122, 4092607, 4097373, 4099562, 5015390, 5015483, 7000064];
 
 fn list_seeds(class: ScenarioClass, count: u64) -> impl Iterator<Item = u64> {
     (0..count).map(move |offset| class.get_first_seed() + offset)

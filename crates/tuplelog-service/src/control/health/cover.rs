@@ -58,13 +58,21 @@ pub(super) fn choose_cover<P: Ord>(
     bad_links: &BTreeMap<Link, LinkFault>,
     get_preference: impl Fn(Machine) -> P,
 ) -> BTreeSet<Machine> {
+    // Blaming the only worker machine moves nothing, so its delays must not hide a server that it cannot reach.
+    let hides_worse_fault = |source: Machine, fault: LinkFault| {
+        let mut own_links = bad_links.range((source, StoreId(0))..=(source, StoreId(u64::MAX)));
+        topology.agents.len() == 1
+            && matches!((source, fault), (Machine::Agent(_), LinkFault::Slow))
+            && own_links.any(|(_, fault)| *fault == LinkFault::Unreachable)
+    };
     // If most worker machines look bad, the servers that they name may still explain it. If most servers
     // do too, load has made the links slow, and only those that are unreachable count.
     let attempts =
         [LinkFault::Slow, LinkFault::IsolatedWorker].map(|fault| [(fault, false), (fault, true)]);
     let mut covers = attempts.into_iter().flatten().map(|(min_fault, is_limited_to_servers)| {
-        let links =
-            bad_links.iter().filter(|(_, fault)| **fault >= min_fault).map(|(link, _)| *link);
+        let links = (bad_links.iter())
+            .filter(|&(link, &fault)| fault >= min_fault && !hides_worse_fault(link.0, fault))
+            .map(|(link, _)| *link);
         topology.cover_links(links.collect(), is_limited_to_servers, &get_preference)
     });
     covers.find(|cover| !topology.includes_most_machines(cover)).unwrap_or_default()
