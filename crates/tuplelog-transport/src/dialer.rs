@@ -124,6 +124,11 @@ impl Dialer {
         self.book().list_stores().len()
     }
 
+    /// Returns whether this is the dialer of a server that gets the addresses from the control leader.
+    pub fn has_leader(&self) -> bool {
+        self.book().has_leader()
+    }
+
     /// Lists the stores whose address is known.
     pub fn list_known_stores(&self) -> Vec<StoreId> {
         self.book().list_stores()

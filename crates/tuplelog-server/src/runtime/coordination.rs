@@ -101,22 +101,21 @@ impl Coordination<'_> {
             driver.endpoint_mut().set_saturation(Instant::now(), is_saturated);
             let last_count = std::mem::replace(&mut refusal_count, refusal_counter.load(Relaxed));
             driver.endpoint_mut().set_refusing(refusal_count > last_count);
-            let has_leader = Cell::new(false);
             let discovery = async {
                 tokio::time::sleep(DISCOVERY_INTERVAL).await;
-                match has_leader.get() {
+                match self.dialer.has_leader() {
                     true => Ok(self.dialer.list_known_stores()),
                     false => self.dialer.discover_stores().await,
                 }
             };
             let coordination = poll_fn(|context| {
-                let poll = self.poll_coordinator(context, &mut driver, &mut dispatcher, &mut inbox);
-                if let Some(contacts) = driver.endpoint_mut().take_contacts() {
-                    publication.set_contacts(&contacts);
-                }
-                has_leader.set(driver.endpoint().has_control_leader(Instant::now()));
-                publication.set_has_leader(has_leader.get());
-                poll
+                self.poll_coordinator(
+                    context,
+                    &mut driver,
+                    &mut dispatcher,
+                    &mut publication,
+                    &mut inbox,
+                )
             });
             let discovered = tokio::select! {
                 discovered = discovery => discovered,
@@ -139,6 +138,7 @@ impl Coordination<'_> {
         context: &mut Context<'_>,
         driver: &mut Driver<Coordinator>,
         dispatcher: &mut Dispatcher,
+        publication: &mut Publication,
         inbox: &mut UnboundedReceiver<CoordinatorMessage>,
     ) -> Poll<()> {
         let (now, coordinator) = (Instant::now(), driver.endpoint_mut());
@@ -167,6 +167,11 @@ impl Coordination<'_> {
             }));
             return Poll::Ready(());
         }
+        // The engines dial the new members of a map at once.
+        if let Some(contacts) = driver.endpoint_mut().take_contacts() {
+            publication.set_contacts(&contacts);
+        }
+        publication.set_has_leader(driver.endpoint().has_control_leader(now));
         while let Some(delivery) = dispatcher.poll_delivery(driver.endpoint_mut()) {
             if let Err(error) = self.send_delivery(delivery) {
                 self.mailboxes.stop(Err(error));
