@@ -57,6 +57,8 @@ pub struct PushCost {
 pub(super) struct Context<D> {
     pub now: Instant,
     pub config: StoreConfig,
+    /// By how much the control leader has lengthened the time between reports.
+    pub report_delay: Duration,
     pub identity: Holder,
     pub copies: CopyTable<D>,
     pub actions: VecDeque<StoreAction<D>>,
@@ -65,7 +67,14 @@ pub(super) struct Context<D> {
 impl<D> Context<D> {
     pub fn new(now: Instant, config: StoreConfig, identity: Holder) -> Self {
         let copies = CopyTable::new(config.max_quota_bytes);
-        Self { now, config, identity, copies, actions: VecDeque::new() }
+        Self {
+            now,
+            config,
+            report_delay: Duration::ZERO,
+            identity,
+            copies,
+            actions: VecDeque::new(),
+        }
     }
 
     pub fn send_control(&mut self, purpose: StorePurpose, request: ControlRequest) {

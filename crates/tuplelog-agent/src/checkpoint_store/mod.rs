@@ -52,6 +52,8 @@ pub struct CheckpointStore<D> {
     /// When the report that is in flight was sent.
     pending_report: Option<Instant>,
     report_at: Instant,
+    /// The earliest time of a requested report. When a job ends, the list of the agent changes with each worker.
+    requested_report_at: Instant,
     /// The last report and its time, unless a plan with processes or a request has followed.
     last_report: Option<(CopyReport, Instant)>,
     /// The last problem, and until when it is reported unless it is permanent.
@@ -72,6 +74,7 @@ impl<D: Clone> CheckpointStore<D> {
             last_search: SearchId(0),
             pending_report: None,
             report_at: now,
+            requested_report_at: now,
             last_report: None,
             problem: None,
         }
@@ -287,9 +290,9 @@ impl<D: Clone> CheckpointStore<D> {
         self.advance_state(now);
     }
 
-    /// Makes the store report now, even if nothing has changed.
+    /// Makes the store report soon, even if nothing has changed.
     pub fn request_report(&mut self, now: Instant) {
-        (self.last_report, self.report_at) = (None, now);
+        (self.last_report, self.report_at) = (None, self.requested_report_at.max(now));
         self.advance_state(now);
     }
 
@@ -336,6 +339,8 @@ impl<D: Clone> CheckpointStore<D> {
     }
 
     fn apply_plan(&mut self, reported_at: Instant, plan: HolderPlan) {
+        self.context.report_delay =
+            plan.min_report_interval.saturating_sub(self.context.config.report_interval);
         for (process, id) in plan.obsolete_copies {
             self.context.copies.remove_copy(process, id);
         }
@@ -358,11 +363,14 @@ impl<D: Clone> CheckpointStore<D> {
                 .describe_shortage()
                 .or_else(|| Some(self.problem.as_ref()?.0.clone())),
             push_failure: self.replicator.last_failure.clone(),
-            idle_duration: Duration::ZERO,
+            idle_duration: context.report_delay,
         };
-        self.report_at = context.now + context.config.report_interval;
+        let interval = context.config.report_interval;
+        self.report_at = context.now + interval + context.report_delay;
+        // A new leader waits for the first reports only briefly.
+        self.requested_report_at = context.now + interval.min(context.report_delay / 4);
         if let Some((last, time)) = self.last_report.as_ref().filter(|_| report.copies.is_empty()) {
-            report.idle_duration = context.config.idle_report_interval;
+            report.idle_duration = context.config.idle_report_interval.max(context.report_delay);
             if context.now - *time < last.idle_duration
                 && last.quota_bytes.abs_diff(report.quota_bytes)
                     <= last.quota_bytes / QUOTA_CHANGE_DIVISOR

@@ -103,7 +103,7 @@ impl<D: Clone> Replicator<D> {
         reported_at: Instant,
         processes: BTreeMap<ProcessId, ProcessHolders>,
     ) {
-        let timeout = context.config.confirmation_timeout;
+        let timeout = context.config.confirmation_timeout + 2 * context.report_delay;
         let unconfirmed = self.held_copies.extract_if(.., |process, held| {
             held.stored_at + timeout <= reported_at
                 && !self.waiting.contains_key(process)

@@ -51,7 +51,7 @@ fn set_holders(store: &mut Store, holders: [u64; 2]) {
 }
 
 fn apply_plan(store: &mut Store, holders: ProcessHolders) {
-    let plan = HolderPlan { processes: vec![(ProcessId(1), holders)], obsolete_copies: Vec::new() };
+    let plan = HolderPlan { processes: vec![(ProcessId(1), holders)], ..Default::default() };
     store.apply_plan(store.context.now, plan);
     store.advance_state(store.context.now);
 }
@@ -277,7 +277,7 @@ fn quota_covers_held_and_arriving_copies_until_they_are_obsolete() {
     assert!(receive_copy(&mut store, 4, 1) && !receive_copy(&mut store, 5, 1));
 
     let obsolete_copies = [2, 4].map(|process| (ProcessId(process), build_id(1))).into();
-    store.apply_plan(store.context.now, HolderPlan { processes: Vec::new(), obsolete_copies });
+    store.apply_plan(store.context.now, HolderPlan { obsolete_copies, ..Default::default() });
 
     assert_eq!(store.list_headers(), [build_copy(1, 1, 0).header, build_copy(2, 2, 0).header]);
     assert!(receive_copy(&mut store, 5, 1));
@@ -412,7 +412,7 @@ fn holder_keeps_a_part_until_the_next_checkpoint_is_complete() {
     assert_eq!(store.find_copy(&query).unwrap().header.label.id, build_id(2));
 
     let plan =
-        HolderPlan { processes: Vec::new(), obsolete_copies: vec![(ProcessId(1), build_id(3))] };
+        HolderPlan { obsolete_copies: vec![(ProcessId(1), build_id(3))], ..Default::default() };
     store.apply_plan(store.context.now, plan);
 
     assert_eq!(list_counters(&store), [2]);
@@ -540,4 +540,25 @@ fn search_joins_the_download_of_a_prefetch() {
     store.handle_fetch_result(store.context.now, prefetch, Some(build_copy(1, 7, 1)));
 
     assert_eq!(store.poll_action(), build_reply(7, 1));
+}
+
+#[test]
+fn longer_report_interval_is_announced_and_does_not_make_a_copy_count_as_lost() {
+    let (mut store, interval) = (create_store(), Duration::from_secs(5));
+    save_checkpoint(&mut store, 1);
+    end_push(&mut store, true);
+    let holders = ProcessHolders { holders: [1, 2].map(build_holder).into(), held_id: None };
+    let processes = vec![(ProcessId(1), holders)];
+    let plan = HolderPlan { processes, min_report_interval: interval, ..Default::default() };
+    let (start, mut reports) = (store.context.now, Vec::new());
+    while reports.len() < 2 {
+        let result = Ok(Some(ControlResponse::HolderPlan(plan.clone())));
+        store.handle_control_result(store.context.now, StorePurpose::Report, result);
+        store.handle_timeout(store.poll_timeout().unwrap());
+        reports.push((store.context.now, store.last_report.clone().unwrap().0.idle_duration));
+    }
+    store.apply_plan(store.context.now, plan);
+    assert_eq!(reports[1], (reports[0].0 + interval, Duration::from_secs(4)));
+    assert!(store.context.now - start > store.context.config.confirmation_timeout);
+    assert!(!take_messages(&mut store).contains(&AgentMessage::CopyLost(build_id(1))));
 }

@@ -250,7 +250,8 @@ pub struct CopyReport {
     pub problem: Option<String>,
     /// Why its last transfer to a holder failed, if it did.
     pub push_failure: Option<String>,
-    /// For how long it reports only changes, because it has neither copies nor workers.
+    /// By how much its next report may be later than usual: it has neither copies nor workers, or follows
+    /// [`HolderPlan::min_report_interval`].
     pub idle_duration: Duration,
 }
 
@@ -270,4 +271,6 @@ pub struct HolderPlan {
     pub processes: Vec<(ProcessId, ProcessHolders)>,
     /// The reported copies that no recovery needs any more.
     pub obsolete_copies: Vec<(ProcessId, CheckpointId)>,
+    /// The least time between two periodic reports. It bounds the work of the leader in a large cluster.
+    pub min_report_interval: Duration,
 }

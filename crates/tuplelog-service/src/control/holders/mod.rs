@@ -28,6 +28,8 @@ struct HolderConfig {
     candidate_count: usize,
     /// `status` shows a problem that has lasted this long. Reports of different agents are not simultaneous.
     warning_delay: Duration,
+    /// The most periodic reports a second from all agents together. Each takes about 100 µs.
+    max_report_rate: u32,
 }
 
 impl Default for HolderConfig {
@@ -36,6 +38,7 @@ impl Default for HolderConfig {
             warm_up_time: Duration::from_secs(2),
             candidate_count: 32,
             warning_delay: Duration::from_secs(3),
+            max_report_rate: 1000,
         }
     }
 }
@@ -141,6 +144,8 @@ impl Holders {
             (process, ProcessHolders { holders, held_id })
         });
         Ok(HolderPlan {
+            min_report_interval: Duration::from_secs(state.agents().len() as u64)
+                / self.config.max_report_rate,
             processes: processes.collect(),
             obsolete_copies: (obsolete_copies.iter())
                 .map(|header| (header.label.process, header.label.id))
