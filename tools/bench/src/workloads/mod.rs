@@ -91,7 +91,7 @@ pub enum Workload {
         ("tuple_bytes", "16KiB"),
     ]))]
     Depth(Options<depth::DepthOptions>),
-    /// Load the control shard with simulated agents and processes, and stop its leader
+    /// Run a large job on simulated machines, and stop the rack of the control leader
     #[command(mut_args = set_defaults(&[("seconds", "40"), ("servers", "5")]))]
     Control(Options<control::ControlOptions>),
     /// Run a job through repeated failures, and sample disk, memory and descriptors
@@ -132,6 +132,7 @@ impl Workload {
                 server_arguments: vec![format!("--disk-quota={}", depth.own.disk_quota.0)],
                 ..LocalOptions::default()
             },
+            (Self::Control(_), (common, _)) => control::plan_servers(common),
             (_, (common, Some(job))) => job.plan_agents(common),
             (Self::CheckpointStorm(storm), (common, _)) if common.on_agents => {
                 storm.own.plan_agents(common)
