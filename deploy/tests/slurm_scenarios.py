@@ -191,6 +191,29 @@ def mpiexec_of_worker_stays_on_its_node() -> None:
     assert job["JobState"] == "COMPLETED", job
 
 
+@register_scenario
+def gangs_survive_a_node_loss_and_a_requeue() -> None:
+    cluster = SlurmCluster(5)
+    shutil.copytree(Path(__file__).parents[2] / "examples/assimilation", ".", dirs_exist_ok=True)
+    run_shell("mkdir scratch && mpifort -O2 model.f90 -o model")
+    os.environ["CYCLE_COUNT"] = "8"
+    # The filter waits after cycle N while the file hold-N exists.
+    hold_path = "$TUPLELOG_ORIGINAL_DIRECTORY/hold-$(cat RESTART/cycle 2>/dev/null)"
+    wrap_command("python3", f"while [[ -e {hold_path} ]]; do sleep 0.2; done")
+    run_shell("touch hold-2 hold-5")
+    job_id = submit_job("--nodes=4", TUPLELOG_SLOT_COUNT="5", **THREE_SERVER_VARIABLES)
+    wait_for_output("cycle 2:")
+    cluster.lose_node("node2")
+    Path("hold-2").unlink()
+    wait_for_output("cycle 5:")
+    assert get_job(job_id)["Restarts"] == "0"
+    request_requeue(job_id)
+    wait_for_requeue(job_id)
+    Path("hold-5").unlink()
+    assert "node5" in run_command("scontrol", "show", "hostnames", complete_job(job_id)["NodeList"])
+    assert Path("errors-ocean.txt").read_text() == run_command("./reference.sh")
+
+
 def read_environment(node: str) -> dict[str, str]:
     """Return the variables of the worker of ENVIRONMENT_PROGRAM on `node`."""
     return dict(json.loads(Path(f"environment-{node}").read_text()))

@@ -15,7 +15,8 @@ import slurm_scenarios
 
 TIMEOUT_SECONDS = 600
 SLURM_COMMANDS = ["slurmctld", "slurmd", "sbatch", "munged"]
-REQUIRED_COMMANDS = [*SLURM_COMMANDS, "ip", "mpiexec", "nsenter", "ps", "setpriv", "unshare"]
+MPI_COMMANDS = ["mpiexec", "mpifort"]
+REQUIRED_COMMANDS = [*SLURM_COMMANDS, *MPI_COMMANDS, "ip", "nsenter", "ps", "setpriv", "unshare"]
 SEARCH_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
 # The end of the first process of a PID namespace kills all others.
 UNSHARE = ["unshare", "--net", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc", "--uts"]

@@ -30,6 +30,15 @@ pub enum Arguments {
         #[arg(long, hide = true)]
         force: bool,
     },
+    /// Kill the servers, agents and workers of one rack, to try a recovery; `start` starts its nodes again
+    Kill {
+        /// The directory of the cluster
+        #[arg(long)]
+        dir: PathBuf,
+        /// The rack, such as rack-0
+        #[arg(long)]
+        rack: String,
+    },
     /// Remove the temporary cluster in DIR when standard input ends
     #[command(hide = true)]
     CleanUp {
@@ -79,6 +88,11 @@ pub fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<E
         Arguments::Stop { dir, .. } => {
             LocalCluster::open(&executable, &dir)?.stop()?;
             global.print_report(&json!({ "stopped": true }), "the cluster is stopped")?;
+        }
+        Arguments::Kill { dir, rack } => {
+            let workers = LocalCluster::open(&executable, &dir)?.kill_rack(&rack)?;
+            let text = format!("killed the nodes of {rack} and {} workers", workers.len());
+            global.print_report(&json!({ "killed_worker_count": workers.len() }), &text)?;
         }
         Arguments::CleanUp { dir } => tuplelog_local::clean_up_after_owner(&dir)?,
     }
