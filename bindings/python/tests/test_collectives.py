@@ -280,7 +280,7 @@ def test_no_member_reports_a_mismatch_before_a_crashed_one_has_aborted(
     with ThreadPoolExecutor(size) as executor, open_process("observer") as observer:
         survivors = [executor.submit(run_member, rank) for rank in range(size) if rank != 1]
         with subprocess.Popen([sys.executable, "-c", program, cluster, space]) as crashed:
-            gather = f"gather(root 0) of {size} ranks, version 4"
+            gather = f"gather(root 0) of {size} ranks, version 5"
             is_sent = observer.read((ANY, ANY, 0, 1, gather, *ANY_MESSAGE[5:]), timeout=60)
             crashed.kill()
         has_crashed.set()

@@ -39,6 +39,8 @@ pub enum Call {
     TakeEach(Vec<Template>),
     /// A `Put` and a `TakeEach` at once, in no order between them. The output is that of `TakeEach`.
     PutAndTakeEach(Vec<Tuple>, Vec<Template>),
+    /// Like `PutAndTakeEach`, but the matches stay in the space.
+    PutAndReadEach(Vec<Tuple>, Vec<Template>),
     /// Waits for a match, and removes up to `max_count` from its shard. The output is `Tuples`.
     TakeMany { template: Template, max_count: u64 },
     /// Removes up to `max_count` matches from one shard, without waiting. The output is `Tuples`.
@@ -99,12 +101,12 @@ impl Call {
         let is_message = |template: &Template| matches!(template.0.first(), Some(Pattern::Equal(Value::Str(tag))) if tag == COLLECTIVE_TAG);
         match self {
             Self::JoinGroup(..) | Self::AbortAttempt(_) | Self::ListMembers(_) => true,
-            Self::PutAndTakeEach(_, templates) | Self::MatchFrom { templates, .. } => {
-                templates.iter().all(is_message)
+            Self::PutAndTakeEach(_, templates)
+            | Self::PutAndReadEach(_, templates)
+            | Self::MatchFrom { templates, .. } => templates.iter().all(is_message),
+            Self::ReadAll { template, .. } | Self::TryTakeMany { template, .. } => {
+                is_message(template)
             }
-            Self::Read { template, .. }
-            | Self::ReadAll { template, .. }
-            | Self::TryTakeMany { template, .. } => is_message(template),
             _ => false,
         }
     }

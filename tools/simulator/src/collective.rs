@@ -48,9 +48,13 @@ impl TupleSpace for RecordedSpace<'_> {
         Ok(list_tuples(&output).to_vec())
     }
 
-    async fn read_match(&mut self, template: &Template) -> Result<Tuple> {
-        let output = self.run_call(Call::Read { template: template.clone(), timeout: None }).await;
-        Ok(list_tuples(&output)[0].clone())
+    async fn put_and_read(
+        &mut self,
+        tuples: Vec<Tuple>,
+        templates: &[Template],
+    ) -> Result<Vec<Tuple>> {
+        let output = self.run_call(Call::PutAndReadEach(tuples, templates.to_vec())).await;
+        Ok(list_tuples(&output).to_vec())
     }
 
     async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId> {
@@ -114,7 +118,7 @@ async fn run_collective(
     // The streams of every index use the same name for their own group.
     let name = format!("first-{size}");
     let group = BoundGroup::new(&name, &names, &names[rank as usize], stream_index as u32)?;
-    let member = Member { space, group, version: Version::V4 };
+    let member = Member { space, group, version: Version::V5 };
     let create_array = |offset: u32| {
         let elements = vec![operand + i64::from(offset); element_count as usize];
         Value::from(Array::from_elements(&[element_count.into()], &elements).expect("it is 1-D"))

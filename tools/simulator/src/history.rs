@@ -143,7 +143,10 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
         Call::Record(value) => history::Call::Record(get_integer(value)),
         Call::Spawn { name, .. } => history::Call::Spawn(name.clone()),
         Call::Finish => history::Call::Finish,
-        Call::BeginAttempt | Call::AbortAttempt(_) | Call::JoinGroup(..) => {
+        Call::BeginAttempt
+        | Call::AbortAttempt(_)
+        | Call::PutAndReadEach(..)
+        | Call::JoinGroup(..) => {
             unreachable!("it is a part of a collective")
         }
         Call::TryTakeMany { .. } | Call::MatchFrom { .. } | Call::ListMembers(_) => {

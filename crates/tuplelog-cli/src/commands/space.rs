@@ -195,7 +195,7 @@ async fn inspect_space(admin: &Admin, name: String) -> anyhow::Result<SpaceDetai
         chunk_shard_count: space.chunk_shard_count,
         checkpoint_shard_count: space.checkpoint_shard_count,
         shards_per_tag: space.tag_spread,
-        needs_upgrade: space.version < SpaceVersion::default(),
+        needs_upgrade: space.version < SpaceVersion::Format5,
         process_count: processes.len(),
         finished_count: processes.iter().filter(|row| row.state == ProcessState::Finished).count(),
         jobs: jobs.iter().filter(|job| job.space == space.name).map(|job| job.id).collect(),

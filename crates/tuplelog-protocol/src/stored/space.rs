@@ -88,9 +88,11 @@ pub enum SpaceVersion {
     Format3,
     /// Release 0.3.0. A logged batch may be split within a shard, and collectives have version 3.
     Format4,
+    /// Releases 0.4.0 to 0.7.0, and format 9. Collectives have version 4.
+    Format5,
     /// Every later release.
     #[default]
-    Format5,
+    Format10,
 }
 
 /// A space. It uses the shards that existed when it was created, so its keys never move.

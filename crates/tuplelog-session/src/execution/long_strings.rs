@@ -31,7 +31,9 @@ impl LongStringReporter {
     pub fn collect_strings(&mut self, now: Instant, call: &Call) {
         let (tuples, templates): (&[Tuple], &[Template]) = match call {
             Call::Put(tuples) => (tuples, &[]),
-            Call::PutAndTakeEach(tuples, templates) => (tuples, templates),
+            Call::PutAndTakeEach(tuples, templates) | Call::PutAndReadEach(tuples, templates) => {
+                (tuples, templates)
+            }
             Call::TakeEach(templates) | Call::MatchFrom { templates, .. } => (&[], templates),
             Call::Transfer(Transfer::Put(tuple)) => (std::slice::from_ref(&tuple.fields), &[]),
             Call::Take { template, .. }

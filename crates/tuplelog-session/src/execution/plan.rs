@@ -86,9 +86,12 @@ impl Planner {
     ) -> Result<OutputShape, ArgumentError> {
         let (step, shape) = match call {
             Call::Put(tuples) => return self.plan_put(tuples, steps).map(|()| OutputShape::Done),
-            Call::TakeEach(templates) => return self.plan_take_each(&templates, steps),
+            Call::TakeEach(templates) => return self.plan_matches(&templates, Access::Take, steps),
             Call::PutAndTakeEach(tuples, templates) => {
-                return self.plan_put_and_take_each(tuples, &templates, steps);
+                return self.plan_exchange(tuples, &templates, Access::Take, steps);
+            }
+            Call::PutAndReadEach(tuples, templates) => {
+                return self.plan_exchange(tuples, &templates, Access::Read, steps);
             }
             Call::IsSuspendRequested => unreachable!("the process replaces it by a `Record`"),
             Call::Finish => return Ok(OutputShape::Done),
@@ -257,9 +260,10 @@ impl Planner {
     }
 
     /// The keyed templates go first, so that a scatter does not take a tuple that one of them names.
-    fn plan_take_each(
+    fn plan_matches(
         &self,
         templates: &[Template],
+        access: Access,
         steps: &mut VecDeque<Step>,
     ) -> Result<OutputShape, ArgumentError> {
         templates.iter().try_for_each(Template::validate)?;
@@ -267,7 +271,7 @@ impl Planner {
         let mut scatters = Vec::new();
         let mut indexes = Vec::new();
         for (index, template) in templates.iter().enumerate() {
-            let (selector, candidates) = self.route(template, Access::Take, 1)?;
+            let (selector, candidates) = self.route(template, access, 1)?;
             let Some(shard) = candidates.get_only_shard() else {
                 scatters.push((index, Step::Scatter { selector, candidates, timeout: None }));
                 continue;
@@ -295,14 +299,15 @@ impl Planner {
 
     /// Plans both calls, and joins the last step of the put with the first of the takes if that one
     /// is keyed and they fit in one call.
-    fn plan_put_and_take_each(
+    fn plan_exchange(
         &self,
         tuples: Vec<Tuple>,
         templates: &[Template],
+        access: Access,
         steps: &mut VecDeque<Step>,
     ) -> Result<OutputShape, ArgumentError> {
         let mut take_steps = VecDeque::new();
-        let shape = self.plan_take_each(templates, &mut take_steps)?;
+        let shape = self.plan_matches(templates, access, &mut take_steps)?;
         self.plan_put(tuples, steps)?;
         match (steps.pop_back(), take_steps.pop_front()) {
             (Some(Step::Put(tuples)), Some(Step::Keyed { selectors, .. }))

@@ -4,8 +4,8 @@ use super::patterns::Collective;
 use super::promotion::convert_layout;
 use super::reduction::{UNKNOWN_RANKS, ZeroOrder};
 use super::{
-    Failure, Member, ROUND_BYTES, Reduction, TupleSpace, Version, decode_value, encode_value,
-    fold_operands,
+    Failure, Member, ROUND_BYTES, Reduction, ResultLayout, TupleSpace, Version, decode_value,
+    encode_value, fold_operands,
 };
 use crate::{ArgumentError, Array, ElementType, Order, Result, Value};
 
@@ -35,7 +35,7 @@ impl<S: TupleSpace> Member<'_, S> {
         collective.require_layout();
         collective.get_layout = |result| {
             let pair: Option<(Value, Value)> = decode_value(result).ok();
-            pair.as_ref().map_or(result, |(extremum, _)| extremum).into()
+            Some(ResultLayout::from(pair.as_ref().map_or(result, |(it, _)| it)).to_string())
         };
         match collective.combine_located(operand, reduction).await? {
             (Value::Array(extremum), ranks) if ranks == UNKNOWN_RANKS => {

@@ -98,6 +98,7 @@ impl Envelope {
             Version::V2(_) => 2,
             Version::V3 => 3,
             Version::V4 => 4,
+            Version::V5 => 5,
         };
         let signature = format!("{call} of {} ranks, version {number}", group.size());
         Self {
@@ -149,6 +150,16 @@ impl Envelope {
         let mut template = template![TAG, self.format_routing_key(recipient), recipient, sender];
         template.0.resize(FIELD_COUNT, ANY);
         template
+    }
+
+    /// Takes a `message` of this member to itself out of that queue, by giving it a sender that no rank is.
+    pub fn mark_as_shared(&self, message: &mut Tuple) {
+        message.0[3] = self.group.size().into();
+    }
+
+    /// Matches the message that `sender` has marked as shared.
+    pub fn create_shared_template(&self, sender: u32) -> Template {
+        self.create_template(sender, self.group.size())
     }
 
     /// Returns the body of `message`, or a failure if `sender` is in a different collective.

@@ -23,6 +23,7 @@ mod patterns;
 mod process;
 mod promotion;
 mod reduction;
+mod sliced;
 #[cfg(test)]
 mod tests;
 
@@ -68,8 +69,10 @@ pub enum Version {
     V2(Option<JobId>),
     /// Those of a space of control format 4: a leader does not log its own operand.
     V3,
-    /// The current ones.
+    /// Those of a space of control formats 5 to 9: rank 0 reduces all large arrays.
     V4,
+    /// The current ones.
+    V5,
 }
 
 /// The calls that collectives make. The simulator implements it too.
@@ -77,8 +80,12 @@ pub enum Version {
 pub trait TupleSpace {
     /// Does `put_and_take_each`.
     async fn exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<Vec<Tuple>>;
-    /// Does `read`.
-    async fn read_match(&mut self, template: &Template) -> Result<Tuple>;
+    /// Like [`Self::exchange`], but the matches stay in the space.
+    async fn put_and_read(
+        &mut self,
+        tuples: Vec<Tuple>,
+        templates: &[Template],
+    ) -> Result<Vec<Tuple>>;
     /// Waits until `group` has formed.
     async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId>;
     /// Starts a collective. A replay skips the attempts that were aborted here.
@@ -111,7 +118,7 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         // Version 1 chooses its leaders by the length, so its operands must have one layout.
         let call = match self.version {
             Version::V1 => format!("allreduce({layout}, {reduction})"),
-            Version::V2(_) | Version::V3 | Version::V4 => format!("allreduce({reduction})"),
+            _ => format!("allreduce({reduction})"),
         };
         self.reduce_values(&call, value, reduction).await
     }
@@ -142,7 +149,10 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         let mut collective = self.start_collective(call, std::slice::from_ref(&value)).await?;
         let length = value.content_length();
         collective.require_layout();
-        let result = collective.combine_values(value, length, combine).await?;
+        let result = match collective.envelope.version {
+            Version::V5 => collective.reduce_in_slices(value, reduction, combine).await,
+            _ => collective.combine_values(value, length, combine).await,
+        }?;
         collective.confirm_range(&result).await.map(|()| result)
     }
 

@@ -19,13 +19,13 @@ const MAX_COMBINED_BYTES: usize = MAX_TUPLE_BYTES - (1 << 10);
 pub(super) const ABORT_REMEDY: &str = "; it was aborted, so correct the program and resume";
 
 /// Values in rank order, each with its rank.
-type RankedValues = Vec<(u32, Value)>;
+pub(super) type RankedValues = Vec<(u32, Value)>;
 
 pub(super) struct Collective<'a, S> {
     pub space: &'a mut S,
     pub envelope: Envelope,
-    /// Returns the layout of the result that a combined value holds.
-    pub get_layout: fn(&Value) -> ResultLayout,
+    /// Returns the layout of the result that a combined value holds, unless a later round decides that.
+    pub get_layout: fn(&Value) -> Option<String>,
 }
 
 impl<'a, S: TupleSpace> Collective<'a, S> {
@@ -33,7 +33,11 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
     pub async fn join(space: &'a mut S, mut envelope: Envelope) -> Result<Self> {
         let id = space.join_group(&envelope.group).await?;
         envelope.group_id = (envelope.version >= Version::V3).then_some(id);
-        Ok(Self { space, envelope, get_layout: |value| value.into() })
+        Ok(Self {
+            space,
+            envelope,
+            get_layout: |value| Some(ResultLayout::from(value).to_string()),
+        })
     }
 
     pub fn is_version_1(&self) -> bool {
@@ -129,10 +133,10 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
         };
         let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
         let needs_leader = self.is_version_1() && common_length > MAX_COPIED_BYTES;
-        let block_length = if size <= MAX_LEADER_COUNT && !needs_leader {
-            1
+        let block_length = if needs_leader && size <= MAX_LEADER_COUNT {
+            size
         } else {
-            size.div_ceil(size.div_ceil(MEMBERS_PER_LEADER).min(MAX_LEADER_COUNT))
+            compute_block_length(size)
         };
         let leader = rank - rank % block_length;
         if rank != leader {
@@ -195,7 +199,7 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
 
     fn check_layout(&self, total: Outcome) -> Outcome {
         if let (Ok(value), Some(expected)) = (&total, &self.envelope.result_layout)
-            && let layout = (self.get_layout)(value).to_string()
+            && let Some(layout) = (self.get_layout)(value)
             && layout != *expected
         {
             return Err(Failure::Aborted(format!(
@@ -261,14 +265,15 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
         let mut body = self.put_and_receive(messages, &[sender]).await?.remove(0);
         if matches!(body, Body::Deferred) {
             let template = self.envelope.create_template(sender, sender);
-            body = self.envelope.open_message(sender, self.space.read_match(&template).await?);
+            let message = self.space.put_and_read(Vec::new(), &[template]).await?.remove(0);
+            body = self.envelope.open_message(sender, message);
             self.exchange_messages(&Body::Value(NO_VALUE), &[sender], &[]).await?;
         }
         Ok(body.into_outcome())
     }
 
     /// Sends `body` to each of `recipients`, and returns the next message from each of `senders`.
-    async fn exchange_messages(
+    pub async fn exchange_messages(
         &mut self,
         body: &Body,
         recipients: &[u32],
@@ -280,7 +285,7 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
     }
 
     /// With empty arguments, the call sends no request and has no sequence number.
-    async fn put_and_receive(
+    pub async fn put_and_receive(
         &mut self,
         messages: Vec<Tuple>,
         senders: &[u32],
@@ -314,8 +319,16 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
     }
 }
 
+/// Returns the number of consecutive ranks that have one leader in a group of `size`.
+pub(super) fn compute_block_length(size: u32) -> u32 {
+    match size {
+        ..=MAX_LEADER_COUNT => 1,
+        _ => size.div_ceil(size.div_ceil(MEMBERS_PER_LEADER).min(MAX_LEADER_COUNT)),
+    }
+}
+
 /// Returns the values of `bodies`, or the failure among them.
-fn list_values(bodies: BTreeMap<u32, Body>) -> Outcome<RankedValues> {
+pub(super) fn list_values(bodies: BTreeMap<u32, Body>) -> Outcome<RankedValues> {
     find_failure(bodies.values()).map_or(Ok(()), Err)?;
     bodies.into_iter().map(|(rank, body)| Ok((rank, body.into_outcome()?))).collect()
 }

@@ -14,7 +14,7 @@ use super::patterns::{ABORT_REMEDY, Collective};
 use super::{
     BoundGroup, ElasticAttempt, Group, Member, TupleSpace, Version, decode_value, encode_value,
 };
-use crate::calls::{expect_tuple, expect_tuples};
+use crate::calls::expect_tuples;
 use crate::{AsyncProcess, Error, Result, Template, Tuple, Value};
 
 /// What the log holds in place of the calls of a failed collective. This is a stored format.
@@ -43,9 +43,11 @@ impl AsyncProcess {
     /// Prepares a collective over `group`, or else over the group of the process in its job.
     pub(crate) fn create_member(&mut self, group: Option<&Group>) -> Result<Member<'_, Self>> {
         let group = self.bind_group(group)?;
-        let is_new_space =
-            self.inspect_session(Session::get_space_version) >= Some(SpaceVersion::Format5);
-        let latest_version = if is_new_space { Version::V4 } else { Version::V3 };
+        let latest_version = match self.inspect_session(Session::get_space_version) {
+            Some(SpaceVersion::Format10) => Version::V5,
+            Some(SpaceVersion::Format5) => Version::V4,
+            _ => Version::V3,
+        };
         let version =
             self.inspect_session(Session::get_group_origin).map_or(latest_version, |origin| {
                 match origin.job.filter(|_| !group.name().starts_with(SPACE_PREFIX)) {
@@ -113,15 +115,16 @@ impl TupleSpace for AsyncProcess {
         self.run_session_call(Call::PutAndTakeEach(tuples, templates.to_vec()), expect_tuples).await
     }
 
-    async fn read_match(&mut self, template: &Template) -> Result<Tuple> {
+    async fn put_and_read(
+        &mut self,
+        tuples: Vec<Tuple>,
+        templates: &[Template],
+    ) -> Result<Vec<Tuple>> {
         if self.elastic_attempt.is_some() {
-            return Ok(self
-                .match_in_attempt(vec![template.clone()], Access::Read)
-                .await?
-                .remove(0));
+            self.run_session_call(Call::PutAndTakeEach(tuples, Vec::new()), expect_tuples).await?;
+            return self.match_in_attempt(templates.to_vec(), Access::Read).await;
         }
-        let call = Call::Read { template: template.clone(), timeout: None };
-        self.run_session_call(call, |output| expect_tuple(output).flatten()).await
+        self.run_session_call(Call::PutAndReadEach(tuples, templates.to_vec()), expect_tuples).await
     }
 
     async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId> {

@@ -3,8 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
+use bytemuck::{Pod, pod_read_unaligned};
+
 use super::promotion::{align_operands, convert_to_array};
-use crate::{ArgumentError, Array, Element, ElementType, Value};
+use crate::{ArgumentError, Array, ElementType, Value};
 
 /// In place of the ranks of an operand that is too large to share a message with them.
 pub(super) const UNKNOWN_RANKS: Value = Value::Bool(false);
@@ -133,32 +135,58 @@ impl Reduction {
     }
 
     fn combine_arrays(self, left: &Array, right: &Array) -> Option<Array> {
-        let combine = match left.element_type() {
-            ElementType::Int8 => Self::combine_elements::<i8>,
-            ElementType::Int16 => Self::combine_elements::<i16>,
-            ElementType::Int32 => Self::combine_elements::<i32>,
-            ElementType::Int64 => Self::combine_elements::<i64>,
-            ElementType::Uint8 => Self::combine_elements::<u8>,
-            ElementType::Uint16 => Self::combine_elements::<u16>,
-            ElementType::Uint32 => Self::combine_elements::<u32>,
-            ElementType::Uint64 => Self::combine_elements::<u64>,
-            ElementType::Float32 => Self::combine_elements::<f32>,
-            ElementType::Float64 => Self::combine_elements::<f64>,
-            ElementType::Complex64 => Self::combine_elements::<[f32; 2]>,
-            ElementType::Complex128 => Self::combine_elements::<[f64; 2]>,
-            ElementType::Bool => Self::combine_elements::<bool>,
-        };
-        combine(self, left, right)
+        let mut data = left.data().to_vec();
+        self.accumulate(left.element_type(), &mut data, right.data())?;
+        Array::new(left.element_type(), left.order(), left.shape().to_vec(), data.into()).ok()
     }
 
-    fn combine_elements<T: Operand>(self, left: &Array, right: &Array) -> Option<Array> {
-        let mut elements = left.to_elements::<T>()?;
-        for (element, operand) in elements.iter_mut().zip(right.to_elements()?) {
-            *element = element.apply(self, operand)?;
-        }
-        let data = bytemuck::cast_slice(&elements).to_vec().into();
-        Array::new(T::TYPE, left.order(), left.shape().to_vec(), data).ok()
+    /// Combines each element of `total` with that of `operand`. Returns `None` after an overflow.
+    pub(super) fn accumulate(
+        self,
+        element_type: ElementType,
+        total: &mut [u8],
+        operand: &[u8],
+    ) -> Option<()> {
+        let accumulate = match element_type {
+            ElementType::Int8 => Self::accumulate_elements::<i8>,
+            ElementType::Int16 => Self::accumulate_elements::<i16>,
+            ElementType::Int32 => Self::accumulate_elements::<i32>,
+            ElementType::Int64 => Self::accumulate_elements::<i64>,
+            ElementType::Uint8 => Self::accumulate_elements::<u8>,
+            ElementType::Uint16 => Self::accumulate_elements::<u16>,
+            ElementType::Uint32 => Self::accumulate_elements::<u32>,
+            ElementType::Uint64 => Self::accumulate_elements::<u64>,
+            ElementType::Float32 => Self::accumulate_elements::<f32>,
+            ElementType::Float64 => Self::accumulate_elements::<f64>,
+            ElementType::Complex64 => Self::accumulate_elements::<[f32; 2]>,
+            ElementType::Complex128 => Self::accumulate_elements::<[f64; 2]>,
+            ElementType::Bool => Self::accumulate_elements::<BoolByte>,
+        };
+        accumulate(self, total, operand)
     }
+
+    /// Each arm is a loop for one operation, which the compiler can vectorize.
+    fn accumulate_elements<T: Operand + Pod>(self, total: &mut [u8], operand: &[u8]) -> Option<()> {
+        match self {
+            Self::Sum => update_each(total, operand, |left: T, right| left.apply(Self::Sum, right)),
+            Self::Min => update_each(total, operand, |left: T, right| left.apply(Self::Min, right)),
+            Self::Max => update_each(total, operand, |left: T, right| left.apply(Self::Max, right)),
+            _ => update_each(total, operand, |left: T, right| left.apply(self, right)),
+        }
+    }
+}
+
+fn update_each<T: Pod>(
+    total: &mut [u8],
+    operand: &[u8],
+    apply: impl Fn(T, T) -> Option<T>,
+) -> Option<()> {
+    let size = size_of::<T>();
+    for (left, right) in total.chunks_exact_mut(size).zip(operand.chunks_exact(size)) {
+        let result = apply(pod_read_unaligned(left), pod_read_unaligned(right))?;
+        left.copy_from_slice(bytemuck::bytes_of(&result));
+    }
+    Some(())
 }
 
 /// Returns `extremum` with the sign of `left`, which has its layout, wherever both are zero.
@@ -216,7 +244,7 @@ impl FromStr for Reduction {
     }
 }
 
-trait Operand: Element {
+trait Operand: Sized {
     /// Returns `None` after an overflow, or if `reduction` is undefined for the type.
     fn apply(self, reduction: Reduction, other: Self) -> Option<Self>;
 }
@@ -228,6 +256,15 @@ impl Operand for bool {
             Reduction::Or => Some(self || other),
             _ => None,
         }
+    }
+}
+
+/// A bool in an array. Unlike `bool`, it can be read from any byte.
+type BoolByte = [u8; 1];
+
+impl Operand for BoolByte {
+    fn apply(self, reduction: Reduction, other: Self) -> Option<Self> {
+        (self != [0]).apply(reduction, other != [0]).map(|flag| [flag.into()])
     }
 }
 

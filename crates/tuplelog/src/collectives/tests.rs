@@ -94,9 +94,21 @@ impl TupleSpace for MemorySpace {
         Ok(matches)
     }
 
-    async fn read_match(&mut self, template: &Template) -> Result<Tuple> {
-        self.commit_count += 1;
-        Ok(self.wait_for_match(template, false).await)
+    async fn put_and_read(
+        &mut self,
+        tuples: Vec<Tuple>,
+        templates: &[Template],
+    ) -> Result<Vec<Tuple>> {
+        if tuples.is_empty() {
+            self.commit_count += 1;
+        } else {
+            self.exchange(tuples, &[]).await?;
+        }
+        let mut matches = Vec::new();
+        for template in templates {
+            matches.push(self.wait_for_match(template, false).await);
+        }
+        Ok(matches)
     }
 
     async fn join_group(&mut self, _: &BoundGroup) -> Result<GroupId> {
@@ -119,7 +131,7 @@ struct TestProcess(MemorySpace, BoundGroup);
 
 impl TestProcess {
     fn create_member(&mut self) -> Member<'_, MemorySpace> {
-        self.select_version(Version::V4)
+        self.select_version(Version::V5)
     }
 
     fn select_version(&mut self, version: Version) -> Member<'_, MemorySpace> {
@@ -214,7 +226,36 @@ fn large_result_is_stored_once() {
             process.create_member().allreduce(create_array(rank.into()), Reduction::Sum).await;
         assert_eq!(result, Ok(create_array(120)));
     });
-    assert_eq!(store.byte_count, (2 + 15 + 1) * 40_000);
+    assert_eq!(store.byte_count, (2 + 16 + 1) * 40_000);
+}
+
+#[test]
+fn sliced_reduction_has_the_bits_of_version_4() {
+    // The length is no multiple of the number of reducers.
+    for (size, length) in [(2, 5000), (3, 100_003), (16, 100_003), (17, 70_001), (130, 70_001)] {
+        run_group(size, async move |process, rank| {
+            let elements = (0..length).map(|index| 1.0 / f64::from(index + 7 * rank + 3));
+            let value = create_vector(&Vec::from_iter(elements));
+            let mut results = Vec::new();
+            for version in [Version::V4, Version::V5, Version::V5] {
+                let member = process.select_version(version);
+                results.push(member.allreduce(value.clone(), Reduction::Sum).await.unwrap());
+            }
+            assert!(results[0] == results[1] && results[0] == results[2]);
+        });
+    }
+}
+
+#[test]
+fn overflow_in_one_slice_is_aborted_by_every_member() {
+    let store = run_group(5, async |process, _| {
+        let mut elements = vec![1_i32; 200_000];
+        elements[100_000] = i32::MAX;
+        let member = process.create_member();
+        let error = member.allreduce(create_vector(&elements), Reduction::Sum).await.unwrap_err();
+        assert!(error.to_string().contains("overflows"), "{error}");
+    });
+    assert_eq!(store.abort_count, 5);
 }
 
 #[test]
@@ -493,20 +534,25 @@ fn allgather_does_not_mix_executions_in_a_value_that_spans_two_rounds() {
     }
 }
 
-/// The digests are those from before version 4.
-#[test]
-fn version_3_keeps_its_calls() {
-    let digests = [2, 20, 130].map(|size| {
+fn compute_call_digests(version: Version) -> [u64; 3] {
+    [2, 20, 130].map(|size| {
         let store = run_group(size, async move |process, _| {
             for (index, length) in (0..13).flat_map(|index| [(index, 1), (index, 5000)]) {
                 // An `allgather` or an `alltoall` of that many large values would take long.
                 let length = if matches!(index, 10 | 11) && size > 20 { 1 } else { length };
-                run_call(process.select_version(Version::V3), index, length).await.unwrap();
+                run_call(process.select_version(version), index, length).await.unwrap();
             }
         });
         store.call_digest
-    });
-    assert_eq!(digests, [120_407_781_220, 1_927_983_796_812, 11_842_837_182_189]);
+    })
+}
+
+/// Stored logs have these calls.
+#[test]
+fn versions_3_and_4_keep_their_calls() {
+    let digests = [Version::V3, Version::V4].map(compute_call_digests);
+    assert_eq!(digests[0], [120_407_781_220, 1_927_983_796_812, 11_842_837_182_189]);
+    assert_eq!(digests[1], [106_054_090_906, 1_939_212_473_588, 11_945_760_200_746]);
 }
 
 #[test]
