@@ -61,8 +61,12 @@ pub unsafe extern "C" fn tuplelog_put_many(
     tuple_count: usize,
 ) -> Status {
     run_call(process, |process| {
-        // SAFETY: the contract is the same.
-        process.put_many(unsafe { copy_tuples(tuples, tuple_count) }?)
+        // SAFETY: the contract is the same. A put copies what it sends, and reads nothing after it has
+        // returned, because it has then completed or failed the session.
+        process.put_many(unsafe {
+            let views = borrow_slice(tuples, tuple_count, usize::MAX, "tuples")?;
+            convert_each("tuple", views, |view| view.borrow_tuple())
+        }?)
     })
 }
 

@@ -207,15 +207,22 @@ impl Field {
 }
 
 impl TupleView {
+    /// The result points to the memory of the caller, so nothing may read it after the call returns.
+    pub(crate) unsafe fn borrow_tuple(&self) -> Result<Tuple> {
+        // SAFETY: the contract is the same.
+        unsafe {
+            let borrow = |field: &Field| field.convert_value(MAX_TUPLE_BYTES, Bytes::from_static);
+            convert_each("field", self.borrow_fields()?, borrow).map(Tuple)
+        }
+    }
+
     pub(crate) unsafe fn copy_tuple(&self) -> Result<Tuple> {
         // SAFETY: the contract is the same. The borrowed tuple is dropped before this returns.
         unsafe {
             let fields = self.borrow_fields()?;
             let length = fields.iter().map(|field| field.length).fold(0, usize::saturating_add);
             if length > MAX_TUPLE_BYTES {
-                let borrow =
-                    |field: &Field| field.convert_value(MAX_TUPLE_BYTES, Bytes::from_static);
-                Tuple(convert_each("field", fields, borrow)?).validate()?;
+                self.borrow_tuple()?.validate()?;
             }
             convert_each("field", fields, |field| field.copy_value()).map(Tuple)
         }

@@ -205,7 +205,7 @@ pub fn convert_variables<'py>(py: Python<'py>, checkpoint: &Bytes) -> PyResult<B
                 PyList::new(py, arrays.collect::<PyResult<Vec<_>>>()?)?.into_any()
             }
             Value::Array(array) => convert_to_owning_array(py, array)?,
-            value => convert_value(py, value)?,
+            value => convert_value(py, value.clone())?,
         };
         let is_numpy_scalar = matches!(value, Value::Array(array)
             if array.shape().is_empty() && array.order() == Order::ColumnMajor);

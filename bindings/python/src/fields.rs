@@ -12,7 +12,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{
-    PyBool, PyByteArray, PyBytes, PyFloat, PyInt, PyList, PyMemoryView, PyString, PyTuple, PyType,
+    PyBool, PyBytes, PyFloat, PyInt, PyList, PyMemoryView, PyString, PyTuple, PyType,
 };
 use tuplelog::limits::MAX_TUPLE_BYTES;
 use tuplelog::{
@@ -20,6 +20,7 @@ use tuplelog::{
     Value,
 };
 
+use crate::array_memory::convert_to_buffer;
 use crate::blocking::share_memory;
 use crate::finalization::register_finalization_handler;
 use crate::modules::get_module;
@@ -303,25 +304,25 @@ fn copy_array(value: &mut Value) {
     }
 }
 
-pub fn convert_value<'py>(py: Python<'py>, value: &Value) -> PyResult<Bound<'py, PyAny>> {
+pub fn convert_value(py: Python<'_>, value: Value) -> PyResult<Bound<'_, PyAny>> {
     Ok(match value {
-        Value::Int(number) => PyInt::new(py, *number).into_any(),
-        Value::Float(number) => PyFloat::new(py, *number).into_any(),
-        Value::Bool(flag) => PyBool::new(py, *flag).to_owned().into_any(),
-        Value::Str(text) => PyString::new(py, text).into_any(),
-        Value::Bytes(bytes) => PyBytes::new(py, bytes).into_any(),
+        Value::Int(number) => PyInt::new(py, number).into_any(),
+        Value::Float(number) => PyFloat::new(py, number).into_any(),
+        Value::Bool(flag) => PyBool::new(py, flag).to_owned().into_any(),
+        Value::Str(text) => PyString::new(py, &text).into_any(),
+        Value::Bytes(bytes) => PyBytes::new(py, &bytes).into_any(),
         Value::Array(array) => convert_array(py, array)?,
         Value::Composite(composite) => {
-            let arrays = composite.arrays.iter().map(|array| convert_array(py, array));
+            let arrays = composite.arrays.into_iter().map(|array| convert_array(py, array));
             let arguments = (&composite.description, arrays.collect::<PyResult<Vec<_>>>()?);
             get_module(py, "tuplelog._composites").call_method1("decode_composite", arguments)?
         }
     })
 }
 
-/// The one copy makes the elements aligned and writable, which they are not in the network buffer.
-fn convert_array<'py>(py: Python<'py>, array: &Array) -> PyResult<Bound<'py, PyAny>> {
-    create_array(py, array, Some(PyByteArray::new(py, array.data())))
+fn convert_array(py: Python<'_>, array: Array) -> PyResult<Bound<'_, PyAny>> {
+    let layout = ArrayLayout::from(&array);
+    create_array(py, &layout, Some(convert_to_buffer(py, array.into_data())?))
 }
 
 /// Returns a copy that owns its memory, as `ndarray.resize` requires.
@@ -329,23 +330,23 @@ fn convert_array<'py>(py: Python<'py>, array: &Array) -> PyResult<Bound<'py, PyA
 /// It is not for the result of a call: NumPy computes in place in such a temporary, possibly with
 /// swapped operands, so the replay of an earlier log could get other bits.
 pub fn convert_to_owning_array<'py>(py: Python<'py>, array: &Array) -> PyResult<Bound<'py, PyAny>> {
-    let object = create_array(py, array, None)?;
+    let object = create_array(py, &array.into(), None)?;
     let memory = object.call_method1("ravel", ("K",))?.call_method1("view", ("u1",))?;
     PyBuffer::<u8>::get(&memory)?.copy_from_slice(py, array.data())?;
     Ok(object)
 }
 
-/// Returns an array with the layout of `array`, in `memory` or else uninitialized.
+/// Returns an array with `layout`, in `memory` or else uninitialized.
 fn create_array<'py>(
     py: Python<'py>,
-    array: &Array,
-    memory: Option<Bound<'py, PyByteArray>>,
+    layout: &ArrayLayout,
+    memory: Option<Bound<'py, PyAny>>,
 ) -> PyResult<Bound<'py, PyAny>> {
     static NDARRAY: OnceLock<Py<PyAny>> = OnceLock::new();
-    let entry = DTYPE_NAMES.iter().find(|(element_type, _)| *element_type == array.element_type());
+    let entry = DTYPE_NAMES.iter().find(|(element_type, _)| *element_type == layout.element_type);
     let (_, dtype) = entry.expect("every element type has a dtype");
-    let order = if array.order() == Order::ColumnMajor { "F" } else { "C" };
-    let shape = PyTuple::new(py, array.shape())?;
+    let order = if layout.order == Order::ColumnMajor { "F" } else { "C" };
+    let shape = PyTuple::new(py, &layout.shape)?;
     let class = get_cached(py, &NDARRAY, || {
         let imports = get_module(py, "tuplelog._imports");
         imports.call_method1("import_module", ("numpy",))?.getattr("ndarray")
@@ -353,7 +354,8 @@ fn create_array<'py>(
     class.call1((shape, *dtype, memory, 0, py.None(), order))
 }
 
-pub fn convert_tuple<'py>(py: Python<'py>, tuple: &Tuple) -> PyResult<Bound<'py, PyTuple>> {
-    let fields: PyResult<Vec<_>> = tuple.0.iter().map(|value| convert_value(py, value)).collect();
+pub fn convert_tuple(py: Python<'_>, tuple: Tuple) -> PyResult<Bound<'_, PyTuple>> {
+    let fields: PyResult<Vec<_>> =
+        tuple.0.into_iter().map(|value| convert_value(py, value)).collect();
     PyTuple::new(py, fields?)
 }

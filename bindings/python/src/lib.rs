@@ -2,6 +2,7 @@
 //!
 //! It has no protocol logic, and depends on the `tuplelog` crate alone.
 
+mod array_memory;
 mod blocking;
 mod call;
 mod checkpoints;

@@ -199,7 +199,7 @@ impl Process {
         py: Python<'py>,
         call: impl FnOnce(&mut tuplelog::Process) -> tuplelog::Result<Value> + Send,
     ) -> PyResult<Object<'py>> {
-        self.begin_call(py)?.run(py, call, |value| convert_value(py, &value))
+        self.begin_call(py)?.run(py, call, |value| convert_value(py, value))
     }
 
     fn find_rank(&self, py: Python<'_>, group: &tuplelog::Group) -> PyResult<u32> {
@@ -270,7 +270,7 @@ impl Process {
     ) -> PyResult<(Object<'py>, Object<'py>)> {
         let (py, value) = (value.py(), extract_value(value)?);
         let group = self.resolve_group(py, group)?;
-        let convert = |(value, rank)| Ok((convert_value(py, &value)?, convert_value(py, &rank)?));
+        let convert = |(value, rank)| Ok((convert_value(py, value)?, convert_value(py, rank)?));
         self.begin_call(py)?.run(py, |process| call(process, value, Some(&group)), convert)
     }
 
@@ -280,7 +280,7 @@ impl Process {
         call: impl FnOnce(&mut tuplelog::Process, &Template) -> tuplelog::Result<Option<Tuple>> + Send,
     ) -> OptionalTuple<'py> {
         let (py, template) = (template.py(), extract_template(template)?);
-        let convert = |tuple: Option<Tuple>| tuple.map(|it| convert_tuple(py, &it)).transpose();
+        let convert = |tuple: Option<Tuple>| tuple.map(|it| convert_tuple(py, it)).transpose();
         self.begin_call(py)?.run(py, move |process| call(process, &template), convert)
     }
 
@@ -290,7 +290,7 @@ impl Process {
         call: impl FnOnce(&mut tuplelog::Process) -> tuplelog::Result<Vec<Tuple>> + Send,
     ) -> Tuples<'py> {
         self.begin_call(py)?.run(py, call, |tuples| {
-            let objects = tuples.into_iter().map(|tuple| convert_tuple(py, &tuple));
+            let objects = tuples.into_iter().map(|tuple| convert_tuple(py, tuple));
             PyList::new(py, objects.collect::<PyResult<Vec<_>>>()?)
         })
     }
@@ -462,7 +462,7 @@ impl Process {
         let (py, value, operation) =
             (value.py(), extract_value(value)?, convert_operation(operation)?);
         let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
-        let convert = |value: Option<Value>| value.map(|it| convert_value(py, &it)).transpose();
+        let convert = |value: Option<Value>| value.map(|it| convert_value(py, it)).transpose();
         self.begin_call(py)?.run(
             py,
             |process| process.reduce(value, operation, root, Some(&group)),
@@ -865,7 +865,7 @@ impl Process {
 }
 
 fn convert_values<'py>(py: Python<'py>, values: Vec<Value>) -> PyResult<Bound<'py, PyList>> {
-    let objects = values.into_iter().map(|value| convert_value(py, &value));
+    let objects = values.into_iter().map(|value| convert_value(py, value));
     PyList::new(py, objects.collect::<PyResult<Vec<_>>>()?)
 }
 

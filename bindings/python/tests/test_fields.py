@@ -81,6 +81,17 @@ def test_tuple_of_many_chunks_is_accepted(process: Process) -> None:
     assert is_intact
 
 
+def test_array_of_many_chunks_is_returned_without_a_copy(process: Process) -> None:
+    array = numpy.arange(3e6)
+    process.put(("odd offset", b"id", array))
+    _, _, read = process.read(("odd offset", bytes, numpy.ndarray))
+    assert not isinstance(read.base, bytearray)
+    assert read.flags.aligned
+    read += 1
+    assert numpy.array_equal(process.take((ANY, ANY, ANY))[2], array)
+    assert numpy.array_equal(read, array + 1)
+
+
 INVALID_CALLS: list[tuple[Callable[[Any], object], type[Exception], str]] = [
     (lambda process: process.put("task"), TypeError, "tuple of fields, not str"),
     (lambda process: process.put_many(("task", 1)), TypeError, "tuple of fields"),

@@ -249,6 +249,11 @@ impl Array {
         &self.data
     }
 
+    /// Like [`Self::data`], but leaves no other reference to the bytes.
+    pub fn into_data(self) -> Bytes {
+        self.data
+    }
+
     pub(crate) fn validate(&self) -> Result<(), ArgumentError> {
         validate_shape(self.element_type, &self.shape, self.data.len())?;
         if self.element_type == ElementType::Bool

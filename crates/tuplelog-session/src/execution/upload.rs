@@ -25,6 +25,8 @@ struct UnsentValue {
     next_part: u32,
     /// The next bytes. A streamed value gets them one chunk at a time.
     segments: VecDeque<Bytes>,
+    /// Whether a segment is memory of the program, which no request may keep beyond the call.
+    is_borrowed: bool,
     /// Of the chunks that have been sent.
     digest: DigestBuilder,
 }
@@ -34,7 +36,8 @@ impl UnsentValue {
     /// If it has changed, its tuple would fail its digest in every taker, so the last chunk is refused.
     fn split_next_chunk(&mut self) -> Result<(ShardId, StoreChunk), Error> {
         let length = self.value.measure_chunk(self.next_part);
-        let payload = self.segments.pop_front_if(|segment| segment.len() == length);
+        let payload =
+            self.segments.pop_front_if(|segment| segment.len() == length && !self.is_borrowed);
         let payload = payload.unwrap_or_else(|| self.copy_prefix(length));
         let (shard, chunk) = self.value.locate_chunk(ShardKind::Chunk, self.next_part);
         self.next_part += 1;
@@ -76,8 +79,16 @@ pub(crate) struct Upload {
 impl Upload {
     /// Queues the chunks of `value`. `segments` are all its bytes, or none if the caller supplies them.
     pub fn add_value(&mut self, header: CallHeader, value: ChunkedValue, segments: Vec<Bytes>) {
+        let is_borrowed = segments.len() > 1;
         let (segments, digest) = (segments.into(), DigestBuilder::default());
-        self.unsent.push_back(UnsentValue { header, value, next_part: 0, segments, digest });
+        self.unsent.push_back(UnsentValue {
+            header,
+            value,
+            next_part: 0,
+            segments,
+            is_borrowed,
+            digest,
+        });
     }
 
     /// Starts the claim of the queued chunks.
