@@ -370,7 +370,7 @@ fn suspend_commits_variables_bytes_or_a_file_and_exits_without_finishing() {
 fn oversize_fortran_array_is_refused_before_it_is_copied() {
     let cluster = TestCluster::start();
     let mut command = cluster.create_command("/bin/sh", "worker");
-    command.args(["-c", "ulimit -v 5000000 && exec programs/values-fortran oversize"]);
+    command.args(["-c", "ulimit -v 7100000 && exec programs/values-fortran oversize"]);
     Program::start(command.current_dir(&*BUILD_DIRECTORY)).expect_success();
 }
 

@@ -11,7 +11,7 @@ module tuplelog_tuples
   public :: append_field, get_field, view_fields, view_tuples, view_match, copy_match, copy_matches
   public :: view_value, get_field_type, copy_values, copy_only_value, add_bytes
 
-  integer(c_size_t), parameter :: max_tuple_bytes = 64 * 2**20
+  integer(c_size_t), parameter :: max_tuple_bytes = 4_c_size_t * 2**30
 
   !> A template field that accepts any value of a type.
   type, public :: tuplelog_wildcard

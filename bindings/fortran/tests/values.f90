@@ -18,7 +18,7 @@ program values
   type(tuplelog_tuple) :: tuple
   character(32) :: case_name
 
-  ! The array is larger than a tuple in a space may be.
+  ! The array has many chunks.
   allocate (state%cells(0:2999, 3000), source=0.5_real64)
   state%cells(2999, 2) = 7
   state%step = 12
@@ -102,7 +102,7 @@ contains
     real(real64), allocatable :: halo(:)
     integer :: stat
     type(tuplelog_tuple) :: tuples(1)
-    allocate (halo(3 * 2**27))
+    allocate (halo(5 * 2**27))
     call tuplelog_add(tuples(1), halo)
     call tuplelog_start_exchange(process, tuples, tuples(:0), stat)
     if (index(tuplelog_last_error(), "the limit is") == 0) error stop "the limit is not named"

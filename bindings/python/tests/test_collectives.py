@@ -30,6 +30,8 @@ def run_step(process, step):
     total = 0.0
     for value in values:
         total += value
+    # Two ranks each reduce a slice of it.
+    assert (process.allreduce(numpy.full(70_000, values[rank])) == total).all()
     yield process.allreduce(values[rank]) == total
     pair = tuplelog.Group("pair", [rank & ~1, rank | 1])
     yield process.allreduce(rank + step, "max", pair) == (rank | 1) + step
@@ -407,7 +409,7 @@ def test_invalid_arguments_make_no_call(process: Process) -> None:
         "root is -1": lambda: process.broadcast(1, -1, group),
         "undefined for bool": lambda: process.allreduce(True, "sum", group),
         "has 1 values": lambda: process.scatter([1], 0, group),
-        "the limit is": lambda: process.allreduce(numpy.zeros(9 << 20), "sum", group),
+        "the limit is": lambda: process.allreduce(numpy.zeros(513 << 20), "sum", group),
         "call start_exchange first": process.wait_exchange,
     }
     for message, call in calls.items():

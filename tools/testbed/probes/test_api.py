@@ -72,8 +72,8 @@ def test_limits(space: Space) -> None:
             process.put(("dictionary", unsupported))
         assert process.sequence == 0
         assert process.try_read(("batch", int)) is None
-        largest = os.urandom(64 * MIB)
-        valid_tuples: list[tuple[Any, ...]] = [(0,) * 64, (largest, "x" * 128, -(2**63), 2**63 - 1)]
+        large = os.urandom(64 * MIB + 1)
+        valid_tuples: list[tuple[Any, ...]] = [(0,) * 64, (large, "x" * 128, -(2**63), 2**63 - 1)]
         for fields in valid_tuples:
             process.put(fields)
             assert process.try_take((tuplelog.ANY,) * len(fields)) == fields

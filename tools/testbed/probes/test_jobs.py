@@ -155,7 +155,7 @@ def test_values_with_references(space: Space) -> None:
         objects,
         objects[::-1],
         memoryview(objects.data),
-        numpy.ma.array([1.0, 2.0], mask=[True, False]),
+        numpy.ma.array(objects, mask=[True, False]),
         numpy.ma.masked,
         numpy.zeros(2, [("step", "i8"), ("inner", [("name", "O")])]),
         numpy.zeros(2, [("step", "i8"), ("name", "O")])[0],

@@ -63,7 +63,7 @@ fn invalid_chunks_are_refused() {
     let valid = request.get_chunk().unwrap().clone();
     let mut invalid = [(); 3].map(|()| valid.clone());
     invalid[0].payload = make_payload(0);
-    invalid[1].chunk.part = 17;
+    invalid[1].chunk.part = u32::MAX;
     invalid[2].chunk.process = ProcessId(99);
     let requests = invalid.map(|request| (shard, request));
 
