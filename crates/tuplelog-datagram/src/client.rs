@@ -15,7 +15,7 @@ use tuplelog_protocol::message::{
 use crate::cipher::Cipher;
 use crate::config::PathConfig;
 use crate::packet::{Packet, TimedReply, WINDOW_CALL_COUNT};
-use crate::timeout::TimeoutEstimator;
+use crate::timeout::{PeakDelay, TimeoutEstimator};
 
 /// Heartbeats use the connection after this long without a datagram. A home answers every other one.
 const HEARTBEAT_FALLBACK_TIMEOUT: Duration =
@@ -170,8 +170,12 @@ impl ClientPath {
     }
 
     /// Reports the overdue calls. That also tests the connection, which fails if the server is gone.
-    pub fn handle_timeout(&mut self, now: Instant) {
-        while self.poll_timeout().is_some_and(|overdue_at| overdue_at <= now) {
+    pub fn handle_timeout(&mut self, now: Instant, peak_delay: &PeakDelay) {
+        while let Some(call) = self.calls.first_mut().filter(|call| call.overdue_at <= now) {
+            call.overdue_at = call.overdue_at.max(call.sent_at + peak_delay.get_timeout(now));
+            if call.overdue_at > now {
+                break;
+            }
             let call = self.calls.remove(0);
             self.send_request(PathRequest::Recover(call.number, call.message.id));
             if self.overdue_calls.len() == WINDOW_CALL_COUNT {

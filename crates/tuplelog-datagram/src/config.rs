@@ -13,6 +13,11 @@ pub struct PathConfig {
     pub min_timeout_after_loss: Duration,
     /// How long a loss lowers the timeout.
     pub loss_memory: Duration,
+    /// No call is overdue before this many times the [`PeakDelay`](crate::PeakDelay), if that
+    /// product exceeds `min_timeout`.
+    pub congestion_ratio: u32,
+    /// How long a delay counts as the peak.
+    pub congestion_memory: Duration,
     /// The upper limit of the timeout, which otherwise follows the latency of calls.
     pub max_timeout: Duration,
     /// The least time between the first two probes. It doubles until one is echoed.
@@ -29,7 +34,9 @@ impl Default for PathConfig {
             min_timeout: Duration::from_millis(200),
             min_timeout_after_loss: Duration::from_millis(5),
             loss_memory: Duration::from_secs(10),
-            max_timeout: Duration::from_secs(1),
+            congestion_ratio: 4,
+            congestion_memory: Duration::from_secs(30),
+            max_timeout: Duration::from_secs(2),
             min_probe_interval: Duration::from_millis(10),
             max_probe_interval: Duration::from_secs(10),
             max_packets_per_key: 1 << 23,

@@ -28,3 +28,4 @@ pub use client::{ClientOutput, ClientPath, DatagramReply};
 pub use config::PathConfig;
 pub use packet::MAX_DATAGRAM_BYTES;
 pub use server::{ServerInput, ServerPath};
+pub use timeout::PeakDelay;

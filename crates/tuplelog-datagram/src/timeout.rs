@@ -4,6 +4,33 @@ use std::time::{Duration, Instant};
 
 use crate::config::PathConfig;
 
+/// The longest recent network delay on any path of one client.
+///
+/// Reporting a call that is only queued triples its packets, which keeps the queue long. All processes
+/// reach the slowest server together, and each calls it too rarely to learn its delay in time. So a
+/// queue on one path postpones the reports on all.
+#[derive(Debug, Default)]
+pub struct PeakDelay {
+    config: PathConfig,
+    /// The timeout that the peak calls for, and until when.
+    timeout: Option<(Duration, Instant)>,
+}
+
+impl PeakDelay {
+    /// Records the `network_delay` of a [`PathSample`](tuplelog_protocol::datagram::PathSample).
+    pub fn record_delay(&mut self, now: Instant, network_delay: Duration) {
+        let timeout = (self.config.congestion_ratio * network_delay).min(self.config.max_timeout);
+        if timeout > self.config.min_timeout && timeout >= self.get_timeout(now) {
+            self.timeout = Some((timeout, now + self.config.congestion_memory));
+        }
+    }
+
+    /// Returns the least age of an overdue call, which is zero without a recent queue.
+    pub(crate) fn get_timeout(&self, now: Instant) -> Duration {
+        self.timeout.filter(|&(_, end)| now < end).map_or(Duration::ZERO, |(timeout, _)| timeout)
+    }
+}
+
 /// The smoothed latency and its deviation, with the gains that TCP uses.
 #[derive(Debug, Default)]
 pub(crate) struct TimeoutEstimator {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_datagram::{
-    ClientOutput, ClientPath, MAX_DATAGRAM_BYTES, PathConfig, ServerInput, ServerPath,
+    ClientOutput, ClientPath, MAX_DATAGRAM_BYTES, PathConfig, PeakDelay, ServerInput, ServerPath,
 };
 use tuplelog_protocol::call::{Call, CallHeader, Operation};
 use tuplelog_protocol::cluster::LeaseHolder;
@@ -124,7 +124,7 @@ impl TestPath {
     fn recover_call(&mut self) -> Duration {
         let timeout = self.client.poll_timeout().unwrap() - self.now;
         self.now += timeout;
-        self.client.handle_timeout(self.now);
+        self.client.handle_timeout(self.now, &PeakDelay::default());
         let ClientMessageBody::Path(PathRequest::Recover(number, id)) = self.expect_message().body
         else {
             panic!("expected a Recover");
@@ -216,7 +216,7 @@ fn blocked_call_is_not_repeated_and_gets_its_reply_on_the_connection() {
 fn late_reply_is_no_loss_and_lengthens_the_timeout() {
     let mut path = TestPath::open();
     let mut reply = path.answer_call(1, Duration::from_millis(300));
-    path.client.handle_timeout(path.now);
+    path.client.handle_timeout(path.now, &PeakDelay::default());
     path.expect_message();
     assert!(path.client.handle_datagram(path.now, &mut reply).is_some());
     let notice = PathNotice::NotPending(RequestId(1));
@@ -224,6 +224,29 @@ fn late_reply_is_no_loss_and_lengthens_the_timeout() {
     path.assert_idle();
     path.send_call(2);
     assert_eq!(path.recover_call(), Duration::from_millis(600));
+}
+
+#[test]
+fn recent_queue_on_any_path_postpones_the_report_of_a_call() {
+    for (delay_ms, age_seconds, expected_ms) in
+        [(40, 0, 200), (150, 29, 600), (150, 30, 200), (9000, 0, 2000)]
+    {
+        let (mut path, mut peak_delay) = (TestPath::open(), PeakDelay::default());
+        peak_delay.record_delay(path.now, Duration::from_millis(delay_ms));
+        path.now += Duration::from_secs(age_seconds);
+        peak_delay.record_delay(path.now, Duration::from_millis(1));
+        path.send_call(1);
+        let sent_at = path.now;
+        while let Some(timeout) = path.client.poll_timeout() {
+            path.now = timeout;
+            path.client.handle_timeout(path.now, &peak_delay);
+        }
+        assert!(matches!(
+            path.expect_message().body,
+            ClientMessageBody::Path(PathRequest::Recover(..))
+        ));
+        assert_eq!(path.now - sent_at, Duration::from_millis(expected_ms), "{delay_ms} ms");
+    }
 }
 
 #[test]

@@ -33,6 +33,9 @@ pub struct RouterConfig {
     /// The pause in queries after a server that has a request has answered one. Without it, the
     /// queries of thousands of processes take the network of a slow server, and keep it slow.
     pub query_pause: Duration,
+    /// After this long without a reply from the leader of a tuple shard or of the control shard, a
+    /// client connects to the followers. It is shorter than an election, so the successor announces itself.
+    pub subscription_delay: Duration,
 
     /// How long a server that failed to answer is avoided when another one will do.
     pub suspicion_duration: Duration,
@@ -84,6 +87,7 @@ impl Default for RouterConfig {
             exploration_period: 4,
             healthy_exploration_period: 16,
             query_pause: Duration::from_millis(750),
+            subscription_delay: Duration::from_millis(500),
             suspicion_duration: Duration::from_secs(10),
             probes: ProbeConfig::default(),
             min_in_flight_count: 24.0,

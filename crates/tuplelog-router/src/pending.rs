@@ -111,15 +111,27 @@ impl PendingRequest {
         matches!(&self.message.body, ClientMessageBody::Shard(_, request) if !request.is_fetch())
     }
 
-    /// Returns how long after `now` to ask who leads. The control leader holds thousands of
-    /// requests at a time that delay no call. When all workers finish at once, faster queries keep it late.
-    pub fn get_query_interval(&self, config: &RouterConfig, now: Instant) -> Duration {
-        match &self.message.body {
-            ClientMessageBody::Shard(_, Request::Control(request))
-                if self.target.is_some()
-                    && matches!(
-                        **request,
-                        ControlRequest::AdmitFlush(_)
+    /// Returns whether the request is at a leader whose successor announces itself on the interactive
+    /// channel. Such a leader gets a query only every `max_query_interval`: all processes end up
+    /// waiting at the slowest server, and faster queries would keep it slow.
+    pub fn awaits_announcement(&self) -> bool {
+        self.target.is_some()
+            && self.needs_leader()
+            && !self.is_fanned_out()
+            && self.get_shard().is_some_and(|shard| Channel::Interactive == shard.kind.into())
+    }
+
+    /// Returns whether the request awaits the announcement of a successor of `leader`.
+    pub fn is_awaiting(&self, leader: StoreId) -> bool {
+        self.awaits_announcement() && self.target.is_some_and(|(store, _)| store == leader)
+    }
+
+    /// Returns whether it is worth connections to the followers to hear that announcement. The
+    /// control leader holds thousands of requests at a time that delay no call.
+    pub fn needs_subscription(&self) -> bool {
+        let ClientMessageBody::Shard(_, request) = &self.message.body else { return false };
+        self.awaits_announcement()
+            && !matches!(request, Request::Control(request) if matches!(**request, ControlRequest::AdmitFlush(_)
                             | ControlRequest::AwaitReplayBarrier(..)
                             | ControlRequest::CommitCheckpoint { .. }
                             | ControlRequest::Finish { .. }
@@ -129,14 +141,18 @@ impl PendingRequest {
                             | ControlRequest::PollDirective(_)
                             | ControlRequest::PollReports(_)
                             | ControlRequest::ReportProgress(_)
-                            | ControlRequest::ReportStall(_)
-                    ) =>
-            {
-                config.max_query_interval
-            }
-            _ => ((now - self.created_at) / 8)
-                .clamp(config.min_query_interval, config.max_query_interval),
+                            | ControlRequest::ReportStall(_)))
+    }
+
+    /// Returns when, after `now`, to connect to the followers or to ask who leads.
+    pub fn get_query_time(&self, config: &RouterConfig, now: Instant) -> Instant {
+        if !self.awaits_announcement() {
+            let interval = (now - self.created_at) / 8;
+            return now + interval.clamp(config.min_query_interval, config.max_query_interval);
         }
+        let first_times =
+            [config.subscription_delay, config.max_query_interval].map(|age| self.created_at + age);
+        first_times.into_iter().find(|&time| time > now).unwrap_or(now + config.max_query_interval)
     }
 
     fn get_call(&self) -> Option<&Call> {
@@ -152,14 +168,6 @@ impl PendingRequest {
 
     pub fn is_renewal(&self) -> bool {
         matches!(self.message.body, ClientMessageBody::Server(ServerRequest::RenewLease(..)))
-    }
-
-    /// Returns whether the request is a keyed take or read that may block.
-    pub fn is_keyed_wait(&self) -> bool {
-        let ClientMessageBody::Shard(_, request) = &self.message.body else { return false };
-        request.get_call().is_some_and(|call| {
-            matches!(call.operation, Operation::Wait(_) | Operation::PutAndWait(..))
-        })
     }
 
     /// Returns whether the time that the request takes is a measure of its server.

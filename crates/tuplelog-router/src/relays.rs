@@ -64,7 +64,7 @@ impl Server {
 pub(crate) struct Relays(FxHashMap<StoreId, Server>);
 
 impl Relays {
-    pub fn get_latency(&self, store: StoreId) -> Duration {
+    fn get_latency(&self, store: StoreId) -> Duration {
         self.0.get(&store).map_or(Duration::ZERO, |server| server.latencies.get_minimum())
     }
 

@@ -202,12 +202,12 @@ fn forwarded_refusal_redirects_the_call_to_the_new_leader() {
 }
 
 #[test]
-fn server_that_is_known_to_be_slow_gets_no_query_within_its_usual_latency() {
+fn slow_server_gets_no_query_within_its_usual_latency() {
     let mut client = Client::new(&[900, 900], 900);
     client.send_put();
     client.now += Duration::from_millis(1700);
     client.router.handle_timeout(client.now);
-    assert!(client.router.poll_transmit().is_none());
+    assert!(std::iter::from_fn(|| client.router.poll_transmit()).all(|it| it.store != SLOW));
 }
 
 fn forward_call(forwarder: &mut Forwarder<char>, now: Instant, token: char) {

@@ -48,8 +48,15 @@ impl Fixture {
         }
     }
 
+    /// Only the bulk channel announces the leaders of a chunk shard, so its requests rely on queries.
+    fn with_chunk_shard() -> Self {
+        let mut fixture = Self::new();
+        fixture.route.shard = ShardId::chunk(0);
+        fixture
+    }
+
     fn send(&mut self, request: Request) -> RequestId {
-        self.router.send(self.now, SHARD, request)
+        self.router.send(self.now, self.route.shard, request)
     }
 
     fn reply(&mut self, from: StoreId, id: RequestId, result: Result<Response, Refusal>) {
@@ -274,7 +281,7 @@ fn collect_queries(fixture: &mut Fixture, duration_ms: u64) -> Vec<StoreId> {
 
 #[test]
 fn queries_start_at_the_leader_and_slow_down_while_unanswered() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_chunk_shard();
     fixture.send(Request::ListReleases);
     fixture.advance(1);
     let receivers = collect_queries(&mut fixture, 3500);
@@ -283,7 +290,7 @@ fn queries_start_at_the_leader_and_slow_down_while_unanswered() {
 
 #[test]
 fn request_with_the_usual_latency_causes_no_query() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_chunk_shard();
     for _ in 0..8 {
         let id = fixture.send(Request::ListReleases);
         fixture.advance(400);
@@ -296,7 +303,7 @@ fn request_with_the_usual_latency_causes_no_query() {
 
 #[test]
 fn prompt_replies_restore_the_query_timeout_after_a_slow_start() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_chunk_shard();
     let id = fixture.send(Request::ListReleases);
     fixture.advance(1);
     collect_queries(&mut fixture, 3500);
@@ -307,7 +314,7 @@ fn prompt_replies_restore_the_query_timeout_after_a_slow_start() {
         fixture.reply(STORES[0], id, Ok(Response::Done));
     }
     fixture.silent_store = Some(STORES[0]);
-    fixture.route = create_route(2, Some(STORES[1]));
+    fixture.route = ShardRoute { shard: fixture.route.shard, ..create_route(2, Some(STORES[1])) };
     fixture.send(Request::ListReleases);
     assert_eq!(fixture.advance(1100), [STORES[0], STORES[1]]);
 }
@@ -333,7 +340,7 @@ fn chunk_fetch_leaves_a_server_whose_other_connection_failed() {
 
 #[test]
 fn slow_leader_that_answers_queries_gets_few_of_them() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_chunk_shard();
     fixture.send(Request::ListReleases);
     fixture.advance(300);
     assert_eq!(collect_queries(&mut fixture, 650), []);
@@ -434,18 +441,29 @@ fn fetch_that_prefers_the_leader_avoids_the_followers_until_the_leader_fails() {
 }
 
 #[test]
-fn blocked_take_connects_once_to_each_follower_so_that_a_successor_can_announce_itself() {
+fn overdue_call_connects_once_to_each_follower_and_queries_its_leader_only_after_2_s() {
     let (space, process, incarnation, sequence, call_hash) = Default::default();
     let header = CallHeader { space, process, incarnation, sequence, call_hash };
     let mut fixture = Fixture::new();
     fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
     fixture.send(Request::Call(Call { header, operation: Operation::Wait(Vec::new().into()) }));
 
-    for expected_stores in [&[][..], &STORES[1..], &[]] {
-        fixture.advance(950);
-        fixture.queried_stores.retain(|&store| store != STORES[0]);
+    for (duration_ms, expected_stores) in
+        [(490, &[][..]), (20, &STORES[1..]), (1480, &[]), (20, &STORES[..1]), (1980, &[])]
+    {
+        fixture.advance(duration_ms);
         assert_eq!(std::mem::take(&mut fixture.queried_stores), expected_stores);
     }
+}
+
+#[test]
+fn request_finds_a_successor_that_was_no_follower_in_its_route() {
+    let mut fixture = Fixture::new();
+    fixture.send(Request::ListReleases);
+    fixture.advance(1000);
+    fixture.silent_store = Some(STORES[0]);
+    fixture.route = create_route(2, Some(StoreId(4)));
+    assert_eq!(fixture.advance(1300), [StoreId(4)]);
 }
 
 #[test]

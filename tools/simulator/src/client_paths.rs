@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use tuplelog_datagram::{ClientOutput, ClientPath};
+use tuplelog_datagram::{ClientOutput, ClientPath, PeakDelay};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::datagram::PathId;
 use tuplelog_protocol::ids::StoreId;
@@ -16,7 +16,10 @@ use crate::environment::{Address, EndpointEvent, Environment, Event, Node, Serve
 
 /// The path of each interactive connection of one endpoint.
 #[derive(Default)]
-pub(crate) struct ClientPaths(BTreeMap<StoreId, ClientPath>);
+pub(crate) struct ClientPaths {
+    paths: BTreeMap<StoreId, ClientPath>,
+    peak_delay: PeakDelay,
+}
 
 impl ClientPaths {
     /// Like [`EndpointEvent::deliver`], through the paths.
@@ -28,23 +31,24 @@ impl ClientPaths {
     ) {
         match event {
             EndpointEvent::Datagram(store, mut datagram) => {
-                if let Some(path) = self.0.get_mut(&store)
+                if let Some(path) = self.paths.get_mut(&store)
                     && let Some(reply) = path.handle_datagram(now, &mut datagram)
                 {
                     if let Some(sample) = reply.sample {
+                        self.peak_delay.record_delay(now, sample.network_delay);
                         endpoint.handle_path_sample(now, store, sample);
                     }
                     endpoint.handle_message(now, store, reply.message);
                 }
             }
-            EndpointEvent::Message(store, frame) if let Some(path) = self.0.get_mut(&store) => {
+            EndpointEvent::Message(store, frame) if let Some(path) = self.paths.get_mut(&store) => {
                 let message = codec::decode(&frame).expect("servers send valid frames");
                 if let Some(message) = path.handle_message(now, message) {
                     endpoint.handle_message(now, store, message);
                 }
             }
             EndpointEvent::Disconnect(store, Channel::Interactive) => {
-                self.0.remove(&store);
+                self.paths.remove(&store);
                 event.deliver(now, endpoint);
             }
             event => event.deliver(now, endpoint),
@@ -70,19 +74,19 @@ impl ClientPaths {
             }
             match transmit.channel {
                 _ if environment.is_heartbeat_lost(from.node, &transmit.message) => {}
-                Channel::Interactive => (self.0.entry(transmit.store))
+                Channel::Interactive => (self.paths.entry(transmit.store))
                     .or_insert_with(|| ClientPath::new(now, PathId(0), config))
                     .send_message(now, transmit.message),
                 Channel::Bulk => environment.send_request(from, transmit),
             }
         }
-        for (&store, path) in &mut self.0 {
-            path.handle_timeout(now);
+        for (&store, path) in &mut self.paths {
+            path.handle_timeout(now, &self.peak_delay);
             while let Some(output) = path.poll_output() {
                 send_output(environment, from, store, output);
             }
         }
-        let timeouts = self.0.values().filter_map(ClientPath::poll_timeout);
+        let timeouts = self.paths.values().filter_map(ClientPath::poll_timeout);
         if let Some(timeout) = timeouts.chain(endpoint.poll_timeout()).min() {
             environment.set_timer(from.node, timeout);
         }

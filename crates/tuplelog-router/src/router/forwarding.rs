@@ -26,7 +26,7 @@ impl Router {
         request.forward_count += 1;
         request.sent_at = now;
         request.send_at = now + self.relays.get_forward_timeout(&self.config, leader);
-        request.query_at = request.send_at;
+        request.query_at = request.get_query_time(&self.config, now);
         self.transmits.push_back(Transmit { store: relay, channel: Channel::Interactive, message });
         Some(())
     }

@@ -1,8 +1,9 @@
 //! The retry state machine.
 //!
 //! A request to a leader may stay unanswered for a long time without any fault, because a take can
-//! block. So silence does not make the router send it again soon; it makes the router ask some
-//! server who leads. The request is sent again when the term changes or the connection breaks.
+//! block. So silence does not make the router send it again soon; it makes the router connect to the
+//! followers, which announce an election, or ask some server who leads.
+//! The request is sent again when the term changes or the connection breaks.
 
 mod failures;
 mod fan_out;
@@ -154,7 +155,7 @@ impl Router {
         let is_follower = self.queries.connected_followers.contains(&store);
         let needs_connection = |request: &PendingRequest| {
             request.get_channel() == channel
-                && (request.is_sent_to(store) || is_follower && request.is_keyed_wait())
+                && (request.is_sent_to(store) || is_follower && request.needs_subscription())
         };
         let is_released = !self.pending.values().any(needs_connection);
         if is_released && channel == Channel::Interactive {
@@ -274,9 +275,10 @@ impl Router {
         };
         if self.forward_call(now, &mut request).is_none() {
             self.transmit(now, &mut request);
-            if let Some((store, _)) = request.target {
-                let delay = self.get_first_query_delay(store);
-                request.query_at = now + delay.max(request.get_query_interval(&self.config, now));
+            if request.awaits_announcement() {
+                request.query_at = request.get_query_time(&self.config, now);
+            } else if request.target.is_some() {
+                request.query_at = now + self.get_first_query_delay();
             }
         }
         self.insert(request);
@@ -508,8 +510,8 @@ impl Endpoint for Router {
             self.query_routes(now);
         }
         self.has_refusal = self.pending.values().any(|request| request.busy_cause.is_some());
-        self.timeout =
-            self.pending.values().map(|request| request.send_at.min(request.query_at)).min();
+        let timeouts = self.pending.values().map(|request| request.send_at.min(request.query_at));
+        self.timeout = timeouts.chain(self.get_query_expiry()).min();
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -10,14 +10,12 @@ use tuplelog_protocol::message::ServerRequest;
 use super::Router;
 use crate::config::RouterConfig;
 
-/// After this long, a keyed take or read counts as blocked.
-const BLOCKED_CALL_AGE: Duration = Duration::from_secs(1);
 /// The first query is hedged after its timeout divided by this.
 const HEDGE_DELAY_DIVISOR: u32 = 10;
 
 #[derive(Debug, Default)]
 pub(super) struct RouteQueries {
-    /// The followers to which a blocked call has opened a connection.
+    /// The followers to which an overdue request has opened a connection.
     pub connected_followers: BTreeSet<StoreId>,
     /// The server that has not yet answered the last route query, and when it was asked.
     unanswered_query: Option<(StoreId, Instant)>,
@@ -66,11 +64,10 @@ impl Router {
         }
     }
 
-    /// Returns how long a new request to `store` waits before it causes a query.
-    pub(super) fn get_first_query_delay(&self, store: StoreId) -> Duration {
+    /// Returns how long a new request waits before it causes a query, unless it awaits an announcement.
+    pub(super) fn get_first_query_delay(&self) -> Duration {
         (2 * self.queries.mean_latency)
-            .min(self.config.max_first_query_delay)
-            .max((2 * self.relays.get_latency(store)).min(self.config.max_query_interval))
+            .clamp(self.config.min_query_interval, self.config.max_first_query_delay)
     }
 
     /// Suspects the server that has left a route query unanswered.
@@ -81,16 +78,26 @@ impl Router {
         self.queries.query_timeout =
             (2 * self.queries.query_timeout).min(self.config.max_query_interval);
         self.abandon_server(now, store);
+        // The followers in the route may have been replaced, so that no announcement would come.
+        for request in self.pending.values_mut().filter(|request| request.is_awaiting(store)) {
+            request.query_at = now;
+        }
     }
 
-    /// Connects to the followers of the shards with blocked calls, so that a successor announces itself.
-    /// Queries alone can take longer than a new leader keeps the position of a taker.
+    /// Returns when the query of a leader expires, if a request awaits the announcement of its successor.
+    pub(super) fn get_query_expiry(&self) -> Option<Instant> {
+        let (store, sent_at) = self.queries.unanswered_query?;
+        let is_awaited = self.pending.values().any(|request| request.is_awaiting(store));
+        is_awaited.then_some(sent_at + self.queries.query_timeout)
+    }
+
+    /// Connects to the followers of the shards with overdue requests, so that a successor announces itself.
     fn connect_followers(&mut self, now: Instant) {
         let mut followers = Vec::new();
         for request in self.pending.values() {
             if let (Some(shard), Some((leader, _))) = (request.get_shard(), request.target)
-                && request.is_keyed_wait()
-                && now - request.created_at >= BLOCKED_CALL_AGE
+                && request.needs_subscription()
+                && now - request.created_at >= self.config.subscription_delay
                 && let Some(route) = self.routes.get(shard)
             {
                 let stores = route.replicas.iter().filter(|&&store| {
@@ -120,16 +127,23 @@ impl Router {
 
     /// Asks one server for the routes of every shard with an overdue request.
     pub(super) fn query_routes(&mut self, now: Instant) {
-        self.connect_followers(now);
+        let is_informed_by_homes = !self.homes.is_empty()
+            && self.homes.has_contact()
+            && self.routes.get(ShardId::CONTROL).is_some();
+        if !is_informed_by_homes {
+            self.connect_followers(now);
+        }
         self.hedge_first_query(now);
         let mut shards = Vec::new();
         let (mut fetch_targets, mut targets) = (Vec::new(), Vec::new());
         for request in self.pending.values_mut() {
             let age = now - request.created_at;
-            if request.query_at <= now
+            if request.awaits_announcement() && age < self.config.max_query_interval {
+                request.query_at = request.get_query_time(&self.config, now);
+            } else if request.query_at <= now
                 || age >= self.config.min_query_interval && request.target.is_some()
             {
-                request.query_at = now + request.get_query_interval(&self.config, now);
+                request.query_at = request.get_query_time(&self.config, now);
                 shards.extend(request.get_shard());
                 let list = if request.needs_leader() { &mut targets } else { &mut fetch_targets };
                 list.push(match request.is_fanned_out() {
@@ -141,9 +155,7 @@ impl Router {
         let is_trusted = |target: &Option<StoreId>| {
             target.is_some_and(|id| !self.detector.is_suspected(now, id))
         };
-        if !self.homes.is_empty()
-            && self.homes.has_contact()
-            && self.routes.get(ShardId::CONTROL).is_some()
+        if is_informed_by_homes
             || self.queries.query_pause_end.is_some_and(|end| now < end)
                 && targets.iter().chain(&fetch_targets).all(is_trusted)
         {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::task::Waker;
 
 use smallvec::SmallVec;
+use tuplelog_datagram::PeakDelay;
 
 use crate::connection::Connection;
 use crate::datagram::{DatagramSocket, get_connection_ips};
@@ -20,6 +21,7 @@ pub(super) struct DatagramSockets {
     /// One for each local IP address from which a link has opened a path.
     pub sockets: SmallVec<[DatagramSocket; 1]>,
     pub waker: Waker,
+    pub peak_delay: PeakDelay,
 }
 
 impl DatagramSockets {

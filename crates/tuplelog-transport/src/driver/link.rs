@@ -216,7 +216,7 @@ impl Link {
             self.state = State::Open(Box::new(link));
         }
         let State::Open(link) = &mut self.state else { return Ok(()) };
-        link.path.handle_timeout(now);
+        link.path.handle_timeout(now, &sockets.peak_delay);
         for message in self.messages.drain(..) {
             link.silence.record_request(now, &message);
             link.path.send_message(now, message);

@@ -89,6 +89,7 @@ impl<E: Endpoint> Driver<E> {
             timed_link_indexes: SmallVec::new(),
             datagrams: DatagramSockets {
                 sockets: SmallVec::new(),
+                peak_delay: Default::default(),
                 waker: ready_list.create_waker(Source::Datagrams),
             },
             discovery: Some(wait_for_servers(dialer.clone(), None).boxed()),
@@ -214,6 +215,7 @@ impl<E: Endpoint> Driver<E> {
                     && let Some(reply) = link.handle_datagram(datagram.arrived_at, datagram.bytes)
                 {
                     if let Some(sample) = reply.sample {
+                        self.datagrams.peak_delay.record_delay(now, sample.network_delay);
                         self.endpoint.handle_path_sample(now, link.store, sample);
                     }
                     self.endpoint.handle_message(now, link.store, reply.message);
