@@ -326,6 +326,19 @@ tuplelog_status tuplelog_spawn_with_streams(tuplelog_process *process,
                                             size_t word_count,
                                             int64_t stream_count);
 
+// Like `tuplelog_spawn_with_streams`, for a worker on `machine_count` machines. On each it has
+// `slots_per_machine` slots, and reserves `cores`, `memory_bytes` and `gpus`, which may be 0.
+tuplelog_status tuplelog_spawn_with_shape(tuplelog_process *process,
+                                          const char *name,
+                                          const char *const *command,
+                                          size_t word_count,
+                                          int64_t stream_count,
+                                          int64_t machine_count,
+                                          int64_t slots_per_machine,
+                                          int64_t cores,
+                                          int64_t memory_bytes,
+                                          int64_t gpus);
+
 // Copies `value` as the variable `name` of the next `tuplelog_checkpoint_variables`. It replaces a
 // value that was added before the last logged call. Any other duplicate is an invalid argument.
 tuplelog_status tuplelog_add_variable(tuplelog_process *process,

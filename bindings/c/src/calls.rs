@@ -259,6 +259,27 @@ pub unsafe extern "C" fn tuplelog_spawn_with_streams(
     word_count: usize,
     stream_count: i64,
 ) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        tuplelog_spawn_with_shape(process, name, command, word_count, stream_count, 1, 1, 0, 0, 0)
+    }
+}
+
+/// Like `tuplelog_spawn_with_streams`, for a worker on `machine_count` machines. On each it has
+/// `slots_per_machine` slots, and reserves `cores`, `memory_bytes` and `gpus`, which may be 0.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_spawn_with_shape(
+    process: Option<&mut Handle>,
+    name: *const c_char,
+    command: *const *const c_char,
+    word_count: usize,
+    stream_count: i64,
+    machine_count: i64,
+    slots_per_machine: i64,
+    cores: i64,
+    memory_bytes: i64,
+    gpus: i64,
+) -> Status {
     run_call(process, |process| {
         // SAFETY: the contract is the same.
         let (name, words) = unsafe {
@@ -266,7 +287,21 @@ pub unsafe extern "C" fn tuplelog_spawn_with_streams(
             (borrow_text(name, "name")?, words.map(|&word| borrow_text(word, "a word of command")))
         };
         let stream_count = convert_u32(stream_count, "stream_count")?;
-        process.spawn_with_streams(name, words.collect::<Result<Vec<_>>>()?, stream_count)
+        let describe_memory = |_| {
+            tuplelog::ArgumentError::Other(format!(
+                "memory_bytes is {memory_bytes}; it must not be negative"
+            ))
+        };
+        let shape = tuplelog::WorkerShape {
+            machine_count: convert_u32(machine_count, "machine_count")?,
+            slots_per_machine: convert_u32(slots_per_machine, "slots_per_machine")?,
+            resources: tuplelog::Resources {
+                core_count: convert_u32(cores, "cores")?,
+                memory_bytes: memory_bytes.try_into().map_err(describe_memory)?,
+                gpu_count: convert_u32(gpus, "gpus")?,
+            },
+        };
+        process.spawn_with_shape(name, words.collect::<Result<Vec<_>>>()?, stream_count, shape)
     })
 }
 

@@ -318,13 +318,14 @@ module tuplelog_c_api
       type(c_matches), intent(out) :: matches
     end function
 
-    integer(c_int) function c_spawn(process, name, command, count, stream_count) &
-        bind(c, name="tuplelog_spawn_with_streams")
+    integer(c_int) function c_spawn(process, name, command, count, stream_count, machine_count, &
+                                    slots_per_machine, cores, memory_bytes, gpus) &
+        bind(c, name="tuplelog_spawn_with_shape")
       import
       type(c_ptr), value :: process, name
       type(c_ptr), intent(in) :: command(*)
       integer(c_size_t), value :: count
-      integer(c_int64_t), value :: stream_count
+      integer(c_int64_t), value :: stream_count, machine_count, slots_per_machine, cores, memory_bytes, gpus
     end function
 
     integer(c_int) function c_checkpoint(process, data, length, wait) &

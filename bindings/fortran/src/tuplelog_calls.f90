@@ -286,12 +286,15 @@ contains
 
   !> Adds the process `name` to the job. It runs the words of `command`, without a shell.
   !> That opens `stream_count` streams: 1 by default, and 0 if it never opens.
-  subroutine tuplelog_spawn(process, name, command, stat, stream_count)
+  !> It has `slots_per_machine` slots on each of `machine_count` machines, and reserves the rest on each.
+  subroutine tuplelog_spawn(process, name, command, stat, stream_count, machine_count, slots_per_machine, &
+                            cores, memory_bytes, gpus)
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: name, command(:)
     integer, intent(out), optional :: stat
-    integer, intent(in), optional :: stream_count
-    integer(c_int64_t) :: count
+    integer, intent(in), optional :: stream_count, machine_count, slots_per_machine, cores, gpus
+    integer(c_int64_t), intent(in), optional :: memory_bytes
+    integer(c_int64_t) :: byte_count
     type(c_string), target :: strings(0:size(command))
     type(c_ptr) :: c_name, words(size(command))
     integer :: i
@@ -299,10 +302,20 @@ contains
     do i = 1, size(command)
       words(i) = convert_string(command(i), strings(i))
     end do
-    count = 1
-    if (present(stream_count)) count = stream_count
-    call report_status(c_spawn(process%handle, c_name, words, size(words, kind=c_size_t), count), stat)
+    byte_count = 0
+    if (present(memory_bytes)) byte_count = memory_bytes
+    call report_status(c_spawn(process%handle, c_name, words, size(words, kind=c_size_t), &
+                               get_count(1, stream_count), get_count(1, machine_count), &
+                               get_count(1, slots_per_machine), get_count(0, cores), byte_count, &
+                               get_count(0, gpus)), stat)
   end subroutine
+
+  pure integer(c_int64_t) function get_count(default_count, count)
+    integer, intent(in) :: default_count
+    integer, intent(in), optional :: count
+    get_count = default_count
+    if (present(count)) get_count = count
+  end function
 
   pure type(c_ptr) function get_handle(process)
     type(tuplelog_process), intent(in) :: process

@@ -26,7 +26,7 @@ program streams
 
     words(2) = "pair"
     call tuplelog_open(processes(0))
-    call tuplelog_spawn(processes(0), "pair", words, stream_count=2)
+    call tuplelog_spawn(processes(0), "pair", words, stream_count=2, slots_per_machine=2, cores=1)
     call tuplelog_finish(processes(0))
   else
     do i = 0, 1

@@ -622,14 +622,22 @@ impl Process {
     }
 
     /// Add the process `name`, which runs the argument list `command`, to the job of this process.
-    /// It opens `stream_count` streams; 0 is for a command that never opens.
-    #[pyo3(signature = (name, command, stream_count=1))]
+    /// It opens `stream_count` streams; 0 is for a command that never opens. It has
+    /// `slots_per_machine` slots on each of `machine_count` machines, and reserves `cores`, `memory` bytes
+    /// and `gpus` on each.
+    #[pyo3(signature = (name, command, stream_count=1, *, machine_count=1, slots_per_machine=1, cores=0, memory=0, gpus=0))]
+    #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
     fn spawn(
         &self,
         py: Python<'_>,
         name: &str,
         command: &Object<'_>,
         stream_count: i128,
+        machine_count: i128,
+        slots_per_machine: i128,
+        cores: i128,
+        memory: i128,
+        gpus: i128,
     ) -> PyResult<()> {
         if command.is_instance_of::<PyString>() || command.is_instance_of::<PyBytes>() {
             return Err(PyTypeError::new_err(
@@ -642,7 +650,18 @@ impl Process {
         let arguments: Option<Vec<_>> = command.iter().map(|argument| argument.to_str()).collect();
         let arguments = arguments.ok_or_else(|| PyValueError::new_err("command is not UTF-8"))?;
         let stream_count = convert_rank("stream_count", stream_count)?;
-        self.run_call(py, |process| process.spawn_with_streams(name, arguments, stream_count))
+        let describe_memory =
+            |_| PyValueError::new_err(format!("memory is {memory}; it must be a number of bytes"));
+        let shape = tuplelog::WorkerShape {
+            machine_count: convert_rank("machine_count", machine_count)?,
+            slots_per_machine: convert_rank("slots_per_machine", slots_per_machine)?,
+            resources: tuplelog::Resources {
+                core_count: convert_rank("cores", cores)?,
+                memory_bytes: memory.try_into().map_err(describe_memory)?,
+                gpu_count: convert_rank("gpus", gpus)?,
+            },
+        };
+        self.run_call(py, |process| process.spawn_with_shape(name, arguments, stream_count, shape))
     }
 
     /// Declare that the program has accepted its restored checkpoint, or needs none.

@@ -176,6 +176,27 @@ def test_spawned_worker_has_its_own_stream_count(
     assert list_tuples(job_cluster, space, str, int, int) == expected
 
 
+def test_spawned_worker_has_its_own_slots_and_cores(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    program = """
+        import os, sys, tuplelog
+        with tuplelog.open() as process:
+            if process.name == "worker-0":
+                try:
+                    process.spawn("none", ["true"], machine_count=0)
+                except ValueError as error:
+                    assert "machine_count is 0" in str(error)
+                command = [sys.executable, __file__]
+                process.spawn("gang", command, slots_per_machine=3, cores=1, memory=1000)
+            else:
+                slot_count = int(os.environ["TUPLELOG_SLOTS_PER_MACHINE"])
+                process.put((process.name, slot_count, len(os.sched_getaffinity(0))))
+    """
+    run_job(job_cluster, space, "--", sys.executable, write_program(tmp_path, program))
+    assert list_tuples(job_cluster, space, str, int, int) == [("gang", 3, 1)]
+
+
 def test_replay_waits_for_every_stream_and_changes_nothing(
     job_cluster: Path, space: str, tmp_path: Path
 ) -> None:

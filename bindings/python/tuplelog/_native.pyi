@@ -155,7 +155,16 @@ class Process:
     ) -> _Match | None: ...
     def record(self, value: _Recorded) -> _Recorded: ...
     def spawn(
-        self, name: str, command: Sequence[str | PathLike[str]], stream_count: int = 1
+        self,
+        name: str,
+        command: Sequence[str | PathLike[str]],
+        stream_count: int = 1,
+        *,
+        machine_count: int = 1,
+        slots_per_machine: int = 1,
+        cores: int = 0,
+        memory: int = 0,
+        gpus: int = 0,
     ) -> None: ...
     def complete_restore(self) -> None: ...
     def checkpoint(self, data: _Buffer | Mapping[str, _Field], wait: bool = False) -> None: ...

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tuplelog_protocol::call::Access;
+use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::group::GroupSpec;
 use tuplelog_protocol::ids::GroupId;
 use tuplelog_protocol::join::MemberList;
@@ -72,7 +73,7 @@ pub enum Call {
     /// waits for a checkpoint with `Durability::Final`, and for no other.
     IsSuspendRequested,
     /// Adds the worker `name` to the job of the caller. The output is `Done`.
-    Spawn { name: String, command: Vec<String>, stream_count: u32 },
+    Spawn { name: String, command: Vec<String>, stream_count: u32, shape: WorkerShape },
     /// Ends an external process. A stream of a worker flushes its newest checkpoint if that fits, and is
     /// marked as finished for this incarnation. The output is `Done`, for a repeated `Finish` too.
     Finish,

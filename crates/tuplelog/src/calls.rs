@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::call::Access;
+use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::Value;
@@ -168,8 +169,18 @@ define_calls! {
         command: impl IntoIterator<Item = impl AsRef<str>>,
         stream_count: u32
     ) -> () {
+        process.spawn_with_shape(name, command, stream_count, WorkerShape::default())
+    }
+
+    /// Like [`spawn_with_streams`](Self::spawn_with_streams), for a worker with the machines and resources of `shape`.
+    fn spawn_with_shape(
+        name: &str,
+        command: impl IntoIterator<Item = impl AsRef<str>>,
+        stream_count: u32,
+        shape: WorkerShape
+    ) -> () {
         let command = command.into_iter().map(|argument| argument.as_ref().to_owned()).collect();
-        process.run_call(Call::Spawn { name: name.to_owned(), command, stream_count }, expect_done)
+        process.run_call(Call::Spawn { name: name.to_owned(), command, stream_count, shape }, expect_done)
     }
 
     /// Declares that the program has accepted its restored checkpoint, or needs none. Each of several

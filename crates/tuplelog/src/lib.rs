@@ -87,6 +87,7 @@ pub use stop_signals::{report_exit, unwrap_signal_handler, wrap_signal_handlers}
 #[doc(hidden)]
 pub use streaming_copy::copy_streaming;
 pub use transfers::Selection;
+pub use tuplelog_protocol::gang::{Resources, WorkerShape};
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 pub use tuplelog_protocol::space::{KeyDeclaration, ScheduleLimits, SpaceLimits, SpaceSettings};
 pub use tuplelog_protocol::tuple::{ANY, ArgumentError, Pattern, Template, Tuple};

@@ -157,6 +157,7 @@ impl Program {
                 name: format_process_name(process_index),
                 command: vec!["child".into()],
                 stream_count,
+                shape: Default::default(),
             },
             Step::Local(step) => unreachable!("{step:?} is no call"),
             Step::Collective { collective, has_mismatch } => {

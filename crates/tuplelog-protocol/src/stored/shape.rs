@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{MAX_DEVICE_COUNT, MAX_MACHINE_COUNT};
+
 /// Amounts of what a machine has besides slots. For a worker, 0 reserves nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Resources {
@@ -62,6 +64,21 @@ impl WorkerShape {
     /// Returns whether the worker is a *gang*: it has several slots, host files and a launch command.
     pub fn is_gang(&self) -> bool {
         self.machine_count > 1 || self.slots_per_machine > 1
+    }
+
+    /// Fails if a count is outside of its range.
+    pub fn validate(&self) -> Result<(), String> {
+        for (name, count, min, max) in [
+            ("machine_count", self.machine_count, 1, MAX_MACHINE_COUNT),
+            ("slots_per_machine", self.slots_per_machine, 1, MAX_DEVICE_COUNT),
+            ("cores", self.resources.core_count, 0, MAX_DEVICE_COUNT),
+            ("gpus", self.resources.gpu_count, 0, MAX_DEVICE_COUNT),
+        ] {
+            if !(min..=max).contains(&count) {
+                return Err(format!("{name} is {count}; it must be from {min} to {max}"));
+            }
+        }
+        Ok(())
     }
 }
 

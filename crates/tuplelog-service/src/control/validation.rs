@@ -8,15 +8,14 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::context::{MAX_INPUT_BYTES, SubmitterContext};
 use tuplelog_protocol::control::{ControlRequest, OpenGuard};
 use tuplelog_protocol::flush::FlushRequest;
-use tuplelog_protocol::gang::{GangEvent, GangReport, WorkerShape};
+use tuplelog_protocol::gang::{GangEvent, GangReport};
 use tuplelog_protocol::inspect::ProcessFilter;
 use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGroup, StandbyMode};
 use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
 use tuplelog_protocol::limits::{
-    MAX_DEVICE_COUNT, MAX_ELASTIC_RANK_COUNT, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES,
-    MAX_MACHINE_COUNT, MAX_PAGE_LENGTH, MAX_SHARD_COUNT, MAX_STREAM_COUNT,
-    MAX_STREAMED_CHECKPOINT_BYTES,
+    MAX_ELASTIC_RANK_COUNT, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
+    MAX_SHARD_COUNT, MAX_STREAM_COUNT, MAX_STREAMED_CHECKPOINT_BYTES,
 };
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
@@ -75,7 +74,7 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             require_range("the rank", group.rank, 0..=group.size - 1)
         }
         ControlRequest::Spawn { name, command, stream_count, shape, .. } => {
-            validate_shape(shape)?;
+            shape.validate().map_err(Refusal::Invalid)?;
             validate_stream_count(*stream_count)?;
             validate_name("process", name)?;
             validate_launch(&Launch { command: command.clone(), ..Launch::default() })
@@ -131,17 +130,10 @@ fn validate_stream_count(stream_count: u32) -> Result<(), Refusal> {
     require_range("stream_count", stream_count, 0..=MAX_STREAM_COUNT)
 }
 
-fn validate_shape(shape: &WorkerShape) -> Result<(), Refusal> {
-    require_range("machine_count", shape.machine_count, 1..=MAX_MACHINE_COUNT)?;
-    require_range("slots_per_machine", shape.slots_per_machine, 1..=MAX_DEVICE_COUNT)?;
-    require_range("cores", shape.resources.core_count, 0..=MAX_DEVICE_COUNT)?;
-    require_range("gpus", shape.resources.gpu_count, 0..=MAX_DEVICE_COUNT)
-}
-
 /// A spare starts before it has a slot, and a standby replaces one machine.
 fn validate_group_shape(group: &ProcessGroup, standby_mode: StandbyMode) -> Result<(), Refusal> {
     let ProcessGroup { name, shape, spare_count, .. } = group;
-    validate_shape(shape)?;
+    shape.validate().map_err(Refusal::Invalid)?;
     let has_devices = shape.resources.core_count > 0 || shape.resources.gpu_count > 0;
     require(*spare_count == 0 || !shape.is_gang() && !has_devices, || {
         format!(

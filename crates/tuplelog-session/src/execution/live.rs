@@ -102,15 +102,9 @@ impl LiveStep {
                 context.router.set_claim(context.now, Claim::default());
                 live.send_part(context, live.home_shard, Operation::Record(Some(Payload(value))));
             }
-            Step::Spawn { name, command, stream_count } => {
+            Step::Spawn { name, command, stream_count, shape } => {
                 live.pending_part_count = 1;
-                let request = ControlRequest::Spawn {
-                    header,
-                    name,
-                    command,
-                    stream_count,
-                    shape: Default::default(),
-                };
+                let request = ControlRequest::Spawn { header, name, command, stream_count, shape };
                 context.send_control(request, Purpose::Step(StepRequest::Part));
             }
         }

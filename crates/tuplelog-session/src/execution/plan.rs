@@ -9,6 +9,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tuplelog_protocol::call::{Access, Selector, TupleBody};
 use tuplelog_protocol::codec;
+use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::key::{TemplateKey, TupleKey, has_both_orders};
 use tuplelog_protocol::limits::{
@@ -132,8 +133,8 @@ impl Planner {
             | Call::Transfer(_) => {
                 unreachable!("the executor plans it")
             }
-            Call::Spawn { name, command, stream_count } => {
-                (plan_spawn(name, command, stream_count)?, OutputShape::Done)
+            Call::Spawn { name, command, stream_count, shape } => {
+                (plan_spawn(name, command, stream_count, shape)?, OutputShape::Done)
             }
         };
         steps.push_back(step);
@@ -379,7 +380,9 @@ fn plan_spawn(
     name: String,
     command: Vec<String>,
     stream_count: u32,
+    shape: WorkerShape,
 ) -> Result<Step, ArgumentError> {
+    shape.validate().map_err(ArgumentError::Other)?;
     validate_name(&name)?;
     if command.first().is_none_or(String::is_empty) {
         return Err(ArgumentError::Other("command is empty; it must start with a program".into()));
@@ -395,7 +398,7 @@ fn plan_spawn(
             "stream_count is {stream_count}; the limit is {MAX_STREAM_COUNT}"
         )));
     }
-    Ok(Step::Spawn { name, command, stream_count })
+    Ok(Step::Spawn { name, command, stream_count, shape })
 }
 
 pub(crate) fn check_length(

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tuplelog_protocol::call::{Access, LastCall, Selector};
 use tuplelog_protocol::codec;
+use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::ids::{CallHash, Digest, ShardId};
 use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::space::Candidates;
@@ -64,6 +65,7 @@ pub(crate) enum Step {
         name: String,
         command: Vec<String>,
         stream_count: u32,
+        shape: WorkerShape,
     },
 }
 
@@ -189,7 +191,11 @@ impl Step {
                 append_selector(buffer, selector);
             }
             Self::Record(_) => buffer.push(b'v'),
-            Self::Spawn { name, command, stream_count } => {
+            Self::Spawn { name, command, stream_count, shape } => {
+                if *shape != WorkerShape::default() {
+                    buffer.push(b'm');
+                    append_with_length(buffer, &tuplelog_protocol::codec::encode(shape));
+                }
                 // Logs from before format 8 have no count, and replay with either of the counts 0 and 1.
                 if *stream_count > 1 {
                     buffer.push(b'n');

@@ -149,6 +149,7 @@ fn stream_count_of_a_spawn_is_part_of_its_hash_only_above_1() {
             name: "child".into(),
             command: vec!["true".into()],
             stream_count,
+            shape: Default::default(),
         });
         let sent = script.take_request();
         let ControlRequest::Spawn { header, .. } = sent.get_control_request() else {

@@ -103,6 +103,7 @@ fn invalid_arguments_send_nothing_and_are_not_fatal() {
         stream_count: 1,
         name: name.into(),
         command: command.iter().map(|&argument| argument.into()).collect(),
+        shape: Default::default(),
     };
     for call in [
         Call::Put(vec![tuple!["valid", 1], Tuple(Vec::new())]),

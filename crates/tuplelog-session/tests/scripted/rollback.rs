@@ -143,6 +143,7 @@ fn write_after_the_loss_of_all_connections_does_not_wait_for_the_shard_of_the_la
         name: "child".into(),
         command: vec!["true".into()],
         stream_count: 1,
+        shape: Default::default(),
     });
     script.advance_time(Duration::from_secs(1));
     let spawns = script.take_matching(|request| matches!(request, Request::Control(_)));
@@ -165,6 +166,7 @@ fn backup_that_lacks_a_spawn_is_detected() {
         name: "child".into(),
         command: vec!["true".into()],
         stream_count: 1,
+        shape: Default::default(),
     });
     let spawn = script.take_request();
     script.reply(&spawn, Response::Done);

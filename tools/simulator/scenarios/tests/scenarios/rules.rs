@@ -388,7 +388,12 @@ fn r14_finished_process_is_refused_by_shards_with_and_without_a_row() {
 #[test]
 fn r15_spawn_advances_the_frontier() {
     let mut cluster = Cluster::default();
-    let spawn = Call::Spawn { name: "child".into(), command: vec!["true".into()], stream_count: 1 };
+    let spawn = Call::Spawn {
+        name: "child".into(),
+        command: vec!["true".into()],
+        stream_count: 1,
+        shape: Default::default(),
+    };
     let parent = cluster.open_process("parent");
     assert_eq!(cluster.run_call(parent, spawn.clone()), Ok(CallOutput::Done));
 

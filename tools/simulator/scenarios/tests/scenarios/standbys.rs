@@ -100,8 +100,12 @@ fn assert_unpromoted(cluster: &mut Cluster, result: Result<CallOutput, Error>) {
 fn r20_standby_replays_complete_calls_without_changing_any_shard() {
     let (mut cluster, original) = start_job();
     let put = Call::Put(vec![make_task(&mut cluster, 0, 1), make_task(&mut cluster, 1, 2)]);
-    let spawn =
-        Call::Spawn { name: "child".into(), command: vec!["model".into()], stream_count: 1 };
+    let spawn = Call::Spawn {
+        name: "child".into(),
+        command: vec!["model".into()],
+        stream_count: 1,
+        shape: Default::default(),
+    };
     for (count, call) in (1..).zip([&put, &spawn]) {
         report_heard_agents(&mut cluster, &[STANDBY_AGENT]);
         cluster.run_call(original, call.clone()).unwrap();
