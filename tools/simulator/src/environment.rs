@@ -116,6 +116,8 @@ pub(crate) enum Event {
         worker_id: usize,
         cause: ExitCause,
     },
+    /// These executions of a gang have started on the machine.
+    GangLaunched(AssignmentId, Vec<usize>),
     /// A worker tells its agent that it reaches no server.
     WorkerIsolated(AssignmentId),
     Store(Box<StoreEvent>),

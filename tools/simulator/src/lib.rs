@@ -18,6 +18,7 @@ mod environment;
 mod execution;
 mod faults;
 mod finish;
+mod gangs;
 mod history;
 mod lasting_faults;
 mod machine;

@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::time::Instant;
 
 use tuplelog_agent::core::{Action, Agent, SpareId, StopSignal};
+use tuplelog_protocol::cluster::LeaseHolder;
+use tuplelog_protocol::gang::{GangEndpoint, GangPhase};
 use tuplelog_protocol::ids::{AgentId, ProcessId};
 use tuplelog_protocol::job::{
     AgentDescriptor, Assignment, AssignmentId, ExitCause, SpareGroup, StandbyMode,
@@ -13,6 +15,7 @@ use tuplelog_protocol::job::{
 use crate::checkpoint_store::{StoreHost, refuse_connection};
 use crate::client_paths::ClientPaths;
 use crate::environment::{Address, Environment, Event, Node};
+use crate::gangs::build_endpoint;
 use crate::shim::Shims;
 use crate::worker::{Job, SIGKILL, SIGTERM};
 use crate::{Violation, ensure};
@@ -27,6 +30,11 @@ struct Record {
     executions: Range<usize>,
     /// A cold or warm standby, which does nothing that the cluster sees until its activation.
     waiting_standby: Option<Assignment>,
+    /// Those of the executions of the worker that run on this machine.
+    local_executions: Vec<usize>,
+    is_gang: bool,
+    /// A running shim of a gang that does not run the command, or not yet.
+    gang_shim: Option<Assignment>,
     exit: Option<ExitCause>,
     /// Whether the running agent has been told of `exit`.
     is_exit_delivered: bool,
@@ -37,8 +45,18 @@ impl Record {
         self.executions.clone().next()
     }
 
-    fn end_waiting_standby(&mut self, cause: ExitCause) {
-        if self.waiting_standby.take().is_some() {
+    /// Ends a shim on `machine_index` that runs no command.
+    fn end_idle_shim(
+        &mut self,
+        environment: &mut Environment,
+        job: &mut Job,
+        machine_index: usize,
+        cause: ExitCause,
+    ) {
+        if self.gang_shim.take().is_some() {
+            job.end_gang_machine(environment, self.worker, machine_index);
+            self.exit = Some(cause);
+        } else if self.waiting_standby.take().is_some() {
             self.exit = Some(cause);
         }
     }
@@ -98,7 +116,7 @@ impl Machine {
 
     /// Lists the agent and its workers.
     pub fn list_nodes(&self) -> impl Iterator<Item = Node> {
-        let executions = self.records.values().flat_map(|record| record.executions.clone());
+        let executions = self.records.values().flat_map(|record| record.local_executions.clone());
         executions.map(Node::Worker).chain([Node::Agent(self.index)])
     }
 
@@ -136,7 +154,9 @@ impl Machine {
         for worker_id in self.records.values().filter_map(Record::get_worker_id) {
             job.end_worker(environment, worker_id, ExitCause::Unknown);
         }
-        self.records.values_mut().for_each(|record| record.end_waiting_standby(ExitCause::Unknown));
+        for record in self.records.values_mut() {
+            record.end_idle_shim(environment, job, self.index, ExitCause::Unknown);
+        }
         for (_, record) in self.records.extract_if(.., |_, _| environment.random.u8(..4) == 0) {
             job.supervision.record_lost_record(record.worker);
         }
@@ -167,6 +187,13 @@ impl Machine {
                     records.find(|record| record.get_worker_id() == Some(worker_id))
                 {
                     record.exit = Some(cause);
+                }
+            }
+            (Event::GangLaunched(worker, executions), _) => {
+                if let Some(record) =
+                    self.records.get_mut(&worker.process).filter(|own| own.worker == worker)
+                {
+                    record.local_executions = executions;
                 }
             }
             (Event::StreamClosed(execution), _) => {
@@ -210,13 +237,17 @@ impl Machine {
         event: Event,
         is_paused: impl Fn(Node) -> bool,
     ) {
-        let is_running = |record: &&Record| {
-            record.exit.is_none()
-                && record.executions.clone().any(|index| !is_paused(Node::Worker(index)))
+        let describe_shim = |record: &Record| {
+            let (AssignmentId { process, epoch }, executions) =
+                (record.worker, &record.local_executions);
+            let is_running = executions.iter().any(|&index| !is_paused(Node::Worker(index)));
+            let sender = match record.is_gang {
+                true => LeaseHolder::GangShim(process, epoch, self.agent_id),
+                false => LeaseHolder::Shim(process, epoch),
+            };
+            (record.exit.is_none() && is_running).then(|| (executions[0], sender))
         };
-        let records = self.records.values().filter(is_running);
-        let workers =
-            Vec::from_iter(records.map(|record| (record.executions.start, record.worker)));
+        let workers = Vec::from_iter(self.records.values().filter_map(describe_shim));
         self.shims.handle_event(environment, event, &workers);
     }
 
@@ -234,7 +265,11 @@ impl Machine {
         self.records.values_mut().for_each(|record| record.is_exit_delivered = false);
         let workers = self.records.values().map(|record| (record.worker, record.placement_token));
         let (config, seed) = (scenario.agent.clone(), environment.random.u64(..));
-        self.agent = Some(Agent::new(environment.now, config, descriptor, workers, seed));
+        let agent =
+            self.agent.insert(Agent::new(environment.now, config, descriptor, workers, seed));
+        for record in self.records.values().filter(|record| record.is_gang) {
+            agent.handle_gang_endpoint(environment.now, record.worker, build_endpoint(self.index));
+        }
         self.boot_count += 1;
         self.spares.clear();
         self.store = Some(StoreHost::start(environment, self.index, self.agent_id));
@@ -276,7 +311,7 @@ impl Machine {
                     .iter()
                     .for_each(|&query| store.start_prefetch(environment.now, query));
                 self.remove_record(assignment.process)?;
-                self.spawn_worker(environment, job, assignment)?;
+                self.spawn_worker(environment, job, assignment, &[])?;
             }
             Action::Activate(worker) => {
                 let record = self.records.get_mut(&worker.process).expect("a worker has a record");
@@ -287,6 +322,7 @@ impl Machine {
                         environment,
                         job,
                         Assignment { standby_mode: None, ..standby },
+                        &[],
                     )?;
                 }
             }
@@ -301,7 +337,7 @@ impl Machine {
             Action::Signal(worker, signal) => {
                 let record = self.records.get_mut(&worker.process).expect("a worker has a record");
                 ensure!(record.worker == worker, "worker {worker} was signaled after its exit");
-                record.end_waiting_standby(ExitCause::Stopped);
+                record.end_idle_shim(environment, job, self.index, ExitCause::Stopped);
                 if let Some(worker_id) = record.get_worker_id() {
                     if !self.agent.as_ref().is_some_and(Agent::is_stopping) {
                         job.supervision.check_replacement(environment, worker_id)?;
@@ -315,7 +351,9 @@ impl Machine {
                 let store = self.store.as_mut().expect("an agent has a store");
                 store.handle_control_result(environment.now, purpose, *result);
             }
-            Action::AdvanceGang(..) => unreachable!("no scenario has a gang"),
+            Action::AdvanceGang(worker, phase) => {
+                self.advance_gang(environment, job, worker, phase)?
+            }
             Action::ExitFenced => unreachable!("no agent shares the id of another"),
             Action::Exit(result) => {
                 ensure!(result.is_ok(), "agent {} failed: {result:?}", self.index);
@@ -325,22 +363,73 @@ impl Machine {
         Ok(())
     }
 
+    fn advance_gang(
+        &mut self,
+        environment: &mut Environment,
+        job: &mut Job,
+        worker: AssignmentId,
+        phase: GangPhase,
+    ) -> Result<(), Violation> {
+        let record = self.records.get_mut(&worker.process).expect("a worker has a record");
+        ensure!(record.worker == worker, "gang {worker} was advanced after its exit");
+        let is_first =
+            |shim: &mut Assignment| shim.gang.as_ref().is_some_and(|gang| gang.machine_index == 0);
+        match (phase, record.get_worker_id()) {
+            (GangPhase::Forming, _) => {
+                return Err(Violation(format!("gang {worker} formed again")));
+            }
+            (GangPhase::Running(_), None)
+                if environment.is_faulty && environment.now < self.broken_until =>
+            {
+                let cause = ExitCause::MachineFault("stale file handle".into());
+                record.end_idle_shim(environment, job, self.index, cause);
+            }
+            (GangPhase::Running(endpoints), _) => {
+                if let Some(assignment) = record.gang_shim.take_if(is_first) {
+                    self.spawn_worker(environment, job, assignment, &endpoints)?;
+                }
+            }
+            (_, None) => {
+                record.end_idle_shim(environment, job, self.index, ExitCause::EndedWithGang)
+            }
+            (_, Some(worker_id)) => {
+                ensure!(
+                    job.has_gang_lost_machine(worker)
+                        || job.supervision.get_assignment(worker_id).is_none(),
+                    "P6: the command of gang {worker} was ended, although all its machines ran"
+                );
+                job.end_worker(environment, worker_id, ExitCause::EndedWithGang);
+            }
+        }
+        Ok(())
+    }
+
+    /// The command of a gang starts only with its `endpoints`.
     fn spawn_worker(
         &mut self,
         environment: &mut Environment,
         job: &mut Job,
         assignment: Assignment,
+        endpoints: &[GangEndpoint],
     ) -> Result<(), Violation> {
         let mut record = Record {
             worker: assignment.get_id(),
             placement_token: assignment.placement_token,
             executions: 0..0,
             waiting_standby: None,
+            local_executions: Vec::new(),
+            is_gang: assignment.gang.is_some(),
+            gang_shim: None,
             exit: None,
             is_exit_delivered: false,
         };
         if assignment.standby_mode.is_some_and(|mode| mode < StandbyMode::Hot) {
             record.waiting_standby = Some(assignment);
+        } else if record.is_gang && endpoints.is_empty() {
+            let agent = self.agent.as_mut().expect("an agent has sent the action");
+            agent.handle_gang_endpoint(environment.now, record.worker, build_endpoint(self.index));
+            job.record_gang_shim(record.worker, self.index);
+            record.gang_shim = Some(assignment);
         } else {
             if assignment.standby_mode.is_none() {
                 job.supervision.check_predecessors(environment, record.worker)?;
@@ -356,6 +445,12 @@ impl Machine {
                 .worker_machines
                 .extend(record.executions.clone().map(|index| (index, self.index)));
             job.supervision.record_start(&assignment, self.index, record.executions.clone())?;
+            match record.get_worker_id().filter(|_| record.is_gang) {
+                Some(worker_id) => {
+                    job.launch_gang(environment, &assignment, worker_id, endpoints)?
+                }
+                None => record.local_executions = record.executions.clone().collect(),
+            }
         }
         self.records.insert(record.worker.process, record);
         Ok(())

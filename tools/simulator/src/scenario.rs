@@ -8,6 +8,7 @@ use fastrand::Rng;
 use tuplelog_agent::core::AgentConfig;
 use tuplelog_datagram::{MAX_DATAGRAM_BYTES, PathConfig};
 use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::job::StandbyMode;
 use tuplelog_protocol::space::SpaceLimits;
 use tuplelog_replication::HostConfig;
@@ -35,12 +36,14 @@ pub enum ScenarioClass {
     Limits,
     /// The clusters and faults of `Features`, with workers of several streams, and plain commands.
     Streams,
+    /// Those of `Streams`, whose workers are gangs on two or three machines. Some have only one stream.
+    Gangs,
 }
 
 impl ScenarioClass {
     /// Every class, in the order of their seeds.
-    pub const ALL: [Self; 5] =
-        [Self::Protocol, Self::Features, Self::Stability, Self::Limits, Self::Streams];
+    pub const ALL: [Self; 6] =
+        [Self::Protocol, Self::Features, Self::Stability, Self::Limits, Self::Streams, Self::Gangs];
     const SEED_COUNT: u64 = 1_000_000_000;
 
     /// Returns the first seed of the class.
@@ -77,6 +80,8 @@ pub(crate) struct Workload {
     pub has_interrupted_puts: bool,
     /// The number of workers that declare no stream.
     pub command_count: u32,
+    /// What each worker of the main group needs.
+    pub shape: WorkerShape,
     /// Keeps a round within a small retention limit, since streams checkpoint only between rounds.
     pub max_payload_bytes: Option<usize>,
 }
@@ -140,22 +145,43 @@ impl Scenario {
             ScenarioClass::Features => Self::draw_small_cluster(seed, random).add_features(random),
             ScenarioClass::Stability => Self::draw_large_cluster(seed, random),
             ScenarioClass::Limits => Self::draw_small_cluster(seed, random).add_limits(random),
-            ScenarioClass::Streams => repeat_with(|| Self::draw_small_cluster(seed, random))
-                .find(|scenario| scenario.agent_count > 0)
-                .expect("the iterator has no end")
-                .add_features(random)
-                .add_streams(random),
+            ScenarioClass::Streams => Self::draw_job(seed, random).add_streams(random),
+            ScenarioClass::Gangs if seed.is_multiple_of(4) => {
+                Self::draw_job(seed, random).add_gangs(random)
+            }
+            ScenarioClass::Gangs => {
+                Self::draw_job(seed, random).add_streams(random).add_gangs(random)
+            }
         }
     }
 
+    /// Draws a scenario of `Features` that has agents.
+    fn draw_job(seed: u64, random: &mut Rng) -> Self {
+        repeat_with(|| Self::draw_small_cluster(seed, random))
+            .find(|scenario| scenario.agent_count > 0)
+            .expect("the iterator has no end")
+            .add_features(random)
+    }
+
+    /// The job fits without one of the machines, which a lasting fault may take.
+    fn add_gangs(mut self, random: &mut Rng) -> Self {
+        let (machine_count, slots_per_machine) = (random.u32(2..=3), random.u32(1..=2));
+        self.workload.shape =
+            WorkerShape { machine_count, slots_per_machine, ..Default::default() };
+        self.agent_count = (machine_count + random.u32(1..=2)) as usize;
+        self.slot_count = self.worker_count * slots_per_machine + 1;
+        self.uses_standbys = false;
+        self
+    }
+
     pub(crate) fn get_standby_mode(&self) -> StandbyMode {
-        let waiting_mode =
-            if self.seed.is_multiple_of(2) { StandbyMode::Cold } else { StandbyMode::Warm };
+        let is_cold = self.seed.is_multiple_of(2) || self.workload.shape.is_gang();
+        let waiting_mode = if is_cold { StandbyMode::Cold } else { StandbyMode::Warm };
         if self.uses_standbys { StandbyMode::Hot } else { waiting_mode }
     }
 
     pub(crate) fn get_spare_count(&self) -> u32 {
-        (self.seed % 7).saturating_sub(4) as u32
+        if self.workload.shape.is_gang() { 0 } else { (self.seed % 7).saturating_sub(4) as u32 }
     }
 
     fn add_streams(mut self, random: &mut Rng) -> Self {

@@ -208,6 +208,7 @@ impl Server {
             Event::EndWorker(_)
             | Event::OutputSynced(_)
             | Event::StreamClosed(_)
+            | Event::GangLaunched(..)
             | Event::WorkerExit { .. }
             | Event::WorkerIsolated(..)
             | Event::Store(_)

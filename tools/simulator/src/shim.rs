@@ -6,7 +6,6 @@ use std::time::Instant;
 use tuplelog_agent::core::Tick;
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
-use tuplelog_protocol::job::AssignmentId;
 use tuplelog_router::Router;
 
 use crate::client_paths::ClientPaths;
@@ -44,7 +43,7 @@ impl Shims {
         &mut self,
         environment: &mut Environment,
         event: Event,
-        workers: &[(usize, AssignmentId)],
+        workers: &[(usize, LeaseHolder)],
     ) {
         let now = environment.now;
         if let Event::Endpoint { boot_count, event } = event
@@ -68,7 +67,7 @@ impl Shims {
         &mut self,
         environment: &mut Environment,
         worker_id: usize,
-        worker: AssignmentId,
+        sender: LeaseHolder,
     ) {
         let node = Node::Shim(self.machine_index, Some(worker_id));
         let address = self.clients.keys().copied().find(|address| address.node == node);
@@ -78,7 +77,6 @@ impl Shims {
             .entry(address.unwrap_or(Address { node, boot_count: self.last_boot_count })))
         .or_insert_with(|| (Router::new(environment.random.u64(..)), ClientPaths::default()));
         environment.discover_stores(router, &mut 0);
-        let sender = LeaseHolder::Shim(worker.process, worker.epoch);
         router.send_heartbeat(environment.now, environment.now, sender, None);
     }
 }

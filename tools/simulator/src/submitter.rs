@@ -240,7 +240,7 @@ fn build_spec(scenario: &Scenario) -> JobSpec {
         program_files: Vec::new(),
         spare_count: if stream_count > 0 { scenario.get_spare_count() } else { 0 },
         elasticity: None,
-        shape: Default::default(),
+        shape: if stream_count > 0 { scenario.workload.shape } else { Default::default() },
     };
     let groups = [
         create_group(GROUP_NAME, scenario.worker_count, scenario.stream_count),

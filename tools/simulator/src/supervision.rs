@@ -63,6 +63,8 @@ impl Silence {
 #[derive(Clone, Copy, Default)]
 struct MachineHistory {
     agent_silence: Silence,
+    /// When the lease of the agent last may have expired.
+    expired_at: Option<Instant>,
     /// The time in which neither the agent nor any worker may have been heard.
     total_silence: Silence,
     /// A process that has yielded its slot here at the current replay barrier, and when the first one did.
@@ -80,6 +82,8 @@ enum WorkerPhase {
 struct ExitCredentials {
     assignment: AssignmentId,
     machine_index: usize,
+    /// All machines of a gang. The lease of each counts by itself, and no stream renews that.
+    gang_machines: Vec<usize>,
     phase: WorkerPhase,
     executions: Range<usize>,
     /// The streams that renew the lease: those that have opened, and not ended.
@@ -98,6 +102,12 @@ struct ExitCredentials {
     stoppable_at: Option<Instant>,
     /// Whether its assignment has ended, for a cause or before its start.
     is_replaced: bool,
+}
+
+impl ExitCredentials {
+    fn runs_on(&self, machine_index: usize) -> bool {
+        self.machine_index == machine_index || self.gang_machines.contains(&machine_index)
+    }
 }
 
 pub(crate) struct SupervisionHistory {
@@ -162,6 +172,7 @@ impl SupervisionHistory {
         let worker = ExitCredentials {
             assignment,
             machine_index,
+            gang_machines: Vec::new(),
             phase,
             executions: executions.clone(),
             open_executions: BTreeSet::new(),
@@ -177,6 +188,13 @@ impl SupervisionHistory {
         };
         self.workers.extend(executions.min().map(|worker_id| (worker_id, worker)));
         Ok(())
+    }
+
+    /// The cause of a move may precede the start of the command, which waits for every machine.
+    pub fn record_gang(&mut self, worker_id: usize, machines: &[usize]) {
+        let worker = self.workers.get_mut(&worker_id).expect("the worker has just started");
+        worker.gang_machines = machines.into();
+        worker.lost_at = machines.iter().filter_map(|&index| self.machines[index].expired_at).max();
     }
 
     pub fn get_assignment(&self, worker_id: usize) -> Option<AssignmentId> {
@@ -239,7 +257,7 @@ impl SupervisionHistory {
 
     /// A drain is a cause to move each worker of its machine to another slot.
     pub fn record_drain(&mut self, machine_index: usize, now: Instant) {
-        for worker in self.workers.values_mut().filter(|own| own.machine_index == machine_index) {
+        for worker in self.workers.values_mut().filter(|own| own.runs_on(machine_index)) {
             worker.lost_at = Some(now);
         }
     }
@@ -282,12 +300,14 @@ impl SupervisionHistory {
             let is_agent_silent = is_silent(Node::Agent(index), index);
             let link_fault = environment.get_link_fault(index);
             let is_silenced = link_fault == Some(LinkFault::Silencing);
-            machine.agent_silence.add_sample(is_agent_silent || is_silenced, elapsed, lease);
+            let has_expired =
+                machine.agent_silence.add_sample(is_agent_silent || is_silenced, elapsed, lease);
+            machine.expired_at = has_expired.then_some(now).or(machine.expired_at);
             let is_machine_silent = is_agent_silent
                 && !self.workers.values().any(|own| own.machine_index == index && is_heard(own));
             let is_suspected =
                 machine.total_silence.add_sample(is_machine_silent, elapsed, SUSPICION_TIMEOUT);
-            for worker in self.workers.values_mut().filter(|own| own.machine_index == index) {
+            for worker in self.workers.values_mut().filter(|own| own.runs_on(index)) {
                 let is_worker_silent = is_agent_silent && !is_heard(worker);
                 let streams = worker.executions.clone().map(Node::Worker);
                 let nodes = Vec::from_iter(streams.chain([Node::Agent(index)]));
@@ -298,7 +318,11 @@ impl SupervisionHistory {
                     worker.stoppable_at = Some(now);
                 }
                 let stall = now - worker.progressed_at;
-                if worker.silence.add_sample(is_worker_silent, elapsed, lease)
+                let is_lease_over = match worker.gang_machines.is_empty() {
+                    true => worker.silence.add_sample(is_worker_silent, elapsed, lease),
+                    false => has_expired,
+                };
+                if is_lease_over
                     || has_lost_link && stall >= lease.saturating_sub(MAX_RENEWAL_AGE)
                     || uses_standbys
                         && (is_suspected || is_silenced && stall >= SUSPICION_TIMEOUT / 2)
@@ -468,6 +492,7 @@ mod tests {
             let worker = ExitCredentials {
                 assignment: AssignmentId { process: ProcessId(1), epoch: AssignmentEpoch(2) },
                 machine_index: 0,
+                gang_machines: Vec::new(),
                 phase: WorkerPhase::Open,
                 executions: 0..1,
                 open_executions: BTreeSet::from([0]),

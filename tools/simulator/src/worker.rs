@@ -6,11 +6,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
-use tuplelog_protocol::job::{Assignment, ExitCause};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
 
 use crate::environment::{Address, Environment, Event, Node};
 use crate::execution::Execution;
 use crate::finish::FinishHistory;
+use crate::gangs::Gang;
 use crate::history::History;
 use crate::program::{COMMAND_GROUP_NAME, Program, format_process_name};
 use crate::program_change::{InstalledVersion, OriginalCalls};
@@ -56,6 +57,8 @@ pub(crate) struct Worker {
     finished_streams: Vec<(usize, Incarnation)>,
     /// The executions that have yet to repeat the calls that their processes had completed.
     pub unverified_executions: BTreeSet<usize>,
+    /// Whether its command has exited, which the streams on the other machines of a gang outlive.
+    has_exited: bool,
 }
 
 pub(crate) struct Job {
@@ -63,6 +66,7 @@ pub(crate) struct Job {
     pub workers: BTreeMap<usize, Worker>,
     pub executions: BTreeMap<usize, Execution>,
     pub execution_count: usize,
+    pub gangs: BTreeMap<AssignmentId, Gang>,
     /// The plain commands that have yet to exit with 0.
     unfinished_commands: BTreeSet<String>,
     pub history: History,
@@ -92,6 +96,7 @@ impl Job {
             workers: BTreeMap::new(),
             executions: BTreeMap::new(),
             execution_count: 0,
+            gangs: BTreeMap::new(),
             unfinished_commands: command_ranks
                 .map(|rank| format!("{COMMAND_GROUP_NAME}-{rank}"))
                 .collect(),
@@ -194,8 +199,13 @@ impl Job {
             self.start_execution(environment, index, process_index, assignment, version);
         }
         let unverified_executions = executions.clone().collect();
-        let worker =
-            Worker { name, executions, finished_streams: Vec::new(), unverified_executions };
+        let worker = Worker {
+            name,
+            executions,
+            finished_streams: Vec::new(),
+            unverified_executions,
+            has_exited: false,
+        };
         self.workers.insert(id, worker);
         id
     }
@@ -265,32 +275,55 @@ impl Job {
         }
     }
 
-    /// Ends a worker with all its streams, and tells its agent. Without one, it starts another if needed.
+    /// Ends the streams of the worker `id` on one machine, and forgets an exited worker that has no others.
+    pub fn close_executions_on(
+        &mut self,
+        environment: &mut Environment,
+        id: usize,
+        machine: usize,
+    ) {
+        let Some(worker) = self.workers.get(&id) else { return };
+        let (executions, has_exited) = (worker.executions.clone(), worker.has_exited);
+        for index in executions.clone() {
+            if environment.worker_machines[&index] == machine {
+                self.close_execution(environment, index);
+            }
+        }
+        if has_exited && self.executions.range(executions).next().is_none() {
+            self.workers.remove(&id);
+        }
+    }
+
+    /// Ends a worker with the streams on the machine of its command, and tells its agent. Without one, it starts another if needed.
     pub fn end_worker(&mut self, environment: &mut Environment, id: usize, cause: ExitCause) {
-        let Some(worker) = self.workers.remove(&id) else { return };
+        let Some(worker) = self.workers.get_mut(&id).filter(|worker| !worker.has_exited) else {
+            return;
+        };
+        worker.has_exited = true;
+        let (name, finished_streams) = (worker.name.clone(), worker.finished_streams.clone());
         let process_index = self.executions.get(&id).map(|execution| execution.process_index);
-        worker.executions.for_each(|index| self.close_execution(environment, index));
         if environment.scenario.agent_count == 0 {
+            self.workers.remove(&id);
+            self.close_execution(environment, id);
             let process_index = process_index.expect("an external process has one stream");
             let has_execution =
                 self.executions.values().any(|other| other.process_index == process_index);
             if !has_execution && !self.processes[process_index].finish.is_finished() {
-                self.start_worker(environment, worker.name, None);
+                self.start_worker(environment, name, None);
             }
             return;
         }
+        self.close_executions_on(environment, id, environment.worker_machines[&id]);
         match cause {
             ExitCause::Code(0) => {
-                self.unfinished_commands.remove(&worker.name);
-                for (process_index, incarnation) in worker.finished_streams {
+                self.unfinished_commands.remove(&name);
+                for (process_index, incarnation) in finished_streams {
                     self.processes[process_index].finish.record_request(incarnation);
                 }
                 self.supervision.record_successful_exit(id);
             }
             ExitCause::StreamFailed { .. } => self.supervision.record_program_failure(id),
-            ExitCause::Code(_)
-                if !worker.finished_streams.is_empty() || process_index.is_none() =>
-            {
+            ExitCause::Code(_) if !finished_streams.is_empty() || process_index.is_none() => {
                 self.supervision.record_program_failure(id)
             }
             _ => {}

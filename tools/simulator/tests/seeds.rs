@@ -40,6 +40,11 @@ fn fixed_seeds_with_streams_keep_every_promise() {
     check_seeds(list_seeds(ScenarioClass::Streams, 100));
 }
 
+#[test]
+fn fixed_seeds_with_gangs_keep_every_promise() {
+    check_seeds(list_seeds(ScenarioClass::Gangs, 24));
+}
+
 /// A server reboots, and a worker machine loses three servers, which once evicted all three.
 #[test]
 fn large_cluster_reacts_in_proportion() {

@@ -77,6 +77,7 @@ impl Job {
         let mut options = SessionOptions::new(SPACE_NAME, name, environment.random.u64(..));
         options.stream_index = stream_index as u32;
         options.syncs_output = true;
+        options.syncs_gang = stream_index == 0 && assignment.is_some_and(|own| own.gang.is_some());
         options.program = assignment.map(|_| self.program_files.load_program(environment).into());
         if self.program_files.is_edited() {
             self.supervision.record_job_stop();
