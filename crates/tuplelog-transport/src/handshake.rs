@@ -77,11 +77,11 @@ impl Hello {
     pub fn is_allowed_for(&self, role: Role) -> bool {
         match self {
             Self::Open { purpose: Purpose::Requests(_), .. }
-            | Self::Open {
-                node: NodeId::Agent(_),
-                purpose: Purpose::PeerCheckpoints | Purpose::Launch,
-            }
+            | Self::Open { node: NodeId::Agent(_), purpose: Purpose::PeerCheckpoints }
             | Self::Discover { announcement: None } => true,
+            Self::Open { node: NodeId::Agent(_), purpose: Purpose::Launch } => {
+                !role.is_restricted()
+            }
             Self::Open { purpose: Purpose::Replication { .. }, .. }
             | Self::Discover { announcement: Some(_) } => role == Role::Server,
             Self::Open {

@@ -329,11 +329,14 @@ impl Holders {
         state.get_awaited_survivors(job).is_some_and(|awaited| awaited.iter().all(is_flushed))
     }
 
-    /// Sets `held_checkpoint` in each of `processes`.
+    /// Sets `held_checkpoint` in each of `processes`, and the agent of each further stream of a gang.
     pub fn add_held_checkpoints(&self, processes: &mut [ProcessSummary]) {
         for process in processes {
             let owner = self.stream_owners.get(&process.id).copied().or(process.agent);
             process.held_checkpoint = self.find_held_copy(process.id, owner);
+            if process.stream.index > 0 {
+                process.agent = process.agent.and(owner);
+            }
         }
     }
 
