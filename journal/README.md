@@ -38,6 +38,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Cold and warm standbys, spares, and proof of death](early-replacements.md)
 - [What outlives a restore of the servers](restored-backups.md)
 - [Checkpoints in parts](checkpoint-parts.md)
+- [Gangs: one worker on several machines](gangs.md)
 - [Output files that outlast a power loss](durable-output.md)
 - [One sync for a machine](shared-sync.md)
 - [What a checkpoint and a finish wait for](last-checkpoint.md)

@@ -27,9 +27,10 @@ def program(tmp_path):
     return tmp_path / "member"
 
 
-def start_job(cluster, program, space):
+def start_job(cluster, program, space, machine_count):
     directory = cluster.create_directory(space)
     options = ["--detach", "--space", space, "-n", MEMBER_COUNT, "--stream-count", RANK_COUNT]
+    options += ["--machine-count", machine_count]
     command = ["mpiexec", "-n", RANK_COUNT, program, STEP_COUNT, EXTENT, directory]
     cluster.run_command("run", *options, "--", *command)
     return directory
@@ -40,11 +41,12 @@ def hash_files(directory):
 
 
 @pytest.mark.timeout(600)
+@pytest.mark.parametrize("machine_count", [1, RANK_COUNT])
 def test_output_after_a_rack_loss_and_a_power_loss_equals_that_of_an_undisturbed_run(
-    program, faulty_cluster
+    program, faulty_cluster, machine_count
 ):
     cluster, run_command = faulty_cluster, faulty_cluster.run_command
-    directory = start_job(cluster, program, "actual")
+    directory = start_job(cluster, program, "actual", machine_count)
 
     def count_files():
         return len(list(directory.glob("field.*")))
@@ -65,7 +67,7 @@ def test_output_after_a_rack_loss_and_a_power_loss_equals_that_of_an_undisturbed
     assert count_files() < FILE_COUNT
     assert run_command("job", "attach", "actual")["state"] == "finished"
 
-    expected_directory = start_job(cluster, program, "expected")
+    expected_directory = start_job(cluster, program, "expected", machine_count)
     assert run_command("job", "attach", "expected")["restart_count"] == 0
     expected = hash_files(expected_directory)
     assert len(expected) == FILE_COUNT
