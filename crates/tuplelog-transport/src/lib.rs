@@ -65,7 +65,7 @@ pub use fork::{defer_fork, get_fork_count, register_fork_handlers};
 pub use handshake::{NodeId, Purpose};
 pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
-pub use machine_sync::sync_machine;
+pub use machine_sync::{sync_machine, sync_machine_in_background};
 pub use publication::Publication;
 pub use restricted::Restriction;
 pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};

@@ -4,6 +4,9 @@
 //! minutes. A sync covers every write before its start. So a caller needs only the end of some sync that
 //! starts after its call, and two counters in a System V segment tell it of that. There is no lock that a
 //! paused or killed process could keep.
+//!
+//! A sync also writes the unsynced data of every other program, such as the logs of a server. So those that
+//! no program waits for are spaced, and more callers share each.
 
 use std::ptr::{self, NonNull};
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,12 +14,27 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use rustix::thread::futex;
+use rustix::time::{ClockId, clock_gettime};
 
 /// The key of the segment is this, XOR the user id.
-const BASE_KEY: u32 = u32::from_be_bytes(*b"tlS1");
+const BASE_KEY: u32 = u32::from_be_bytes(*b"tlS2");
 const MODE: libc::c_int = 0o600;
 /// After a sync has run for this long, one waiter starts the next, because its process may be paused or dead.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The mean time between background syncs is at least this, which is also the longest delay of one.
+const BACKGROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// This many need no delay after a pause, as when the workers of a coupled job save at the same step.
+const BACKGROUND_BURST_COUNT: u32 = 4;
+
+/// Whether the start of a sync may be delayed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SyncUrgency {
+    /// A program waits for it.
+    Immediate,
+    /// Only the copies of a checkpoint do.
+    Background,
+}
 
 /// The kernel fills a new segment with zeros.
 #[repr(C)]
@@ -28,13 +46,33 @@ struct SyncCounters {
     completed: AtomicU64,
     /// A futex that changes with `completed`.
     generation: AtomicU32,
+    /// The monotonic time in nanoseconds at which the background syncs so far would have ended without bursts.
+    background_end: AtomicU64,
+}
+
+fn read_monotonic_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Monotonic)).expect("the clock is not negative")
 }
 
 impl SyncCounters {
+    /// Returns the delay of the next background sync. The limit covers a writer in another time namespace.
+    fn get_background_delay(&self, now: Duration) -> Duration {
+        let end = Duration::from_nanos(self.background_end.load(SeqCst));
+        let burst_end = now + BACKGROUND_INTERVAL * (BACKGROUND_BURST_COUNT - 1);
+        end.saturating_sub(burst_end).min(BACKGROUND_INTERVAL)
+    }
+
+    fn record_background_sync(&self, now: Duration) {
+        let end = Duration::from_nanos(self.background_end.load(SeqCst));
+        let start = end.clamp(now, now + BACKGROUND_INTERVAL * (BACKGROUND_BURST_COUNT - 1));
+        self.background_end.store((start + BACKGROUND_INTERVAL).as_nanos() as u64, SeqCst);
+    }
+
     /// Returns after the end of a call of `sync` that began after this call, in any process.
-    fn share_sync(&self, takeover_timeout: Duration, sync: impl FnOnce()) {
+    fn share_sync(&self, urgency: SyncUrgency, takeover_timeout: Duration, sync: impl FnOnce()) {
         let (mut running, mut running_since) = (self.started.load(SeqCst), Instant::now());
         let required = running + 1;
+        let mut may_delay = urgency == SyncUrgency::Background;
         loop {
             let generation = self.generation.load(SeqCst);
             let (completed, started) = (self.completed.load(SeqCst), self.started.load(SeqCst));
@@ -54,7 +92,12 @@ impl SyncCounters {
                     generation,
                     Some(&timeout),
                 );
+            } else if std::mem::take(&mut may_delay) {
+                std::thread::sleep(self.get_background_delay(read_monotonic_time()));
             } else if self.started.compare_exchange(started, started + 1, SeqCst, SeqCst).is_ok() {
+                if urgency == SyncUrgency::Background {
+                    self.record_background_sync(read_monotonic_time());
+                }
                 sync();
                 self.completed.fetch_max(started + 1, SeqCst);
                 self.generation.fetch_add(1, SeqCst);
@@ -103,8 +146,19 @@ impl Drop for Segment {
 
 /// Blocks until every earlier write to any file system of this machine is durable.
 pub fn sync_machine() {
+    run_shared_sync(SyncUrgency::Immediate);
+}
+
+/// Like [`sync_machine`], but may wait up to 200 ms for other callers.
+pub fn sync_machine_in_background() {
+    run_shared_sync(SyncUrgency::Background);
+}
+
+fn run_shared_sync(urgency: SyncUrgency) {
     match Segment::attach() {
-        Some(segment) => segment.get_counters().share_sync(TAKEOVER_TIMEOUT, rustix::fs::sync),
+        Some(segment) => {
+            segment.get_counters().share_sync(urgency, TAKEOVER_TIMEOUT, rustix::fs::sync)
+        }
         None => rustix::fs::sync(),
     }
 }
@@ -121,7 +175,7 @@ mod tests {
         let (written_count, durable_count) = (AtomicU64::new(0), AtomicU64::new(0));
         let write_and_sync = || {
             let own_count = written_count.fetch_add(1, SeqCst) + 1;
-            counters.share_sync(Duration::from_hours(1), || {
+            counters.share_sync(SyncUrgency::Immediate, Duration::from_hours(1), || {
                 let covered_count = written_count.load(SeqCst);
                 thread::sleep(Duration::from_millis(2));
                 durable_count.fetch_max(covered_count, SeqCst);
@@ -139,8 +193,25 @@ mod tests {
     #[test]
     fn sync_of_a_dead_process_is_replaced() {
         let counters = SyncCounters { started: 1.into(), ..SyncCounters::default() };
-        counters.share_sync(Duration::from_millis(10), || {});
+        counters.share_sync(SyncUrgency::Background, Duration::from_millis(10), || {});
         assert_eq!(counters.completed.into_inner(), 2);
+    }
+
+    #[test]
+    fn background_syncs_are_spaced_after_a_burst_and_none_waits_longer_than_the_interval() {
+        let (counters, mut now) = (SyncCounters::default(), Duration::from_secs(100));
+        let mut measure_delays = |pause: Duration| {
+            now += pause;
+            Vec::from_iter((0..6).map(|_| {
+                let delay = counters.get_background_delay(now);
+                now += delay;
+                counters.record_background_sync(now);
+                delay.as_millis()
+            }))
+        };
+        assert_eq!(measure_delays(Duration::ZERO), [0, 0, 0, 0, 200, 200]);
+        assert_eq!(measure_delays(Duration::from_secs(1)), [0, 0, 0, 0, 200, 200]);
+        assert_eq!(counters.get_background_delay(Duration::ZERO), BACKGROUND_INTERVAL);
     }
 
     #[test]

@@ -23,7 +23,9 @@ use tracing::{debug, info, warn};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::peer::{CopyHeader, CopyQuery, Holder};
-use tuplelog_transport::{Dialer, Listener, SharedBytes, measure_cpu_time};
+use tuplelog_transport::{
+    Dialer, Listener, SharedBytes, measure_cpu_time, sync_machine_in_background,
+};
 
 use self::cache::BufferCache;
 use self::holder_client::HolderClient;
@@ -125,7 +127,7 @@ fn start_sync_thread() -> std::io::Result<mpsc::Sender<SharedStore>> {
     let (sender, stores) = mpsc::channel::<SharedStore>();
     std::thread::Builder::new().name("output-sync".into()).spawn(move || {
         for store in stores {
-            tuplelog_transport::sync_machine();
+            sync_machine_in_background();
             store.update(CheckpointStore::handle_output_sync);
         }
     })?;
