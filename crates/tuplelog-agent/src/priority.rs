@@ -5,31 +5,77 @@
 //! so nothing is inherited. It needs root, and has no effect inside a cgroup of the CPU controller. See
 //! `journal/recovery-priority.md`.
 
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use nix::unistd::getsid;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, getpid};
-use rustix::thread::{CapabilitySet, capabilities};
+use rustix::thread::{CapabilitySet, capabilities, gettid};
 
-/// The weight of 28 ordinary sessions.
-const RAISED_NICE: &[u8] = b"-15";
+/// The weight of 87 ordinary sessions.
+const RAISED_NICE: &[u8] = b"-20";
 const NORMAL_NICE: &[u8] = b"0";
 /// It bounds the effect on other processes. A replacement that is not done by then is slowed again.
 const DURATION: Duration = Duration::from_secs(5);
+/// How often a child that is starting is checked for its session.
+const SESSION_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+fn is_permitted() -> bool {
+    // Without `SYS_ADMIN`, Linux limits the rate of changes, so it could refuse to end this one.
+    let required = CapabilitySet::SYS_ADMIN | CapabilitySet::SYS_NICE;
+    capabilities(None).is_ok_and(|sets| sets.effective.contains(required))
+}
+
+fn is_session_leader(pid: Pid) -> bool {
+    // The session id is 0 if its leader is in another PID namespace, which a rustix `Pid` cannot hold.
+    let session = nix::unistd::Pid::from_raw(pid.as_raw_pid());
+    getsid(Some(session)) == Ok(session)
+}
 
 /// Raises the priority of the session that `leader` leads, and returns whether that is permitted.
 pub(crate) fn raise_priority(leader: Pid) -> bool {
-    // Without `SYS_ADMIN`, Linux limits the rate of changes, so it could refuse to end this one.
-    let required = CapabilitySet::SYS_ADMIN | CapabilitySet::SYS_NICE;
-    let is_permitted = capabilities(None).is_ok_and(|sets| sets.effective.contains(required));
+    let is_permitted = is_permitted();
     // An agent that was started from a shell shares the session of that.
-    // The session id is 0 if its leader is in another PID namespace, which a rustix `Pid` cannot hold.
-    let session = nix::unistd::Pid::from_raw(leader.as_raw_pid());
-    if is_permitted && getsid(Some(session)) == Ok(session) {
+    if is_permitted && is_session_leader(leader) {
         set_session_nice(leader, RAISED_NICE);
     }
     is_permitted
+}
+
+/// Runs `spawn`, which starts a child in a new session, and raises that session meanwhile if `is_urgent`.
+///
+/// A new session has the normal weight, and `spawn` blocks until the `exec`. Neither the child nor the calling
+/// thread could prevent a wait of seconds behind the sessions that are already raised, so another thread does.
+pub(crate) fn spawn_with_priority<T>(is_urgent: bool, spawn: impl FnOnce() -> T) -> T {
+    if !is_urgent || !is_permitted() {
+        return spawn();
+    }
+    let path = format!("/proc/self/task/{}/children", gettid().as_raw_pid());
+    let list_children = || -> Option<Vec<i32>> {
+        fs::read_to_string(&path).ok()?.split_whitespace().map(|pid| pid.parse().ok()).collect()
+    };
+    let Some(earlier_children) = list_children() else { return spawn() };
+    let (sender, completion) = channel::<()>();
+    let raise_child = move || {
+        while completion.recv_timeout(SESSION_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            let children = list_children().unwrap_or_default();
+            // The kernel appends each child to the list.
+            let child = children.last().filter(|pid| !earlier_children.contains(pid));
+            let child = child.copied().and_then(Pid::from_raw);
+            if let Some(child) = child.filter(|&child| is_session_leader(child)) {
+                return set_session_nice(child, RAISED_NICE);
+            }
+        }
+    };
+    thread::scope(|scope| {
+        // Without the thread, the start is only slower.
+        let _ = thread::Builder::new().spawn_scoped(scope, raise_child);
+        let output = spawn();
+        drop(sender);
+        output
+    })
 }
 
 /// Raises the priority of a session that the caller has just created. It is async-signal-safe.
@@ -80,4 +126,24 @@ fn set_session_nice(pid: Pid, nice: &[u8]) {
 fn write_nice(path: impl rustix::path::Arg, nice: &[u8]) {
     let file = rustix::fs::open(path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
     let _ = file.and_then(|file| rustix::io::write(file, nice));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn session_of_a_child_is_raised_before_its_spawn_returns() {
+        let has_autogroups = fs::exists("/proc/self/autogroup").unwrap();
+        if !is_permitted() || !has_autogroups || !fs::exists("/proc/thread-self/children").unwrap()
+        {
+            return;
+        }
+        let script = "until grep -q 'nice -' /proc/self/autogroup; do sleep 0.01; done";
+        let mut command = Command::new("setsid");
+        command.args(["timeout", "60", "sh", "-c", script]).stdin(Stdio::null());
+        assert!(spawn_with_priority(true, || command.status()).unwrap().success());
+    }
 }

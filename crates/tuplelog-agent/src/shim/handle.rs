@@ -24,7 +24,7 @@ use super::{CAUSE_KEY, SHIM_NAME, ShimSignal, TAIL_KEY};
 use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
-use crate::priority::raise_priority;
+use crate::priority::{raise_priority, spawn_with_priority};
 use crate::process::{ProcessHandle, ProcessRecord, create_record, update_record};
 use crate::watchdog::Watchdog;
 
@@ -55,7 +55,8 @@ pub fn spawn_shim(
     };
     let (record, fifo, handle) = create_files()
         .map_err(|error| format!("cannot record the worker in {:?}: {error}", directory.path()))?;
-    let pid = spawn_process(&fifo, &record, watchdog, gang_socket)
+    let spawn = || spawn_process(&fifo, &record, watchdog, gang_socket);
+    let pid = spawn_with_priority(metadata.standby_mode.is_some(), spawn)
         .map_err(|error| format!("cannot start a process: {error}"))?;
     if metadata.standby_mode.is_some() {
         // The shim ends this priority.

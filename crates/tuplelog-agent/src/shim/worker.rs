@@ -23,7 +23,7 @@ use super::relay::{OutputLocation, OutputTail, Relay};
 use crate::context::{ProcessSettings, create_input};
 use crate::directory::WorkerMetadata;
 use crate::gang::{GangFiles, GangPeers, LAUNCH_SERVER_SUBCOMMAND};
-use crate::priority::RecoveryPriority;
+use crate::priority::{RecoveryPriority, spawn_with_priority};
 use crate::process::{ProcessHandle, Signal};
 use crate::procfs::{ProcessStat, list_processes};
 
@@ -73,8 +73,10 @@ pub(super) fn start_worker(
     })?;
     let worker = match launch_server.filter(|_| metadata.is_further_machine()) {
         Some(launch_server) => launch_server,
-        None => spawn_worker(metadata, settings, record, &output)
-            .map_err(|error| report_error(&metadata.launch, &error, &events))?,
+        None => spawn_with_priority(priority.is_raised(), || {
+            spawn_worker(metadata, settings, record, &output)
+        })
+        .map_err(|error| report_error(&metadata.launch, &error, &events))?,
     };
     events.worker_pid = Some(worker.0.pid);
     server.programs.worker_pid = worker.pid() as RawPid;
