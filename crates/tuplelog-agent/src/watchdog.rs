@@ -2,6 +2,8 @@
 //!
 //! The agent restarts it in each tick, and its shims wait for the same descriptor. So none of them runs
 //! while the agent works. Nobody reads the timer, so it stays readable until the next restart.
+//!
+//! The timer repeats after years, so its remaining time tells a shim how long ago it expired.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -16,6 +18,21 @@ use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 /// It leaves the shims over half of the heartbeat timeout to connect.
 const TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
 
+/// One shim speaks for all until the agent has been silent for this fraction of the lease.
+const LATE_LEASE_DIVISOR: u32 = 4;
+/// The remaining time of the timer when that period ends.
+const OVERDUE_TIME: Duration = Duration::from_hours(10 * 365 * 24);
+
+/// What the watchdog shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum AgentState {
+    Running,
+    /// The machine needs the heartbeats of one shim, so that it is not suspected.
+    Late,
+    /// Each worker needs those of its own shim, which renew its lease.
+    Overdue,
+}
+
 #[derive(Debug)]
 pub(crate) struct Watchdog(pub OwnedFd);
 
@@ -23,27 +40,36 @@ impl Watchdog {
     /// Creates a running timer.
     pub fn start() -> io::Result<Self> {
         let watchdog = Self(timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?);
-        watchdog.restart();
+        watchdog.restart(Duration::ZERO);
         Ok(watchdog)
     }
 
-    pub fn restart(&self) {
-        self.set_timeout(TIMEOUT);
+    pub fn restart(&self, lease: Duration) {
+        let late_duration = (lease / LATE_LEASE_DIVISOR).saturating_sub(TIMEOUT);
+        self.set_timeout(TIMEOUT, late_duration.min(OVERDUE_TIME));
     }
 
-    /// Makes it expire now. A timeout of zero would stop it instead.
+    /// Makes the agent overdue now. A timeout of zero would stop the timer instead.
     pub fn expire(&self) {
-        self.set_timeout(Duration::from_nanos(1));
+        self.set_timeout(Duration::from_nanos(1), Duration::ZERO);
     }
 
-    pub fn is_expired(&self) -> bool {
-        timerfd_gettime(&self.0).expect("the descriptor is a timer").it_value == Timespec::default()
+    pub fn read_state(&self) -> AgentState {
+        let setting = timerfd_gettime(&self.0).expect("the descriptor is a timer");
+        let remaining_time = Duration::try_from(setting.it_value).unwrap_or_default();
+        if remaining_time.is_zero() || remaining_time > OVERDUE_TIME {
+            AgentState::Late
+        } else if remaining_time > TIMEOUT {
+            AgentState::Overdue
+        } else {
+            AgentState::Running
+        }
     }
 
-    fn set_timeout(&self, timeout: Duration) {
-        let it_value = timeout.try_into().expect("the timeout is short");
-        let setting = Itimerspec { it_interval: Timespec::default(), it_value };
-        timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &setting)
+    fn set_timeout(&self, timeout: Duration, late_duration: Duration) {
+        let [it_value, it_interval] = [timeout, OVERDUE_TIME + late_duration]
+            .map(|duration| Timespec::try_from(duration).expect("both are at most 20 years"));
+        timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &Itimerspec { it_interval, it_value })
             .expect("the descriptor is a timer");
     }
 }

@@ -179,7 +179,7 @@ impl Agent {
         };
         let needs_shim_heartbeats = self.context.router.may_be_suspected(time)
             && self.supervisors.values().any(may_use_hot_standbys);
-        Some(Tick { time, needs_shim_heartbeats })
+        Some(Tick { time, needs_shim_heartbeats, lease: self.ticker.lease })
     }
 
     /// Returns `true` once for each new control leader or list. Call
@@ -303,6 +303,7 @@ impl Agent {
     }
 
     fn apply_list(&mut self, list: AssignmentList) {
+        self.ticker.lease = list.lease;
         let contexts = list.contexts.into_iter().map(|(job, context)| (job, context.into()));
         self.context.submitter_contexts = contexts.collect();
         self.context.set_spare_groups(list.spare_groups);

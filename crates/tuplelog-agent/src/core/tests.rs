@@ -178,6 +178,7 @@ fn list_of_restored_servers_kills_the_workers_even_if_its_version_has_caught_up(
                     version,
                     assignments,
                     contexts: Default::default(),
+                    lease: Default::default(),
                 },
             )
         };
@@ -208,6 +209,7 @@ fn exit_in_a_record_of_another_history_is_not_reported() {
             version: 1,
             assignments,
             contexts: Default::default(),
+            lease: Default::default(),
         };
 
         assert_eq!(apply_list(&mut agent, list), [expected]);
@@ -223,6 +225,7 @@ fn adopted_worker_is_kept_only_if_a_list_has_its_placement_token() {
         version: 1,
         assignments,
         contexts: Default::default(),
+        lease: Default::default(),
     };
     let kill = Action::Signal(worker, StopSignal::Kill);
     assert_eq!(
@@ -238,7 +241,16 @@ fn agent_without_an_answer_leaves_the_heartbeats_to_its_shims_only_for_hot_stand
         let mut agent = create_agent([]);
         let assignments = vec![Assignment { uses_hot_standbys, ..build_assignment(1) }];
         let (spare_groups, contexts) = Default::default();
-        apply_list(&mut agent, AssignmentList { version: 1, assignments, spare_groups, contexts });
+        apply_list(
+            &mut agent,
+            AssignmentList {
+                version: 1,
+                assignments,
+                spare_groups,
+                contexts,
+                lease: Default::default(),
+            },
+        );
         let is_cut_off = [(); 3].map(|()| {
             let tick = agent.poll_tick().unwrap();
             agent.handle_timeout(agent.ticker.poll_timeout());
@@ -261,6 +273,7 @@ fn worker_gets_the_context_of_its_own_job() {
         version: 1,
         assignments,
         contexts: contexts.into(),
+        lease: Default::default(),
     };
 
     let expected = Action::Spawn(assignment, build_context(0o27).into(), None);

@@ -1,6 +1,6 @@
 //! The one periodic task of an agent: its heartbeat, with the link report and the probe that are due.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::health::LinkReport;
@@ -23,6 +23,8 @@ pub struct Tick {
     /// Whether to make the watchdog expire instead of restarting it. The agent has lost its homes, which may be a
     /// fault of its own, and a hot standby would soon replace a worker. Other workers have the whole lease to renew it.
     pub needs_shim_heartbeats: bool,
+    /// The lease of the cluster, or zero before the first list of assignments.
+    pub lease: Duration,
 }
 
 pub(super) struct Ticker {
@@ -34,6 +36,7 @@ pub(super) struct Ticker {
     reported_state: (bool, bool),
     /// The ticks since that report.
     tick_count: u32,
+    pub lease: Duration,
     pub unpolled_tick: Option<Instant>,
     pub isolated_workers: IsolatedWorkers,
 }
@@ -46,6 +49,7 @@ impl Ticker {
             has_receiver: false,
             reported_state: (false, false),
             tick_count: 0,
+            lease: Duration::ZERO,
             unpolled_tick: None,
             isolated_workers: IsolatedWorkers::default(),
         }

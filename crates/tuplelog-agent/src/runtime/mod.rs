@@ -340,7 +340,7 @@ fn poll_action(
     if let Some(tick) = agent.poll_tick() {
         match tick.needs_shim_heartbeats {
             true => watchdog.expire(),
-            false => watchdog.restart(),
+            false => watchdog.restart(tick.lease),
         }
         if let Some(is_saturated) = meter.take_due_sample(tick.time) {
             agent.set_saturation(tick.time, is_saturated);

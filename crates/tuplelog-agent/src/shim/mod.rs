@@ -13,10 +13,11 @@
 //!
 //! Each thread counts against `pid_max`, so it has a second one only while a shared file system could
 //! hang the first: during the start of the worker, and while it copies output. While its agent is dead,
-//! stopped or hung, another one [sends heartbeats](renewals).
+//! stopped or hung, another one may [send heartbeats](renewals).
 
 mod connections;
 pub(crate) mod descendants;
+mod election;
 mod events;
 mod handle;
 mod programs;
@@ -229,10 +230,13 @@ fn wait_for_worker(
             events.release_output(metadata);
         }
         priority.handle_timeout(worker.0.pid);
-        let timeout = (kill_at.into_iter().chain(priority.poll_timeout()).min())
-            .map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
+        let monitor_retry_at = monitor.get_retry_time();
+        let timeout =
+            ([kill_at, priority.poll_timeout(), monitor_retry_at].into_iter().flatten().min())
+                .map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
         // A spare has no lease to keep.
-        let monitor_descriptor = (!metadata.is_spare()).then(|| (*monitor).as_fd());
+        let is_monitoring = !metadata.is_spare() && monitor_retry_at.is_none();
+        let monitor_descriptor = is_monitoring.then(|| (*monitor).as_fd());
         match events.wait_for_event(timeout, Some(server.as_fd()), monitor_descriptor) {
             None if kill_at.is_none_or(|time| Instant::now() < time) => {}
             None => {

@@ -20,9 +20,10 @@ use tuplelog_protocol::peer::WorkerMessage;
 use tuplelog_router::{Endpoint, Router};
 use tuplelog_transport::{ClusterFile, Dialer, Driver, LocalSocket};
 
+use super::election::Election;
 use crate::directory::WorkerMetadata;
 use crate::procfs::has_stopped_descendant;
-use crate::watchdog::Watchdog;
+use crate::watchdog::{AgentState, Watchdog};
 
 /// The thread and its connections stay for this many ticks after the agent has returned, so that an agent
 /// that is late again and again causes few handshakes.
@@ -33,15 +34,23 @@ pub(super) struct AgentMonitor {
     watchdog: Option<Watchdog>,
     /// The thread that sends the heartbeats, and a pipe that it closes at its end.
     substitute: Option<(JoinHandle<Watchdog>, PipeReader)>,
+    /// When to look at the expired watchdog again, while another shim is elected.
+    retry_at: Option<Instant>,
 }
 
 impl AgentMonitor {
     pub fn new(watchdog: Watchdog) -> Self {
-        Self { watchdog: Some(watchdog), substitute: None }
+        Self { watchdog: Some(watchdog), substitute: None, retry_at: None }
+    }
+
+    /// Returns the time before which the descriptor must not be polled, if that is still to come.
+    pub fn get_retry_time(&self) -> Option<Instant> {
+        self.retry_at.filter(|time| Instant::now() < *time)
     }
 
     /// Spares the wait for the watchdog.
-    pub fn handle_agent_exit(&self) {
+    pub fn handle_agent_exit(&mut self) {
+        self.retry_at = None;
         self.watchdog.iter().for_each(Watchdog::expire);
     }
 
@@ -52,7 +61,12 @@ impl AgentMonitor {
             return;
         }
         let watchdog = self.watchdog.as_ref().expect("no thread has the watchdog");
-        match start_substitute(watchdog, metadata.clone()) {
+        let mut election = Election::new(metadata.agent.unwrap_or_default());
+        if !election.must_substitute(watchdog) {
+            self.retry_at = Some(Instant::now() + HEARTBEAT_INTERVAL);
+            return;
+        }
+        match start_substitute(watchdog, election, metadata.clone()) {
             Ok(substitute) => (self.watchdog, self.substitute) = (None, Some(substitute)),
             Err(_) => thread::sleep(HEARTBEAT_INTERVAL),
         }
@@ -73,13 +87,14 @@ impl AsFd for AgentMonitor {
 /// It needs a thread, because the cluster file may be on a file system that hangs.
 fn start_substitute(
     watchdog: &Watchdog,
+    election: Election,
     metadata: WorkerMetadata,
 ) -> io::Result<(JoinHandle<Watchdog>, PipeReader)> {
     let watchdog = Watchdog(watchdog.0.try_clone()?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (reader, writer) = io::pipe()?;
     let thread = thread::Builder::new().spawn(move || {
-        let watchdog = runtime.block_on(substitute_agent(watchdog, &metadata));
+        let watchdog = runtime.block_on(substitute_agent(watchdog, election, &metadata));
         runtime.shutdown_background();
         drop(writer);
         watchdog
@@ -87,8 +102,12 @@ fn start_substitute(
     Ok((thread, reader))
 }
 
-/// Returns the watchdog of the agent that has since been running for [`IDLE_TICK_COUNT`] ticks.
-async fn substitute_agent(mut watchdog: Watchdog, metadata: &WorkerMetadata) -> Watchdog {
+/// Returns the current watchdog once this shim has not been needed for [`IDLE_TICK_COUNT`] ticks.
+async fn substitute_agent(
+    mut watchdog: Watchdog,
+    mut election: Election,
+    metadata: &WorkerMetadata,
+) -> Watchdog {
     let sender = match metadata.gang.as_ref().and(metadata.agent) {
         Some(agent) => LeaseHolder::GangShim(metadata.process, metadata.epoch, agent),
         None => LeaseHolder::Shim(metadata.process, metadata.epoch),
@@ -99,15 +118,19 @@ async fn substitute_agent(mut watchdog: Watchdog, metadata: &WorkerMetadata) -> 
         exchange_messages(&mut driver, tick_at).await;
         let tick_time = Instant::now();
         tick_at = tick_time + HEARTBEAT_INTERVAL;
-        if !watchdog.is_expired() {
+        if !election.must_substitute(&watchdog) {
             idle_tick_count += 1;
             continue;
         }
         idle_tick_count = 0;
         driver = driver.or_else(|| create_driver(metadata));
         // A stopped worker is silent.
-        if let Some(driver) = driver.as_mut().filter(|_| !has_stopped_descendant(shim_pid)) {
-            driver.endpoint_mut().send_heartbeat(tick_time, tick_time, sender, None);
+        let is_sent = (driver.as_mut().filter(|_| !has_stopped_descendant(shim_pid)))
+            .map(|driver| driver.endpoint_mut().send_heartbeat(tick_time, tick_time, sender, None))
+            .is_some();
+        if !is_sent && watchdog.read_state() == AgentState::Late {
+            // The other shims must not rely on this one.
+            watchdog.expire();
         }
         let pending = request.get_or_insert_with(|| tokio::spawn(request_watchdog(metadata)));
         if pending.is_finished() {

@@ -295,4 +295,6 @@ pub struct AssignmentList {
     pub spare_groups: Vec<SpareGroup>,
     /// The [`JobSpec::context`] of each job of those.
     pub contexts: BTreeMap<JobId, SubmitterContext>,
+    /// The lease of the cluster.
+    pub lease: Duration,
 }

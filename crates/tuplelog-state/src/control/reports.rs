@@ -75,7 +75,8 @@ impl ControlState {
             spare_groups.iter().map(|spares| (spares.job, self.get_context(spares.job)));
         let contexts = self.iter_contexts(agent).chain(spare_contexts);
         let contexts = contexts.map(|(job, context)| (job, context.clone())).collect();
-        AssignmentList { version: agent.list_version, assignments, spare_groups, contexts }
+        let lease = self.cluster().settings().map(|settings| settings.lease).unwrap_or_default();
+        AssignmentList { version: agent.list_version, assignments, spare_groups, contexts, lease }
     }
 
     /// Iterates over the contexts in the list of `agent`: one for each job that has a worker there.
