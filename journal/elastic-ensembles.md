@@ -65,4 +65,7 @@ machine at a load average near 200, with the dev profile. So only the ratios mea
 `report_progress` takes 0.4 to 2.3 µs there. The vote was not optimized: an ensemble meets once in a cycle of minutes.
 
 Two runs of 40 s, with 6 and 18 members, retired members at random moments, most often the coordinator, and restarted and scaled others. With 32 retirements, every result of `allreduce`,
-`alltoall` and `allgather` matched its list, and all members of a cycle had the same list.
+`alltoall` and `allgather` matched its list, and all members of a cycle had the same list. So did two runs of 150 s with 8 members, one with hot standbys, which added 53 kills of
+servers, 4 paused machines and 4 suspensions to 59 retirements, and two runs with 140 members.
+
+In such runs a job failed whenever a member crashed *before the end of its replay* behind the barrier of a resume, as intended. `process finish --force` and a resume continued each.

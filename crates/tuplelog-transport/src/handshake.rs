@@ -60,7 +60,7 @@ pub enum Purpose {
     },
     /// Checkpoints to or from an agent.
     PeerCheckpoints,
-    /// Requests to the launch server of a gang.
+    /// Requests to the launch server of a gang. They run commands, so no restricted role may send them.
     Launch,
 }
 

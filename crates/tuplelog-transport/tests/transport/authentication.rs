@@ -51,6 +51,28 @@ async fn restricted_credential_counts_only_if_the_servers_of_the_cluster_have_si
 }
 
 #[tokio::test]
+async fn restricted_credential_may_not_connect_to_a_launch_server() {
+    let cluster = Cluster::create();
+    let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let listener = Listener::adopt_launch_socket(&cluster.create_dialer("agent"), socket).unwrap();
+    let signer = ClusterFile::load(cluster.get_path("server.toml")).unwrap();
+    for restriction in [Restriction::ReadOnly(None), Restriction::Space("ocean".into())] {
+        let directory = tempfile::tempdir().unwrap();
+        signer.issue_credential(&restriction, directory.path()).unwrap();
+        fs::copy(directory.path().join("client.pem"), cluster.get_path("client.pem")).unwrap();
+        let dialer = cluster.create_dialer("client");
+        let accept = async { listener.accept().await.handshake().await };
+
+        let (dialed, accepted) =
+            tokio::join!(dialer.connect_to_launch_server(listener.local_address()), accept);
+
+        assert!(matches!(dialed, Err(ConnectError::Authentication(_))), "{dialed:?}");
+        assert!(matches!(accepted, Err(ConnectError::Authentication(_))), "{accepted:?}");
+    }
+}
+
+#[tokio::test]
 async fn only_a_server_may_open_a_replication_connection() {
     let cluster = Cluster::create();
     let (listener, _publication) = cluster.listen(STORE);
