@@ -24,15 +24,24 @@ pub(super) struct FinishedProcess {
     pub incarnation: Incarnation,
     pub job: Option<JobId>,
     /// The last committed checkpoint of a stream whose worker has succeeded, or of an external process.
-    pub checkpoint: Option<Box<CheckpointManifest>>,
+    pub checkpoint: Option<Box<RetainedCheckpoint>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct RetainedCheckpoint {
+    pub manifest: CheckpointManifest,
     /// See `ProcessSummary::checkpoint_time`.
     #[serde(with = "AddedIn::<10>")]
-    pub checkpoint_time: Option<Duration>,
+    pub time: Option<Duration>,
 }
 
 impl FinishedProcess {
     pub fn get_stream(&self, id: ProcessId) -> StreamPosition {
         self.stream.as_deref().copied().unwrap_or(StreamPosition::single(id))
+    }
+
+    pub fn get_manifest(&self) -> Option<CheckpointManifest> {
+        self.checkpoint.as_ref().map(|checkpoint| checkpoint.manifest)
     }
 }
 
@@ -63,8 +72,9 @@ impl ControlState {
             stream: (stream != StreamPosition::single(id)).then(|| Box::new(stream)),
             incarnation: log.incarnation,
             job: log.job,
-            checkpoint: checkpoint.map(Box::new),
-            checkpoint_time: log.checkpoint_time,
+            checkpoint: checkpoint.map(|manifest| {
+                Box::new(RetainedCheckpoint { manifest, time: log.checkpoint_time })
+            }),
         };
         self.tables.finished.insert(id, record);
     }

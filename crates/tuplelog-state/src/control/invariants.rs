@@ -39,7 +39,7 @@ impl ControlState {
                 Some(id)
             );
             assert!(tables.feed.is_finished(id), "process {id}");
-            let mark = process.checkpoint.as_ref().map(|manifest| manifest.mark);
+            let mark = process.get_manifest().map(|manifest| manifest.mark);
             assert_eq!(tables.feed.get_checkpoint(id), mark, "process {id}");
         }
         let name_count: usize = tables.spaces.records.values().map(|row| row.names.len()).sum();

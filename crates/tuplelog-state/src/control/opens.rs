@@ -173,7 +173,7 @@ impl ControlState {
         id: ProcessId,
         process: &FinishedProcess,
     ) -> Result<Opened, Refusal> {
-        let checkpoint = *process.checkpoint.as_deref().ok_or(Refusal::Finished)?;
+        let checkpoint = process.get_manifest().ok_or(Refusal::Finished)?;
         let stream = process.get_stream(id);
         let log = Log {
             job: process.job,

@@ -76,15 +76,7 @@ impl ControlState {
     ) {
         self.add_name(id, space, name);
         let (name, stream) = (Arc::clone(name), None);
-        let record = FinishedProcess {
-            space,
-            name,
-            stream,
-            incarnation,
-            job,
-            checkpoint: None,
-            checkpoint_time: None,
-        };
+        let record = FinishedProcess { space, name, stream, incarnation, job, checkpoint: None };
         self.tables.finished.insert(id, record);
         if let Some(job) = job.map(|job| self.get_job_mut(job)) {
             job.process_ids.insert(get_id_range(id));
