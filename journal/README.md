@@ -37,6 +37,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Standbys](standbys.md)
 - [Cold and warm standbys, spares, and proof of death](early-replacements.md)
 - [What outlives a restore of the servers](restored-backups.md)
+- [Restart directories, and `tuplelog exec`](restart-directories.md)
 - [Checkpoints in parts](checkpoint-parts.md)
 - [Gangs: one worker on several machines](gangs.md)
 - [Output files that outlast a power loss](durable-output.md)

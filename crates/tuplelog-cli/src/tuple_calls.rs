@@ -24,7 +24,7 @@ impl PutCall {
     }
 }
 
-/// It has at most one of `file`, `slice` and `sender`.
+/// A `slice` excludes `file` and `sender`, and a `sender` excludes `timeout`.
 #[derive(Serialize, Deserialize)]
 pub struct MatchCall {
     pub template: Template,
@@ -40,6 +40,9 @@ impl MatchCall {
         let Self { template, access, timeout, file, slice, sender } = self;
         match (access, file, sender, timeout) {
             _ if !slice.is_empty() => process.read_slice(&template, &slice, timeout).await,
+            (_, Some(path), Some(sender), _) => {
+                process.match_file_from(&sender, &template, access, path.into()).await
+            }
             (Access::Take, Some(path), ..) => process.take_file(&template, path, timeout).await,
             (Access::Read, Some(path), ..) => process.read_file(&template, path, timeout).await,
             (Access::Take, _, Some(sender), _) => process.take_from(&sender, &template).await,

@@ -21,6 +21,8 @@ pub enum Transfer {
     Supply(Bytes),
     /// A take or read that does not download a large match. The output is [`TransferOutput::Located`].
     Locate { template: Template, access: Access, timeout: Option<Duration> },
+    /// Like `Locate`, with the wait of [`Call::MatchFrom`](crate::Call::MatchFrom).
+    LocateFrom { template: Template, access: Access, senders: crate::Senders },
     /// Starts to download these chunks of the last located match. The output is `Done`.
     Request { value: ChunkedValue, parts: Vec<u32> },
     /// Waits for the next requested chunk. The output is [`TransferOutput::Chunk`].

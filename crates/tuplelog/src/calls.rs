@@ -12,6 +12,7 @@ use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput, CheckpointData, Durability, RecoveryStatistics, Session};
 
 use crate::restart_file::PredecessorWait;
+use crate::transfers::match_reader::MatchWait;
 use crate::{
     AsyncProcess, CheckpointBuilder, Error, Group, Process, Reduction, Result, Selection, Variables,
 };
@@ -136,12 +137,12 @@ define_calls! {
     /// those, atomically and durably, and returns the other fields, or `None` after `timeout`. A replay
     /// writes the file again.
     fn take_file(template: &Template, path: impl Into<PathBuf>, timeout: Option<Duration>) -> Option<Tuple> {
-        process.download_file(template, Access::Take, path.into(), timeout)
+        process.download_file(template, Access::Take, path.into(), MatchWait::Timeout(timeout))
     }
 
     /// Like [`take_file`](Self::take_file), but the tuple stays in the space.
     fn read_file(template: &Template, path: impl Into<PathBuf>, timeout: Option<Duration>) -> Option<Tuple> {
-        process.download_file(template, Access::Read, path.into(), timeout)
+        process.download_file(template, Access::Read, path.into(), MatchWait::Timeout(timeout))
     }
 
     /// Reads a match of `template`, or returns `None` after `timeout`. Each field whose pattern is

@@ -102,7 +102,7 @@ pub struct MatchArguments {
     #[arg(long, value_name = "PATH")]
     file: Option<PathBuf>,
     /// Inside `exec`, exit with 3 once this member of an elastic group has ended and there is no match
-    #[arg(long, value_name = "MEMBER", conflicts_with_all = ["timeout", "file"])]
+    #[arg(long, value_name = "MEMBER", conflicts_with = "timeout")]
     from: Option<String>,
 }
 

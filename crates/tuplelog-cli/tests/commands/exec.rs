@@ -172,14 +172,14 @@ fn run_with_paused_predecessor(options: &str) {
 fn members_exchange_files_and_continue_without_one_that_is_retired() {
     let script = r#"rank=$TUPLELOG_RANK
     [ $rank != 1 ] || exit 1
-    echo "state $rank" > state
+    yes "state $rank" | head -c 100000 > state
     tuplelog tuple put --file state state $((2 - rank))
-    tuplelog tuple take --file received state $rank
+    tuplelog tuple take --from member-$((2 - rank)) --file received state $rank
     tuplelog progress 1 30 days
-    code=0; tuplelog tuple take --from member-1 state 1 bytes || code=$?
+    code=0; tuplelog tuple take --from member-1 --file received state 1 || code=$?
     members=$(tuplelog members)
     if is_first $rank; then kill -9 $$; fi
-    tuplelog tuple put result $rank "$(cat received), $code, $members, $(tuplelog members member)"
+    tuplelog tuple put result $rank "$(head -1 received), $code, $members, $(tuplelog members member)"
     tuplelog members"#;
     let fixture = Fixture::create(1, script);
     let options = "-n 3 --min-count 2 --on-failure retire --max-failures 3";

@@ -163,7 +163,8 @@ impl CallExecutor {
         self.is_aborting = false;
         self.is_attempt_admitted.take_if(|_| !call.continues_attempt());
         self.ensembles.senders = match &call {
-            Call::MatchFrom { senders, .. } => Some(senders.clone()),
+            Call::MatchFrom { senders, .. }
+            | Call::Transfer(Transfer::LocateFrom { senders, .. }) => Some(senders.clone()),
             _ => None,
         };
         match call {

@@ -37,7 +37,9 @@ impl LongStringReporter {
             Call::TakeEach(templates) | Call::MatchFrom { templates, .. } => (&[], templates),
             Call::Transfer(Transfer::Put(tuple)) => (std::slice::from_ref(&tuple.fields), &[]),
             Call::Take { template, .. }
-            | Call::Transfer(Transfer::Locate { template, .. })
+            | Call::Transfer(
+                Transfer::Locate { template, .. } | Transfer::LocateFrom { template, .. },
+            )
             | Call::Read { template, .. }
             | Call::TakeMany { template, .. }
             | Call::ReadAll { template, .. } => (&[], std::slice::from_ref(template)),

@@ -114,6 +114,10 @@ impl Planner {
                 steps.extend(self.plan_match_from(&templates, access)?);
                 return Ok(OutputShape::Tuples);
             }
+            Call::Transfer(Transfer::LocateFrom { template, access, .. }) => {
+                steps.extend(self.plan_match_from(&[template], access)?);
+                return Ok(OutputShape::Located(None));
+            }
             Call::ReadAll { template, max_count } => {
                 let max_count = max_count.unwrap_or(u64::MAX);
                 let (selector, candidates) = self.route(&template, Access::Read, max_count)?;

@@ -17,6 +17,7 @@ use super::message::Envelope;
 use super::{BoundGroup, MEMBERS_PER_LEADER, NO_VALUE, TupleSpace, Version, decode_value};
 use crate::async_process::Identity;
 use crate::calls::expect_tuples;
+use crate::transfers::match_reader::MatchWait;
 use crate::{ANY, ArgumentError, AsyncProcess, Error, Result, Template, Tuple, Value};
 
 /// The most messages that one call removes after a failed attempt.
@@ -67,7 +68,27 @@ impl ElasticAttempt {
     }
 }
 
+fn parse_sender(sender: &str) -> Result<Senders> {
+    let (group, rank) = split_member_name(sender).ok_or_else(|| {
+        ArgumentError::Other(format!("sender is {sender:?}; it must have the form GROUP-RANK"))
+    })?;
+    validate_name(group)?;
+    Ok(Senders { group: group.into(), ranks: [rank].into() })
+}
+
 impl AsyncProcess {
+    /// For the command: a `take_file` or a `read_file` that waits as `take_from` does.
+    #[doc(hidden)]
+    pub async fn match_file_from(
+        &mut self,
+        sender: &str,
+        template: &Template,
+        access: Access,
+        path: std::path::PathBuf,
+    ) -> Result<Option<Tuple>> {
+        self.download_file(template, access, path, MatchWait::Senders(parse_sender(sender)?)).await
+    }
+
     /// Does a `take_from` or a `read_from`.
     pub(crate) async fn match_from(
         &mut self,
@@ -75,11 +96,7 @@ impl AsyncProcess {
         template: &Template,
         access: Access,
     ) -> Result<Option<Tuple>> {
-        let (group, rank) = split_member_name(sender).ok_or_else(|| {
-            ArgumentError::Other(format!("sender is {sender:?}; it must have the form GROUP-RANK"))
-        })?;
-        validate_name(group)?;
-        let senders = Senders { group: group.into(), ranks: [rank].into() };
+        let senders = parse_sender(sender)?;
         let call = Call::MatchFrom { senders, templates: vec![template.clone()], access };
         Ok(self.run_call(call, expect_tuples).await?.pop())
     }

@@ -239,9 +239,10 @@ pub(crate) fn check_take_templates(call: &Call) -> Result<(), ArgumentError> {
     let templates = match call {
         Call::Take { template, .. }
         | Call::TakeMany { template, .. }
-        | Call::Transfer(Transfer::Locate { template, access: Access::Take, .. }) => {
-            std::slice::from_ref(template)
-        }
+        | Call::Transfer(
+            Transfer::Locate { template, access: Access::Take, .. }
+            | Transfer::LocateFrom { template, access: Access::Take, .. },
+        ) => std::slice::from_ref(template),
         Call::TakeEach(templates)
         | Call::PutAndTakeEach(_, templates)
         | Call::MatchFrom { templates, access: Access::Take, .. } => templates,

@@ -9,7 +9,6 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tempfile::NamedTempFile;
 use tuplelog_protocol::call::Access;
@@ -18,7 +17,7 @@ use tuplelog_protocol::ids::{DigestBuilder, Incarnation};
 use tuplelog_session::{Session, StreamedTuple, Transfer};
 
 use super::ActiveTransfer;
-use super::match_reader::MatchReader;
+use super::match_reader::{MatchReader, MatchWait};
 use crate::host_program::run_blocking;
 use crate::limits::{CHUNK_BYTES, MAX_FIELD_COUNT};
 use crate::restart_file::open_closed_file;
@@ -187,7 +186,7 @@ impl AsyncProcess {
         template: &Template,
         access: Access,
         path: PathBuf,
-        timeout: Option<Duration>,
+        wait: MatchWait,
     ) -> Result<Option<Tuple>> {
         let field_count = template.0.len();
         check_field_count(field_count)?;
@@ -197,7 +196,7 @@ impl AsyncProcess {
             staging_file.map_err(|cause| ArgumentError::Other(describe(cause)))?;
         let is_replayed = self.is_replaying() && !self.is_read_only;
         let template = Template([&template.0[..], &[FieldType::Bytes.into()]].concat());
-        let Some(mut reader) = MatchReader::locate(self, template, access, timeout).await? else {
+        let Some(mut reader) = MatchReader::locate(self, template, access, wait).await? else {
             return Ok(None);
         };
         let download = async {

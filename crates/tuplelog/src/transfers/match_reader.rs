@@ -17,6 +17,12 @@ use crate::{ArgumentError, Array, AsyncProcess, Bytes, Composite, Error, Result,
 
 const CHUNK_LENGTH: u64 = CHUNK_BYTES as u64;
 
+/// What ends the wait without a match.
+pub(crate) enum MatchWait {
+    Timeout(Option<Duration>),
+    Senders(tuplelog_session::Senders),
+}
+
 pub(super) struct MatchReader<'a> {
     pub transfer: ActiveTransfer<'a>,
     body: TupleBody,
@@ -35,9 +41,12 @@ impl<'a> MatchReader<'a> {
         process: &'a mut AsyncProcess,
         template: Template,
         access: Access,
-        timeout: Option<Duration>,
+        wait: MatchWait,
     ) -> Result<Option<Self>> {
-        let call = Transfer::Locate { template, access, timeout };
+        let call = match wait {
+            MatchWait::Timeout(timeout) => Transfer::Locate { template, access, timeout },
+            MatchWait::Senders(senders) => Transfer::LocateFrom { template, access, senders },
+        };
         let (transfer, output) = ActiveTransfer::start(process, call).await?;
         let Some(TransferOutput::Located(Some(body))) = output else {
             return transfer.complete(Ok(None));

@@ -3,7 +3,7 @@
 //! Each is one put, take or read in the log, and several calls of the session.
 
 mod files;
-mod match_reader;
+pub(crate) mod match_reader;
 mod slices;
 
 use tuplelog_session::{Call, CallOutput, Transfer, TransferOutput};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::value::ArrayHeader;
 
-use super::match_reader::MatchReader;
+use super::match_reader::{MatchReader, MatchWait};
 use crate::limits::MAX_ARRAY_RANK;
 use crate::{ArgumentError, AsyncProcess, FieldType, Order, Pattern, Result, Template, Tuple};
 
@@ -138,7 +138,8 @@ impl AsyncProcess {
     ) -> Result<Option<Tuple>> {
         check_arguments(template, selections)?;
         let Some(mut reader) =
-            MatchReader::locate(self, template.clone(), Access::Read, timeout).await?
+            MatchReader::locate(self, template.clone(), Access::Read, MatchWait::Timeout(timeout))
+                .await?
         else {
             return Ok(None);
         };
