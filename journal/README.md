@@ -113,6 +113,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Pacing flushes by the latency of calls](flush-pacing.md)
 - [One scheduler for bulk transfers](bulk-scheduler.md)
 - [Large values](large-values.md)
+- [Files, slices and labelled arrays](files-and-slices.md)
 
 ## The path of a call
 
