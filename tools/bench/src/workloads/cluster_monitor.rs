@@ -25,8 +25,8 @@ pub struct ClusterMonitor {
 struct Observations {
     /// The shards with a replica in the rack that fails, and when each was first seen repaired.
     repair_times: BTreeMap<ShardId, Option<SystemTime>>,
-    /// The servers of other racks that were evicted or down in any poll.
-    suspected_servers: BTreeSet<String>,
+    /// The servers of other racks that were evicted in any poll.
+    evicted_servers: BTreeSet<String>,
     longest_poll: Duration,
 }
 
@@ -48,11 +48,11 @@ impl ClusterMonitor {
 
     /// Adds the details, and returns the name and the timeline of each repaired shard.
     pub fn add_details(&self, report: &mut Report) -> Vec<(String, Timeline)> {
-        let Observations { repair_times, suspected_servers, longest_poll } =
+        let Observations { repair_times, evicted_servers, longest_poll } =
             &*self.observations.lock();
         report.add_detail("control_stall_seconds_max", longest_poll.as_secs_f64());
-        report.add_detail("suspected_server_count", suspected_servers.len());
-        report.add_detail("suspected_servers", suspected_servers);
+        report.add_detail("evicted_server_count", evicted_servers.len());
+        report.add_detail("evicted_servers", evicted_servers);
         let unrepaired_count = repair_times.values().filter(|time| time.is_none()).count();
         report.add_detail("unrepaired_shard_count", unrepaired_count);
         let timelines = repair_times.iter().filter_map(|(shard, time)| {
@@ -69,8 +69,8 @@ impl Observations {
         self.longest_poll = self.longest_poll.max(duration);
         let Some(ClusterStatus { servers, shards, .. }) = status else { return };
         let (lost, others): (Vec<_>, _) = servers.iter().partition(|it| it.descriptor.rack == rack);
-        let suspected = others.iter().filter(|server| server.eviction.is_some() || !server.is_up);
-        self.suspected_servers.extend(suspected.map(|server| server.descriptor.name.clone()));
+        let evicted = others.iter().filter(|server| server.eviction.is_some());
+        self.evicted_servers.extend(evicted.map(|server| server.descriptor.name.clone()));
         for shard in shards {
             if lost.iter().any(|server| shard.voters.contains(&server.descriptor.store)) {
                 self.repair_times.entry(shard.placement.shard).or_default();
