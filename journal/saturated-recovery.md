@@ -25,7 +25,7 @@ So the syncs are the likelier cause of the stalls, and the priority is not. The 
 
 ## The gap in the priority
 
-With the higher weight, the last replacement reached its `main` 4 s after its lease had ended, with 84% of that time in the run queue. A new session has the normal weight. The agent raised a shim only after
+With the higher weight, the last replacement reached its `main` 4 s after its lease had ended, and the starts spent 84% of their time in the run queue. A new session has the normal weight. The agent raised a shim only after
 `posix_spawn` had returned, and a worker raised itself after `setsid`, so both waited behind the sessions that were already raised. Now another thread of the parent raises the child during the spawn.
 The last start then followed the last end of a lease by 0.3 to 0.5 s, in three runs.
 
@@ -39,7 +39,8 @@ It also happened as root: in two of three runs on a contended host, and in one o
 | The first shim restarts the watchdog in each tick | It is starved too, so the others would follow one by one. |
 | One shim, elected by binding an abstract socket name, and all after a quarter of the lease (chosen) | The machine is heard as early as before, and no lease depends on the election. |
 
-The others look at the timer every 200 ms meanwhile. None of the later runs as root collapsed, although the host withheld up to 19%. The simulator still lets every shim send at once.
+The others look at the timer every 200 ms meanwhile. None of the later runs as root collapsed, although the host withheld up to 19%. One run without `CAP_SYS_NICE`, on a quiet host, now completed too: its shims
+used 1.7 cores, and its last recovery took 35 s, after the end of the load. The simulator still lets every shim send at once.
 
 ## Results
 
@@ -67,7 +68,8 @@ Median seconds after the fault, in the last run:
 - After `main`, a replacement runs for 22 ms, and waits for a core in about a tenth of its open. The fences take 0.2 s. The four phases that need the control leader take 1.4 s, and in `ensemble`, on idle servers, 0.3 s with a
   checkpoint of 100 MB. That leader's server probably lacks processors, since all servers share 14 cores equally; this was not profiled at the full size.
 - The commit of the frontier could overlap the replay. It was left alone, because the count of failures needs it before the program can crash.
-- With `--standby`, one run on a contended host, before the gap was closed, took 7.3 s. A promotion waits for the election and then 1.5 s, or 1.8 s after a renewal that reaches the new leader. That leaves at most 0.7 s of the target of 3 s for two commits, the fences and a call.
+- With `--standby`, one run on a quiet host took 5.8 s, with the survivors at 0.69 of their rate for 10 s and a longest call of 4.7 s. The medians were 2.3 s for `main`, 3.1 s for the replay, 3.3 s for the promotion
+  and 5.0 s for the first new call. Even on idle servers, a promotion waits for the election and then 1.5 s, or 1.8 s after a renewal that reaches the new leader. That leaves at most 0.7 s of the target of 3 s for two commits, the fences and a call.
 - The cost of a call is unchanged. Its profile is as flat as in [cold-calls.md](cold-calls.md).
 - `ensemble --checkpoint-bytes 100MB` lost 13.7 s with steps of 211 ms, and 3.0 s with steps of 208 ms with `--processes 24 --standby`, in one run each. Their checkpoints were only 2.1 and 1.6 s old, so these are not worst
   cases. The open now takes 0.3 s. The rest is the age of the checkpoint, and a shorter period would lengthen steps that already miss their target.
