@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 import psutil
 
@@ -56,10 +57,21 @@ def kill_started_processes() -> None:
         kill_processes(pids)
 
 
+def is_stopped(pid: int) -> bool:
+    """SIGSTOP wakes one thread, and the others run on until that one has had the processor."""
+    states = []
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            states.append(path.read_text().rpartition(")")[2].split()[0])
+    return set(states) <= {"T", "Z", "X"}
+
+
 @contextlib.contextmanager
-def pause_processes(pids: list[int]) -> Iterator[None]:
+def pause_processes(pids: list[int], *, is_awaited: bool = True) -> Iterator[None]:
     send_signal(pids, signal.SIGSTOP)
     try:
+        if is_awaited:
+            wait_until(lambda: all(map(is_stopped, pids)))
         yield
     finally:
         send_signal(pids, signal.SIGCONT)
@@ -71,7 +83,7 @@ def throttle_process(pid: int) -> Iterator[None]:
 
     def alternate_signals() -> None:
         while not is_done.wait(0.005):
-            with pause_processes([pid]):
+            with pause_processes([pid], is_awaited=False):
                 time.sleep(0.06)
 
     is_done, thread = threading.Event(), threading.Thread(target=alternate_signals)

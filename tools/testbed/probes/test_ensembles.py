@@ -24,7 +24,8 @@ def write_record(cycle, key, value):
     log.write(json.dumps([process.rank, cycle, key, value]).encode() + b"\\n")
 
 def run_collective(cycle, ranks, group):
-    index, root, length = ranks.index(process.rank), cycle % len(ranks), [1, 5000][cycle % 7 == 0]
+    index, root = ranks.index(process.rank), cycle % len(ranks)
+    length = [100_000, 1, 5000][cycle // 6 % 3]
     create_value = lambda rank, recipient=0: numpy.full(length, cycle * 1000 + rank + recipient)
     own, values = create_value(process.rank), [create_value(rank) for rank in ranks]
     messages = [create_value(process.rank, rank) for rank in ranks]
