@@ -158,6 +158,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [CI in concurrent stages](concurrent-ci.md)
 - [The independent check of streams](fault-check-of-streams.md)
 - [The independent check of early replacements, reservations and exclusions](fault-check-of-recovery.md)
+- [The independent check of a month, of scale, and of real models](fault-check-of-scale.md)
 
 ## Reviews
 

@@ -313,9 +313,17 @@ A model that wrote none of these features read each hunk since d6af04a5 that rem
 | The model of the scheduler in the tests of the control state places gangs. | The same order for other workers. |
 | The Slurm scenarios wait for passes in the log of `tuplelog slurm` instead of wrapping `sleep`. | As strict. The backoff must now last 62 s instead of 61. |
 | `variables_of_script_do_not_replace_exported_ones` | Deleted with the shell variables that it tested. |
+| `invalid_chunks_are_refused` has the part `u32::MAX` instead of 17. | It follows the files without a limit. |
+| Four tests of queries in `retries.rs` use a chunk shard, and the test of a blocked take has the new times. | They follow the product: a call to a tuple shard now asks its leader only every 2 s. A new test requires that it still finds an unknown successor. |
+| `slow_server_gets_no_query_within_its_usual_latency` allows messages to the followers. | It follows the product, and still forbids any to the slow server. |
+| The tests of collectives and the simulator use version 5. | The calls of version 4 are now pinned by digests, and its bits are compared with those of version 5. **The simulator no longer runs version 4.** |
+| `promoted_result_that_exceeds_a_message_is_aborted_by_every_member` | **Narrower.** The promotion now refuses the result, so no test reaches the last KiB of a message. |
+| The simulator has a class of gangs. | The other classes keep their draws and rules. For a gang, the silence of one agent for the lease excuses a restart even if its shim is heard, which is **looser** than for other workers. The harness kills agents under gangs, and has no such excuse. |
+| `members_exchange_files_and_continue_without_one_that_is_retired`, the test of the MPI member | Stricter: files of several chunks from a named member, and a gang too. |
 
 That model changed these itself, so they have had no second reader. The checker excuses a restart by a fault on the machine of any stream of the incarnation, which differs only in a gang. One
 in four processes of the harness saves directories, which changes the format of some ranks. The new fault `remove-server` changes the order of the recovery faults of a seed, and no other round.
+The testbed waits until a paused process has stopped, which [a measurement](fault-check-of-scale.md#findings) justifies.
 
 ## Larger tuples
 
