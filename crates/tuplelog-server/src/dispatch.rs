@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tuplelog_protocol::admission::Reservation;
 use tuplelog_protocol::cluster::{ClusterMap, ShardRoute};
 use tuplelog_protocol::codec::{self, DecodeError};
+use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{
@@ -24,8 +25,8 @@ use crate::engine::{EngineInput, EngineLayout, EngineReport};
 pub enum Destination {
     /// To the engine with this index. It waits while that is saturated.
     Engine(usize, EngineInput),
-    /// The same for a chunk fetch, which adds nothing to the log and so does not wait.
-    Fetch(usize, EngineInput),
+    /// The same, but ahead of the waiting requests.
+    Urgent(usize, EngineInput),
     /// To the forwarder.
     Forwarder(Origin, ForwardedRequest),
     /// To [`Dispatcher::handle_request`].
@@ -73,7 +74,7 @@ pub fn dispatch_message(
         return Destination::Refused(build_refusal(id, Refusal::Forbidden(role)));
     }
     match body {
-        ClientMessageBody::Shard(shard, request @ Request::FetchChunk(..)) => Destination::Fetch(
+        ClientMessageBody::Shard(shard, request) if is_urgent(&request) => Destination::Urgent(
             layout.get_index(shard),
             EngineInput::Request(origin, shard, request),
         ),
@@ -84,6 +85,18 @@ pub fn dispatch_message(
         ClientMessageBody::Forward(call) => Destination::Forwarder(origin, call),
         ClientMessageBody::Server(request) => Destination::Coordinator(origin, request),
         ClientMessageBody::Path(request) => Destination::Path(request),
+    }
+}
+
+/// A fetch adds nothing to the log. The reports of servers show which machines run, and a large job queues seconds
+/// of requests at its start and its end.
+fn is_urgent(request: &Request) -> bool {
+    match request {
+        Request::Control(request) => matches!(
+            **request,
+            ControlRequest::ServerHeartbeat(_) | ControlRequest::ReportLiveness(_)
+        ),
+        request => matches!(request, Request::FetchChunk(..)),
     }
 }
 
@@ -217,5 +230,18 @@ impl Dispatcher {
                 self.deliveries.push_back(Delivery::Announcement(channel, message));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_protocol::heartbeat::LivenessReport;
+
+    use super::*;
+
+    #[test]
+    fn liveness_report_does_not_wait_behind_the_requests_of_clients() {
+        assert!(is_urgent(&ControlRequest::ReportLiveness(LivenessReport(Vec::new())).into()));
+        assert!(!is_urgent(&ControlRequest::GetStatus.into()));
     }
 }

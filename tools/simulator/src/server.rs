@@ -409,7 +409,7 @@ impl Server {
         let role = from.node.get_role();
         match dispatch_frame(self.layout, connection, role, frame).expect("frames are valid") {
             Destination::Engine(index, input) => process.engines[index].requests.push_back(input),
-            Destination::Fetch(index, input) => self.deliver_input(environment, index, input),
+            Destination::Urgent(index, input) => self.deliver_input(environment, index, input),
             Destination::Forwarder(origin, call) => {
                 environment.increment_count(match call.request.get_call() {
                     Some(_) => "forwarded call",

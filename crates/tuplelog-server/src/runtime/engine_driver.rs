@@ -99,7 +99,7 @@ impl EngineDriver {
         while let Poll::Ready(Some(message)) = self.inbox.messages.poll_recv(context) {
             match message {
                 EngineMessage::Input(input) => self.engine.handle_input(now, input),
-                EngineMessage::Fetch(input, _permit) => self.engine.handle_input(now, input),
+                EngineMessage::Urgent(input, _permit) => self.engine.handle_input(now, input),
                 EngineMessage::Peer { from, lane, connection } => {
                     self.peers.adopt_connection(from, lane, connection)
                 }

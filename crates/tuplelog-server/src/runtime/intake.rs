@@ -67,10 +67,10 @@ impl Intake {
         let budget_bytes = encoded_bytes + REQUEST_OVERHEAD_BYTES;
         match destination {
             Destination::Engine(index, input) => self.submit_request(index, input, budget_bytes),
-            Destination::Fetch(index, input) => self.submit_with_permit(
-                &mailboxes.engines[index].fetch_budget,
+            Destination::Urgent(index, input) => self.submit_with_permit(
+                &mailboxes.engines[index].urgent_budget,
                 move |mailboxes, permit| {
-                    mailboxes.send_to_engine(index, EngineMessage::Fetch(input, permit));
+                    mailboxes.send_to_engine(index, EngineMessage::Urgent(input, permit));
                 },
             ),
             Destination::Coordinator(origin, request) => {

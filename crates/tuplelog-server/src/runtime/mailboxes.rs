@@ -24,16 +24,16 @@ const REQUEST_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
 const UPLOAD_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// The bytes of forwarded calls that may wait for their replies.
 const FORWARD_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
-/// The number of chunk fetches that may wait for one engine.
-const MAX_QUEUED_FETCH_COUNT: usize = 1024;
+/// The number of urgent requests that may wait for one engine.
+const MAX_QUEUED_URGENT_COUNT: usize = 1024;
 
 /// The sender of a call, and the share of the forwarding budget that the call occupies.
 pub(super) type ForwardOrigin = (Origin, OwnedSemaphorePermit);
 
 pub(super) enum EngineMessage {
     Input(EngineInput),
-    /// A fetch adds nothing to the log, so it does not wait behind the requests that do.
-    Fetch(EngineInput, OwnedSemaphorePermit),
+    /// See [`Destination::Urgent`](crate::dispatch::Destination::Urgent).
+    Urgent(EngineInput, OwnedSemaphorePermit),
     /// An accepted replication connection.
     Peer {
         from: StoreId,
@@ -77,7 +77,7 @@ pub(super) struct EngineMailbox {
     /// Separate from `messages`, so that a saturated engine can leave its requests waiting.
     pub requests: UnboundedSender<RequestBatch>,
     pub request_budget: Arc<Semaphore>,
-    pub fetch_budget: Arc<Semaphore>,
+    pub urgent_budget: Arc<Semaphore>,
 }
 
 pub(super) struct EngineInbox {
@@ -125,7 +125,7 @@ impl Mailboxes {
                 messages,
                 requests,
                 request_budget: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
-                fetch_budget: Arc::new(Semaphore::new(MAX_QUEUED_FETCH_COUNT)),
+                urgent_budget: Arc::new(Semaphore::new(MAX_QUEUED_URGENT_COUNT)),
             };
             (mailbox, EngineInbox { index, messages: message_receiver, requests: request_receiver })
         };
