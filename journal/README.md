@@ -75,6 +75,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Data movement that ends](data-movement.md)
 - [Leaders by load](leaders-by-load.md)
 - [Shards for growth, and quiet groups](growth.md)
+- [A control plane that is linear in the servers](linear-control-plane.md)
 - [The history of a job](job-events.md)
 - [A control log of row changes](control-row-changes.md)
 - [No rack has the majority of a shard](rack-majority.md)
