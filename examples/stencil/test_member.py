@@ -58,9 +58,16 @@ def test_output_after_a_rack_loss_and_a_power_loss_equals_that_of_an_undisturbed
     cluster.wait_until(
         lambda: run_command("process", "inspect", "worker-1")["held_checkpoint_sequence"]
     )
+    members = [run_command("process", "inspect", name) for name in ["worker-0", "worker-1"]]
+    # The gangs share one of the three agents, or two if the third was suspected at their start.
+    is_shared = machine_count > 1 and members[1]["agent"] in (
+        members[0]["agent"],
+        members[0]["further_agents"],
+    )
     cluster.kill_rack_of("worker-1")
     wait_for_further_files()
-    assert cluster.get_incarnations("actual") == {"worker-0": 1, "worker-1": 2}, run_command(
+    expected_incarnations = {"worker-0": 1 + is_shared, "worker-1": 2}
+    assert cluster.get_incarnations("actual") == expected_incarnations, run_command(
         "job", "events", "actual"
     )
     cluster.cycle_power()
