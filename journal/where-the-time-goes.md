@@ -63,7 +63,7 @@ Each row is one run, and all were verified, with no survivor restarted. Workers 
 | | 3 | uniform | 295 | 12.1 | 1.0 | 3 | 10% |
 | | 3 | uniform; heavy-tailed, 197 GB live | **222** | **24.2** | **16.8** | 32 | 13% |
 
-Build 1 is 0.8.0 with the instrumentation. Build 2 adds relayed fences, and build 3 the change below. The two histories have 5.7 and 9.5 million calls, and no violation.
+Build 1 is 0.8.0 with the instrumentation. Build 2 adds relayed fences, and build 3 the change below. In builds 2 and 3 a standby also gathered through relays. It no longer does, because that promoted one on a machine that reached few servers, and the cost of that was not measured. The two histories have 5.7 and 9.5 million calls, and no violation.
 
 Each cluster had a question. The first: was it the number of agents that kept [800 machines](full-size.md) at 198,000 operations/s? That run did not measure the time that the hosts take away, and this one suggests a simpler cause: 40 such servers
 are near their capacity, and a slow one collapses. The second: does the change below help on real machines, and do 80 servers suffice? The third: does the rate hold at the largest size? With 1 KiB, both answers are yes.

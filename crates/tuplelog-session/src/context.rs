@@ -263,7 +263,14 @@ impl Context {
     }
 
     /// Sends the fence or the gather `request` to each of `shards`, through relays if that saves connections.
+    /// A standby uses no relay, so that it asks for its promotion only on a machine that reaches the leaders.
     pub fn send_gathers(&mut self, shards: &[ShardId], request: &ForwardableRequest) {
+        if self.is_standby() {
+            for &shard in shards {
+                self.send(shard, request.clone().into(), Purpose::Gather);
+            }
+            return;
+        }
         let ids = self.router.send_to_shards(self.now, shards, request);
         let (unanswered_since, sequence) = (Some(self.now), None);
         self.pending.extend(ids.into_iter().zip(shards).map(|(id, &shard)| {
