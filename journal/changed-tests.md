@@ -324,12 +324,3 @@ A model that wrote none of these features read each hunk since d6af04a5 that rem
 That model changed these itself, so they have had no second reader. The checker excuses a restart by a fault on the machine of any stream of the incarnation, which differs only in a gang. One
 in four processes of the harness saves directories, which changes the format of some ranks. The new fault `remove-server` changes the order of the recovery faults of a seed, and no other round.
 The testbed waits until a paused process has stopped, which [a measurement](fault-check-of-scale.md#findings) justifies.
-
-## Larger tuples
-
-| Change | Effect |
-|---|---|
-| The tests of the limit of a tuple, a chunk number and a collective use the new limits. | A tuple of exactly the limit is no longer put, only validated. One of 64 MiB and a byte is put instead. |
-| `promoted_result_that_exceeds_a_message_is_aborted_by_every_member` | Weaker: the promotion refuses its result, because one within the last KiB of 4 GiB would need that memory. |
-| `allgather_counts_only_the_contents_of_its_values` is `allgather_spans_several_rounds`. | Weaker: it no longer reaches the limit. |
-| The lists of refused values have a masked array of strings or objects, instead of numbers. | As strict. |

@@ -197,3 +197,13 @@ def test_fortran_reopen_frees_the_earlier_handle(space: Space, is_control: bool)
     command = [str(directory / "a.out"), *(["close"] if is_control else [])]
     thread_ids = subprocess.check_output(command, env=space.cluster.get_environment()).split()
     assert len(thread_ids) < 10
+
+
+def test_take_from_a_forbidden_space_fails(space: Space, is_control: bool) -> None:
+    cluster, directory = space.cluster, space.create_directory() / "credential"
+    cluster.run_checked("tuple", "put", "--space", "own", "item", "1")
+    arguments = ["--dir", str(cluster.directory), "--output-dir", str(directory)]
+    cluster.run_checked("credentials", "issue", *arguments, "--space", "other")
+    command = "put --space own item 1" if is_control else "take --space own --timeout 5s item 1"
+    result = cluster.run("--cluster", str(directory / "client.toml"), "tuple", *command.split())
+    assert 'only for space "other"' in result.stderr
