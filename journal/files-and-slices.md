@@ -51,7 +51,7 @@ Rank 0 downloaded 15 operands, and copied both sides of each addition three time
 
 Every operand must be logged, because its reducer may have to replay. So 16 ranks of 1 MiB write 17 MiB to each of three replicas. Three local servers carry
 about 1.4 GB/s of such puts ([command L](checkpoint-shards.md)), which is 13 ms. The layouts, the slices, the results, the acknowledgements and the cleanup add five commits of tuples,
-of 1 to 3 ms each, and two downloads. The limit of this design on one machine is thus about 25 ms.
+of 1 to 3 ms each, and two downloads. The limit of this design on one machine is thus about 25 ms, by estimate.
 
 | Option | Judgement |
 |---|---|
@@ -59,6 +59,20 @@ of 1 to 3 ms each, and two downloads. The limit of this design on one machine is
 | Each reducer sends its result to every rank | It saves the acknowledgements, and doubles the bytes. |
 | Slices in the first round | It saves about 3 ms, up to 16 ranks only, and needs a second path for operands that turn out to differ. Not built. |
 | The layout as bytes | My first version. An accepted divergence may change bytes, so a changed shape would have passed. It is a string. |
+
+These are medians in ms from `bindings/latency/measure_values.py`, in three alternated runs on 32 idle EPYC cores with three local servers. The slices and the
+addition in place were not measured apart.
+
+| Allreduce from Python | Before | After |
+|---|---|---|
+| 16 ranks, 1 MiB, one disk | 85, 78, 76 | 52, 53, 49 |
+| The same on tmpfs | 71, 65, 62 | 39, 40, 37 |
+| 64 ranks, 1 MiB, tmpfs | 196, 163, 154 | 106, 101, 104 |
+| 16 ranks, 8 bytes, one disk | 3.1, 3.2, 3.1 | 3.3, 3.2, 3.1 |
+
+**The target of 25 ms is missed.** The disk, which the three replicas share, accounts for 12 ms. An imitation of the rounds with plain calls on a busy machine
+gave half of the time to the put of the slices, and a quarter to their take; with one reducer that take was twice as long. The rest of the gap to the limit has no profile. A large
+gain probably needs operands that are not logged, which a direct connection between the members would have to carry.
 
 The messages differ from those of version 4, so only a new space uses them. A stored log keeps its calls, and a test compares the bits of both versions.
 
