@@ -79,4 +79,5 @@ The messages differ from those of version 4, so only a new space uses them. A st
 ## Wrong guesses
 
 - I searched for the limit of 64 MiB by its name. The Fortran module had its own copy, as `64 * 2**20`, and five tests had theirs.
-- I took tests that hung for a bug in composites. They passed once the machine was less busy. Each waited for a checkpoint or an exit, and so probably for its sync of all file systems.
+- I blamed every test that hung on the sync of all file systems of a busy machine, because those that I repeated passed. Two hangs were mine: a test of the old
+  limit waited for its group, and a property test had relied on the refusal of `timedelta64`.
