@@ -172,6 +172,8 @@ about 3,800 results for each release was lost or doubled.
 
 ## Still open
 
+- 5007000012, in 1 of 24 variations, is unexplained. It reports that a gang was replaced although its lease was valid. Just before, the leases of two agents had expired after a
+  partition and a power cut, so the invariant may be at fault.
 - 2500001206 is [fixed since](slow-disks.md). Beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,
   but frees files more slowly than it writes them. In one trace its chunk log grew from 4.4 to 6.2 MB with 3.1 MB live, and 1.5 MB only waited for their removal. The job
   then stands still for 3 to 7 s, until the server is bypassed. Just before d9d29ff, two of four variations had 68 and 82%; those were not traced. No run lost data or restarted
