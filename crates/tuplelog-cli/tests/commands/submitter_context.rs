@@ -75,7 +75,7 @@ fn resume_keeps_the_context_until_an_update_replaces_it() {
 
     let (stdout, stderr) = resume("DEPTH=2");
 
-    assert_eq!(stdout, "[worker-0] 1 first\n");
+    assert_eq!(stdout, "[worker-0] 1 first\n", "{stderr}");
     assert!(stderr.contains(r#"keeps its original values of {"DEPTH"}"#), "{stderr}");
     assert!(resume("echo second |").1.contains("has another standard input"));
     let update = format!("{EXECUTABLE} job update test > /dev/null");
