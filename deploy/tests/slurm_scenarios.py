@@ -196,7 +196,8 @@ def gangs_survive_a_node_loss_and_a_requeue() -> None:
     cluster = SlurmCluster(5)
     shutil.copytree(Path(__file__).parents[2] / "examples/assimilation", ".", dirs_exist_ok=True)
     run_shell("mkdir scratch && mpifort -O2 model.f90 -o model")
-    os.environ["CYCLE_COUNT"] = "8"
+    # The nodes share a kernel, from which UCX concludes that they share memory.
+    os.environ.update(CYCLE_COUNT="8", UCX_TLS="tcp,self")
     # The filter waits after cycle N while the file hold-N exists.
     hold_path = "$TUPLELOG_ORIGINAL_DIRECTORY/hold-$(cat RESTART/cycle 2>/dev/null)"
     wrap_command("python3", f"while [[ -e {hold_path} ]]; do sleep 0.2; done")
