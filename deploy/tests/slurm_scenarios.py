@@ -98,6 +98,23 @@ for name in ["PATH", "TUPLELOG_SPACE"]:
     assert name + "=" + os.environ[name] in lines, name
 process.finish()
 """
+# Over TCP, MPICH 4.0 often hangs while it closes its endpoints, also without tuplelog. So this
+# replacement only tells the launcher that the rank ends.
+FINALIZE_SOURCE = r"""
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+void mpi_finalize_(int *status) {
+    int descriptor = atoi(getenv("PMI_FD"));
+    char reply[64];
+    *status = MPI_Barrier(MPI_COMM_WORLD);
+    dprintf(descriptor, "cmd=barrier_in\n");
+    read(descriptor, reply, sizeof reply);
+    dprintf(descriptor, "cmd=finalize\n");
+    read(descriptor, reply, sizeof reply);
+}
+"""
 
 
 def register_scenario(scenario: Callable[[], None]) -> Callable[[], None]:
@@ -195,8 +212,9 @@ def mpiexec_of_worker_stays_on_its_node() -> None:
 def gangs_survive_a_node_loss_and_a_requeue() -> None:
     cluster = SlurmCluster(5)
     shutil.copytree(Path(__file__).parents[2] / "examples/assimilation", ".", dirs_exist_ok=True)
-    run_shell("mkdir scratch && mpifort -O2 model.f90 -o model")
-    # The nodes share a kernel, from which UCX concludes that they share memory.
+    Path("finalize.c").write_text(FINALIZE_SOURCE)
+    run_shell("mkdir scratch && mpicc -c finalize.c && mpifort -O2 model.f90 finalize.o -o model")
+    # The nodes share a kernel, from which UCX would conclude that they share memory.
     os.environ.update(CYCLE_COUNT="8", UCX_TLS="tcp,self")
     # The filter waits after cycle N while the file hold-N exists.
     hold_path = "$TUPLELOG_ORIGINAL_DIRECTORY/hold-$(cat RESTART/cycle 2>/dev/null)"

@@ -15,7 +15,7 @@ import slurm_scenarios
 
 TIMEOUT_SECONDS = 600
 SLURM_COMMANDS = ["slurmctld", "slurmd", "sbatch", "munged"]
-MPI_COMMANDS = ["mpiexec", "mpifort"]
+MPI_COMMANDS = ["mpicc", "mpiexec", "mpifort"]
 REQUIRED_COMMANDS = [*SLURM_COMMANDS, *MPI_COMMANDS, "ip", "nsenter", "ps", "setpriv", "unshare"]
 SEARCH_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
 # The end of the first process of a PID namespace kills all others.

@@ -11,8 +11,7 @@ while [ "$cycle" -lt "$CYCLE_COUNT" ]; do
     members=$(tuplelog members member)
     for rank in $members; do
         # Exit code 3 says that the member has been retired.
-        if tuplelog tuple take --from "member-$rank" ready "$rank" "$cycle" >/dev/null; then
-            tuplelog tuple take --file "$rank" forecast "$rank" "$cycle" >/dev/null
+        if tuplelog tuple take --from "member-$rank" --file "$rank" forecast "$rank" "$cycle" >/dev/null; then
             ranks="$ranks $rank"
         else
             [ $? = 3 ]

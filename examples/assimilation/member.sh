@@ -10,7 +10,6 @@ while [ "$cycle" -lt "$CYCLE_COUNT" ]; do
     "$home/configure.sh" "$rank" "$cycle" >input.nml
     mpiexec "$home/model"
     tuplelog tuple put --file forecast.txt forecast "$rank" "$cycle" >/dev/null
-    tuplelog tuple put ready "$rank" "$cycle" >/dev/null
     tuplelog tuple take --file RESTART/increment.txt increment "$rank" "$cycle" >/dev/null
     echo "$cycle" >RESTART/cycle
     tuplelog checkpoint

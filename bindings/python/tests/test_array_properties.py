@@ -20,7 +20,7 @@ SUPPORTED_DTYPES = [
     *("i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "?", "c8", "c16"),
     *("f4", "f8") * 4,
 ]
-UNSUPPORTED_DTYPES = ["f2", "g", "G", "m8[s]", "S2", "O"]
+UNSUPPORTED_DTYPES = ["f2", "g", "G", "U2", "S2", "O"]
 SEED_COUNT = int(os.environ.get("TUPLELOG_TEST_SEED_COUNT", "8"))
 ARRAYS_PER_SEED = 50
 

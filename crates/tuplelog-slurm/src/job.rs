@@ -18,9 +18,10 @@ use tuplelog_protocol::job::{JobState, environment};
 
 use crate::process::{create_owned_command, get_exit_code, get_program_name};
 use crate::supervisor::{Site, Supervisor};
-use crate::timing::{REQUEUE_MARGIN, TICK};
+use crate::timing::{REQUEST_TIMEOUT, REQUEUE_MARGIN, TICK};
 use crate::{Exit, SUSPENDED_CODE};
 
+const MAX_REQUESTS_PER_PASS: u32 = 6;
 /// The exit codes of `run` itself after SIGINT and SIGTERM.
 const INTERRUPTED_CODES: [u8; 2] = [130, 143];
 
@@ -126,7 +127,7 @@ async fn count_idle_allocations(site: &Site, admin: &Admin) -> Result<u32> {
             Ok((count, previous)) if previous == progress => count + 1,
             _ => 0,
         };
-    fs::write(path, serde_json::to_vec(&(idle_count, progress))?)?;
+    let _ = fs::write(path, serde_json::to_vec(&(idle_count, progress))?);
     Ok(idle_count)
 }
 
@@ -171,11 +172,15 @@ impl Supervisor<'_> {
                 log!("the job was suspended; submit the script again to resume it");
                 return Ok(Outcome::Exit(code));
             }
-            self.run_pass().await?;
-            if cause.is_some() && self.allocation.get_remaining_time() <= REQUEUE_MARGIN {
+            let slack = self.allocation.get_remaining_time().saturating_sub(REQUEUE_MARGIN);
+            if cause.is_some() && slack.is_zero() {
                 log!("the suspension is incomplete; processes will replay from their checkpoints");
                 break;
             }
+            // The requests of one pass must not delay the requeue.
+            self.admin = admin.with_timeout(REQUEST_TIMEOUT.min(slack / MAX_REQUESTS_PER_PASS));
+            let admin = self.admin.clone();
+            self.run_pass().await?;
             // All jobs were suspended before the client started, so its job is the first to be active.
             let jobs = admin.list_jobs().await.unwrap_or_default();
             let job = jobs.iter().find(|job| job_id.map_or(is_active(job), |id| id == job.id));

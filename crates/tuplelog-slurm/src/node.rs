@@ -73,7 +73,8 @@ pub async fn run_step(step: Step) -> Result<ExitCode> {
         let code = match &step {
             Step::Server(server) => return Ok(server.run("server", "--listen").await?.into()),
             Step::Agent(agent) if !is_superseded(&agent.record_path, &agent.record) => {
-                agent.run("agent", "--source-ip").await?
+                let result = agent.run("agent", "--source-ip").await;
+                result.inspect_err(|error| log!("{error:#}")).unwrap_or(1)
             }
             _ => return Ok(ExitCode::SUCCESS),
         };

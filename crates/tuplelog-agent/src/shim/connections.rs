@@ -21,6 +21,9 @@ use crate::gang::GangPeers;
 use crate::process::ProcessHandle;
 
 const LISTENER_ID: ConnectionId = 0;
+/// A duplicate of a socket, as in an exchange with a silent machine of the gang, keeps it registered after its
+/// close. It must then stay quiet, so each event disarms it.
+const CONNECTION_FLAGS: epoll::EventFlags = epoll::EventFlags::IN.union(epoll::EventFlags::ONESHOT);
 const MAX_EVENT_COUNT: usize = 64;
 
 /// How far the failure of a stream has spread over the machines of a gang.
@@ -132,7 +135,13 @@ impl StreamServer {
             for event in events {
                 match event.data.u64() {
                     LISTENER_ID => while self.accept_connection().is_ok() {},
-                    connection => self.serve_connection(connection),
+                    connection => {
+                        self.serve_connection(connection);
+                        if let Some((socket, _)) = self.connections.get(&connection) {
+                            epoll::modify(&self.epoll, socket, event.data, CONNECTION_FLAGS)
+                                .expect("an open connection is registered");
+                        }
+                    }
                 }
             }
         }
@@ -143,7 +152,7 @@ impl StreamServer {
         let pid = socket.read_peer_credentials()?.pid();
         self.last_connection += 1;
         let data = epoll::EventData::new_u64(self.last_connection);
-        epoll::add(&self.epoll, &socket, data, epoll::EventFlags::IN)?;
+        epoll::add(&self.epoll, &socket, data, CONNECTION_FLAGS)?;
         self.connections.insert(self.last_connection, (socket, pid));
         Ok(())
     }
