@@ -194,6 +194,41 @@ fn replaced_incarnation_does_not_overwrite_a_newer_file() {
 }
 
 #[test]
+fn read_only_replay_overwrites_only_its_own_files() {
+    let (space, directory) = (TestSpace::new("replayed-files"), tempfile::tempdir().unwrap());
+    let (live_path, replay_path) = (directory.path().join("live"), directory.path().join("replay"));
+    let (template, mut live) = (template!["file"], space.open("worker"));
+    let mut producer = space.open("producer");
+    for contents in ["1", "2", "3", "4"] {
+        producer.put(tuple!["file", contents.as_bytes()]).unwrap();
+        live.take_file(&template, &live_path, None).unwrap();
+    }
+    let options = space.options.clone().name("worker").mode(OpenMode::ReadOnlyReplay);
+    let mut replay = options.open().unwrap();
+    let assert_refused = |replay: &mut Process, path: &Path| {
+        let error = replay.take_file(&template, path, None).unwrap_err();
+        assert!(error.to_string().contains("another directory"), "{error}");
+        assert_eq!(fs::read(path).unwrap(), b"4");
+    };
+
+    assert_refused(&mut replay, &live_path);
+    for expected in [b"1", b"2"] {
+        replay.take_file(&template, &replay_path, None).unwrap();
+        assert_eq!(fs::read(&replay_path).unwrap(), expected);
+    }
+    fs::rename(&live_path, &replay_path).unwrap();
+    assert_refused(&mut replay, &replay_path);
+
+    // The claim on a restart directory excludes the live worker.
+    let state_directory = directory.path().join("state");
+    fs::create_dir(&state_directory).unwrap();
+    assert!(!replay.restore_directory(&state_directory).unwrap());
+    fs::write(state_directory.join("input"), "old").unwrap();
+    replay.take_file(&template, state_directory.join("input"), None).unwrap();
+    assert_eq!(fs::read(state_directory.join("input")).unwrap(), b"3");
+}
+
+#[test]
 fn successor_deletes_the_staging_file_of_its_predecessor() {
     let (space, directory) = (TestSpace::new("staging"), tempfile::tempdir().unwrap());
     let (path, template) = (directory.path().join("file"), template!["file"]);

@@ -196,6 +196,12 @@ impl RestartFiles {
         directory.is_some_and(|directory| target.starts_with(directory))
     }
 
+    /// Returns whether the canonical `target` is private, or is at or below a path that the handle has claimed.
+    pub(crate) fn is_exclusive(&self, target: &Path) -> bool {
+        self.is_private(target)
+            || self.claims.iter().any(|claim| target.starts_with(claim.path()) && claim.is_held())
+    }
+
     /// Removes the lock files from the directory, if any, that has just lost its last recent claim.
     fn clean_old_directory(&mut self) {
         let Some(index) = self.claims.len().checked_sub(RECENT_CLAIM_COUNT + 1) else { return };
