@@ -157,6 +157,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [The reproduction scripts of 0.2.0, run on 0.7.0](old-reproductions.md)
 - [Review of the tests that changed after 0.1.0](changed-tests.md)
 - [CI in concurrent stages](concurrent-ci.md)
+- [Tests that failed once](flaky-tests.md)
 - [The independent check of streams](fault-check-of-streams.md)
 - [The independent check of early replacements, reservations and exclusions](fault-check-of-recovery.md)
 - [The independent check of a month, of scale, and of real models](fault-check-of-scale.md)

@@ -1,0 +1,19 @@
+# Tests that failed once
+
+Each of these failed a full run, or a run of the fault harness, and passed when repeated. Nearly all were faults of the product.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `standby_of_a_job_file_takes_over_from_a_lost_rack` | Found by reading, and reproduced in a unit test; the failed run left no logs. If most machines were ever silent after one had died, that one was never suspected in the term. With three agents, one stall of 1 s suffices. The test has a lease of an hour, and a real job lost only its standbys. | A machine that is still silent 5 s after the others have returned is suspected. Counting from their return with the usual 1 s would promote standbys for stragglers, which a test forbids for 4 s. |
+| `any_commands_keep_the_invariants` | Two panics, each in about one of several thousand cases: a branch kept a finished stream whose name a later worker needed, and a lease expiry named a stream in place of its worker. No real client sends either command. | Both are refused. 160,000 further cases passed. |
+| `worker_submits_only_detached_jobs` | By reading: `run --resume` listed a running job, which finished before the resume arrived. | It then follows the finished job. |
+| `completion` in the fault harness | A dying shim closed its socket before it had killed the descendants, whose `open` then returned an error. | It keeps the socket until they are dead. |
+| `gangs_survive_a_node_loss_and_a_requeue`, in one of its first two runs | A sync that waited for a dead machine held a duplicate of a connection. So the closed connection stayed in the shim's `epoll` set, the shim spun and ignored its kill, and the gang never restarted. | Each event disarms its connection, and only an open one is armed again. |
+| `resume_keeps_the_context_until_an_update_replaces_it`, once at a load of 200 | **Unknown.** The worker ran, and `run` exited with 1 without its output. 600 repetitions passed. An error of `run` itself, such as a thread that could not start, would look the same. | The assertion now prints the errors. |
+
+A test that fails with a temporary cluster now prints the end of each node's log.
+
+## MPI between emulated Slurm nodes
+
+UCX takes nodes with one kernel for one host, and its shared memory fails across PID namespaces, with System V segments too. With TCP alone, every member hung in its first `MPI_Finalize`, a
+[fault of MPICH 4.0.2](gangs.md). The scenario therefore links the model with a replacement that only tells the launcher. The example's own test uses the real one.
