@@ -211,7 +211,11 @@ impl Process {
             self.complete_finish(context);
             return Ok(());
         }
-        self.begin_operation(context, "call")?;
+        // A restore makes this check, before the program has accepted its state (R26).
+        let is_check = matches!(call, Call::Transfer(crate::Transfer::CheckIncarnation));
+        if !is_check {
+            self.begin_operation(context, "call")?;
+        }
         if matches!(call, Call::Finish) {
             return self.start_finish(context);
         }
@@ -226,7 +230,7 @@ impl Process {
         if !context.is_read_only() {
             self.long_strings.collect_strings(context.now, &call);
         }
-        self.is_call_new = self.executor.has_completed_frontier();
+        self.is_call_new = !is_check && self.executor.has_completed_frontier();
         self.executor.start_call(context, call)?;
         self.checkpointer.schedule.stop_computing(context.now);
         self.supervision.handle_call_start(context);

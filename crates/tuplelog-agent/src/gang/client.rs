@@ -50,7 +50,12 @@ async fn launch_command(
     let run_command = async {
         let dialer = create_dialer(|name| env::var(name).ok())?;
         let mut connection = LaunchConnection::connect(&dialer, endpoint).await?;
-        connection.queue_message(&LaunchRequest::Run { command, environment })?;
+        let working_directory = env::current_dir().ok().map(OsString::from);
+        connection.queue_message(&LaunchRequest::Run {
+            command,
+            environment,
+            working_directory,
+        })?;
         relay_streams(connection).await
     };
     run_command.await.map_err(|error| io::Error::other(format!("{}: {error}", endpoint.host)))

@@ -17,8 +17,13 @@ const PIECE_BYTES: usize = 64 << 10;
 /// To a launch server. The first message of a connection is the token of the endpoint instead.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum LaunchRequest {
-    /// Runs a shell command with these further variables. The responses end with `Exit` or `Refused`.
-    Run { command: OsString, environment: Vec<(OsString, OsString)> },
+    /// Runs a shell command with these further variables, in `working_directory` if the machine has that. The
+    /// responses end with `Exit` or `Refused`.
+    Run {
+        command: OsString,
+        environment: Vec<(OsString, OsString)>,
+        working_directory: Option<OsString>,
+    },
     /// The next bytes of its standard input, or none at the end of that. The response is `Done`, which the next
     /// such request awaits.
     Input(Payload),

@@ -67,13 +67,16 @@ async fn serve_requests(
 ) -> io::Result<LaunchResponse> {
     loop {
         match connection.receive_message().await? {
-            LaunchRequest::Run { command, environment } => {
-                let mut child = match spawn_shell(command, environment, machine_index) {
-                    Ok(child) => child,
-                    Err(error) => {
-                        return Ok(LaunchResponse::Refused(format!("cannot start sh: {error}")));
-                    }
-                };
+            LaunchRequest::Run { command, environment, working_directory } => {
+                let mut child =
+                    match spawn_shell(command, environment, working_directory, machine_index) {
+                        Ok(child) => child,
+                        Err(error) => {
+                            return Ok(LaunchResponse::Refused(format!(
+                                "cannot start sh: {error}"
+                            )));
+                        }
+                    };
                 let result = relay_streams(connection, &mut child).await;
                 // The launch command has been killed. The daemon of a launcher passes this signal to its ranks.
                 if let Some(group) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
@@ -98,10 +101,14 @@ fn call_shim(request: &ShimRequest) -> io::Result<()> {
 fn spawn_shell(
     script: OsString,
     environment: Vec<(OsString, OsString)>,
+    working_directory: Option<OsString>,
     machine_index: usize,
 ) -> io::Result<Child> {
     let mut command = Command::new("/bin/sh");
     command.arg("-c").arg(script).envs(environment).process_group(0);
+    if let Some(directory) = working_directory.filter(|path| Path::new(path).is_dir()) {
+        command.current_dir(directory);
+    }
     command.env(environment::LAUNCHED_MACHINE_INDEX, machine_index.to_string());
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     // SAFETY: the closure makes one async-signal-safe call.

@@ -96,10 +96,29 @@ impl Supervisor {
             }
             Call::IsSuspendRequested => process.is_suspend_requested().await?.then(|| tuple![true]),
             Call::Publish { source, destination } => {
-                publish_file(process, source.into(), destination.as_ref()).await.map(|()| None)?
+                let destination = Path::new(&destination);
+                self.check_destination(destination)?;
+                publish_file(&mut self.process, source.into(), destination).await.map(|()| None)?
             }
         };
         Ok(ControlFlow::Continue(output))
+    }
+
+    /// Refuses a `destination` of `publish` in a directory that `exec` replaces or deletes.
+    fn check_destination(&self, destination: &Path) -> Result<()> {
+        let parent = destination.ancestors().skip(1).find_map(|path| path.canonicalize().ok());
+        let contains_destination = |directory: &Path| {
+            (parent.as_ref().zip(directory.canonicalize().ok()))
+                .is_some_and(|(parent, directory)| parent.starts_with(directory))
+        };
+        let cause = if contains_destination(&self.state_directory) {
+            "it is in the state directory, whose restore would bring back an earlier version"
+        } else if self.scratch_directory.as_deref().is_some_and(contains_destination) {
+            "it is in the scratch directory, which is deleted; use $TUPLELOG_ORIGINAL_DIRECTORY"
+        } else {
+            return Ok(());
+        };
+        Err(ArgumentError::Other(format!("cannot publish {destination:?}: {cause}")).into())
     }
 }
 

@@ -53,6 +53,7 @@ struct Supervisor {
     process: AsyncProcess,
     cluster_path: PathBuf,
     state_directory: PathBuf,
+    scratch_directory: Option<PathBuf>,
     marker: Option<Marker>,
     /// The last call before the newest checkpoint that the script has asked for, or was started from.
     restart_sequence: Sequence,
@@ -87,8 +88,15 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
     let mut child = launch.spawn().with_context(|| format!("cannot start {program:?}"))?;
     let (state_directory, restart_sequence) =
         (workspace.state_directory.clone(), process.sequence());
-    let mut supervisor =
-        Supervisor { process, cluster_path, state_directory, marker, restart_sequence };
+    let scratch_directory = workspace.get_scratch_directory();
+    let mut supervisor = Supervisor {
+        process,
+        cluster_path,
+        state_directory,
+        scratch_directory,
+        marker,
+        restart_sequence,
+    };
     let result = supervisor.serve_calls(&listener, &mut child).await;
     // The script must not see that its last `tuplelog` command fails.
     if !matches!(result, Ok(Some(_))) {

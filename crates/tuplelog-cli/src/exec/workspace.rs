@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
-use tuplelog::restart_directory::{copy_tree, remove_tree};
+use tuplelog::restart_directory::{copy_tree, displace_directory, remove_tree};
 use tuplelog::{AsyncProcess, Incarnation};
 use tuplelog_protocol::job::environment;
 use tuplelog_transport::ClusterFile;
@@ -117,6 +117,10 @@ impl Workspace {
         Ok(())
     }
 
+    pub fn get_scratch_directory(&self) -> Option<PathBuf> {
+        matches!(self.protection, Protection::Scratch(_)).then(|| self.working_directory.clone())
+    }
+
     /// After a failure the directory stays for inspection, until the successor starts.
     pub fn remove_scratch_directories(self) {
         if let Protection::Scratch(scratch) = self.protection {
@@ -155,9 +159,25 @@ impl ScratchDirectories {
     }
 }
 
+/// Keeps the files that a process of another space has left in `directory` from a restore.
+fn take_over_directory(process: &AsyncProcess, directory: &Path) -> anyhow::Result<()> {
+    if process.restored_checkpoint().is_none() {
+        print_notice!("tuplelog: the initial state in {directory:?} was left by another job");
+    } else if fs::read_dir(directory)?.next().is_some() {
+        let displaced_path = displace_directory(directory)
+            .with_context(|| format!("cannot rename {directory:?}"))?;
+        // The rename must be durable before the lock file names this process.
+        File::open(directory.parent().unwrap_or(directory))?.sync_all()?;
+        print_notice!(
+            "tuplelog: {directory:?} had the files of another job; they are now in {displaced_path:?}"
+        );
+    }
+    Ok(())
+}
+
 /// The lock file stays, and names the last process that has had the directory.
 async fn lock_state_directory(
-    process: &AsyncProcess,
+    process: &mut AsyncProcess,
     cluster_id: &str,
     directory: &Path,
 ) -> anyhow::Result<File> {
@@ -190,7 +210,12 @@ async fn lock_state_directory(
             text.lines().last().unwrap_or_default()
         );
         if is_locked {
+            // A successor may have finished, and released the lock, while this incarnation was paused.
+            process.confirm_incarnation().await?;
             if text != own_text {
+                if !text.is_empty() {
+                    take_over_directory(process, directory)?;
+                }
                 file.set_len(0).and_then(|()| file.write_all_at(own_text.as_bytes(), 0))?;
                 file.sync_all()?;
             }

@@ -93,6 +93,39 @@ fn restore_fails_if_a_newer_checkpoint_has_freed_its_chunks() {
     assert!(!path.exists() || read_state(&path, STREAMED_LENGTH) == 1);
 }
 
+#[test]
+fn fenced_incarnation_does_not_restore_over_the_files_of_a_finished_successor() {
+    let (cluster, directory) = (start_cluster(0), TempDir::new().unwrap());
+    let path = directory.path().join("RESTART");
+    write_state(&path, 1, 10);
+    cluster.open_process("model").checkpoint_directory_and_wait(&path).unwrap();
+    let mut fenced = cluster.open_process("model");
+    let mut successor = cluster.open_process("model");
+    assert!(successor.restore_directory(&path).unwrap());
+    write_state(&path, 2, 10);
+    successor.finish().unwrap();
+    drop(successor);
+
+    let error = fenced.restore_directory(&path).unwrap_err();
+
+    assert!(error.is_fatal(), "{error}");
+    assert_eq!(read_state(&path, 10), 2);
+}
+
+#[test]
+fn file_in_a_restart_directory_cannot_be_published() {
+    let (cluster, directory) = (start_cluster(0), TempDir::new().unwrap());
+    let path = directory.path().join("RESTART");
+    write_state(&path, 1, 10);
+    let mut process = cluster.open_process("model");
+    assert!(!process.restore_directory(&path).unwrap());
+    process.create_staging_path(directory.path().join("output")).unwrap();
+
+    let error = process.create_staging_path(path.join("output")).unwrap_err();
+
+    assert!(error.to_string().contains("in a restart directory"), "{error}");
+}
+
 /// The part of stream 0 is streamed, and that of stream 1 is in memory.
 const PART_LENGTHS: [usize; 2] = [STREAMED_LENGTH, 1000];
 
@@ -104,6 +137,8 @@ fn run_worker() {
     let run_stream = |index: u32| {
         let mut process = OpenOptions::new().stream(index).open().unwrap();
         let (path, length) = (process.restart_path().unwrap(), PART_LENGTHS[index as usize]);
+        // The restore then confirms the incarnation, before `complete_restore`.
+        fs::create_dir_all(&path).unwrap();
         let is_restored = process.restore_directory(&path).unwrap();
         let mut step = if is_restored { read_state(&path, length) } else { 0 };
         process.complete_restore().unwrap();

@@ -235,6 +235,47 @@ fn refused_command_has_no_effect_and_the_script_continues() {
 }
 
 #[test]
+fn publish_into_the_state_or_scratch_directory_is_refused_and_keeps_its_source() {
+    let script = r#"echo data > output; ln -s "$home" link
+    for destination in RESTART/day day; do
+        if tuplelog publish output $destination 2>> "$home/errors"; then exit 1; fi
+    done
+    tuplelog publish output link/day"#;
+    let fixture = Fixture::create(1, script);
+    fixture.start_job("", "--scratch-dir scratch").expect_exit(0);
+    assert_eq!(fixture.read_file("day"), "data\n");
+    for cause in ["in the state directory", "in the scratch directory"] {
+        assert!(fixture.read_file("errors").contains(cause), "{cause}");
+    }
+}
+
+#[test]
+fn restore_keeps_all_files_of_a_job_in_another_space() {
+    let script = r#"if [ ! -e RESTART/state ]; then
+        echo initial > RESTART/state
+        until tuplelog suspend-requested; do touch polling; sleep 0.05; done
+        tuplelog checkpoint --suspend
+    fi
+    cat name > RESTART/state"#;
+    let fixture = Fixture::create(1, script);
+    fixture.start_job("--detach", "").expect_exit(0);
+    fixture.wait_for_file("polling");
+    let cluster = &fixture.cluster;
+    cluster.expect_exit("job suspend test", 0);
+    cluster.expect_exit("job branch test copy", 0);
+    for space in ["test", "copy"] {
+        wait_until("the state directory is unlocked", || {
+            fs::File::open(fixture.get_path(".RESTART.tuplelog-owner")).unwrap().try_lock().ok()
+        });
+        fixture.write_file("name", space);
+        cluster.expect_exit(&format!("job resume {space}"), 0);
+        cluster.expect_exit(&format!("job attach {space}"), 0);
+    }
+    assert_eq!(fixture.read_file("RESTART/state"), "copy");
+    assert_eq!(fixture.read_file("RESTART.displaced-1/state"), "test");
+}
+
+#[test]
 fn state_directory_of_another_worker_is_refused() {
     let fixture = Fixture::create(1, "");
     let (output, error) = fixture.start_job("-n 2 --max-failures 1", "").expect_exit(1);

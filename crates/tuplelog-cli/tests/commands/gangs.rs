@@ -76,6 +76,7 @@ fn launch_command_has_the_interface_of_rsh_on_every_machine_of_a_temporary_clust
         echo code $?
         head -c 3000000 /dev/zero | "$TUPLELOG_LAUNCH" $2 cat | wc -c
         "$TUPLELOG_LAUNCH" $2 'kill -9 $$'; echo code $?
+        (cd /usr; "$TUPLELOG_LAUNCH" $2 pwd)
         "$TUPLELOG_LAUNCH" other-host true 2>&1 | cut -d, -f1
         sed -i 's/"token":[0-9]*/"token":1/g' "${TUPLELOG_LAUNCH%.*}.endpoints"
         "$TUPLELOG_LAUNCH" $2 true 2>&1 | cut -d: -f3
@@ -94,6 +95,7 @@ fn launch_command_has_the_interface_of_rsh_on_every_machine_of_a_temporary_clust
         "code 7",
         "3000000",
         "code 137",
+        "/usr",
         r#"tuplelog-launch: "other-host" is no machine of this gang"#,
         " the assignment of this gang has ended",
         "2 2 2",

@@ -176,8 +176,14 @@ fn sync_directory(path: &Path) -> io::Result<()> {
 
 impl AsyncProcess {
     pub(crate) fn stage_file(&mut self, path: &Path) -> Result<PathBuf> {
-        let files = self.staged_files.get_mut()?;
-        let result = Destination::resolve(path).and_then(|path| files.create_staging_path(&path));
+        let destination =
+            Destination::resolve(path).map_err(|cause| self.fail_publication(path, &cause))?;
+        if self.lock_restart_files()?.is_in_claimed_directory(&destination.directory) {
+            let message =
+                "it is in a restart directory, whose restore would bring back an earlier version";
+            return Err(self.fail_publication(path, &io::Error::other(message)));
+        }
+        let result = self.staged_files.get_mut()?.create_staging_path(&destination);
         result.map_err(|cause| self.fail_publication(path, &cause))
     }
 

@@ -81,11 +81,7 @@ impl StagedTree {
         if !self.destination.try_exists()? {
             return self.create_destination();
         }
-        let displaced_path = create_displaced_directory(&self.destination)?;
-        if let Err(cause) = fs::rename(&self.destination, &displaced_path) {
-            let _ = fs::remove_dir(displaced_path);
-            return Err(cause);
-        }
+        let displaced_path = displace_directory(&self.destination)?;
         fs::rename(&self.path, &self.destination)?;
         if remove_replaced(&displaced_path, &self.destination).is_err() {
             report_warning(&format!(
@@ -135,6 +131,16 @@ fn set_attributes(path: &Path, entry: &Entry) -> io::Result<()> {
         EntryKind::SymbolicLink { .. } | EntryKind::HardLink { .. } => Ok(()),
         _ => fs::set_permissions(path, Permissions::from_mode(entry.mode)),
     }
+}
+
+/// Renames the directory `path` to an unused `PATH.displaced-N`, and returns that.
+pub fn displace_directory(path: &Path) -> io::Result<PathBuf> {
+    let displaced_path = create_displaced_directory(path)?;
+    if let Err(cause) = fs::rename(path, &displaced_path) {
+        let _ = fs::remove_dir(displaced_path);
+        return Err(cause);
+    }
+    Ok(displaced_path)
 }
 
 fn create_displaced_directory(destination: &Path) -> io::Result<PathBuf> {

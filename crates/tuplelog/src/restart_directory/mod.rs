@@ -23,7 +23,7 @@ use tuplelog_session::{CheckpointData, Durability, Session};
 use self::capture::Capture;
 pub use self::capture::{ChangeTime, read_change_time};
 use self::extraction::StagedTree;
-pub use self::extraction::remove_tree;
+pub use self::extraction::{displace_directory, remove_tree};
 pub(crate) use self::index::MAGIC;
 use crate::host_program::run_blocking;
 use crate::limits::CHUNK_BYTES;
@@ -136,6 +136,10 @@ impl AsyncProcess {
             return self.lock_restart_files()?.claim_restore_path(path).map(|()| false);
         }
         let destination = self.lock_restart_files()?.claim_destination(path).map_err(describe)?;
+        // A successor may have finished, and released its claim, while this incarnation was paused.
+        if destination.try_exists().map_err(describe)? {
+            self.confirm_incarnation().await?;
+        }
         let tree = self.extract_restored_tree(destination).await?.map_err(describe)?;
         self.lock_restart_files()?.record_restore(tree.path()).map_err(describe)?;
         run_blocking(|| tree.replace_destination()).await.map_err(describe)?;

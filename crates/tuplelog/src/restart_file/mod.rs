@@ -190,6 +190,13 @@ impl RestartFiles {
         self.claims.back().map_or(Ok(()), DirectoryClaim::renew)
     }
 
+    /// Returns whether the existing `directory` is a claimed restart directory, or is below one.
+    pub(crate) fn is_in_claimed_directory(&self, directory: &Path) -> bool {
+        !self.claims.is_empty()
+            && (directory.canonicalize())
+                .is_ok_and(|path| self.claims.iter().any(|claim| path.starts_with(claim.path())))
+    }
+
     pub(crate) fn is_private(&self, target: &Path) -> bool {
         let directory =
             self.private_directory.as_ref().and_then(|it| it.path().canonicalize().ok());

@@ -52,6 +52,19 @@ impl Drop for ActiveTransfer<'_> {
     }
 }
 
+impl AsyncProcess {
+    /// Fails if the process has finished or has a newer incarnation. It is not logged, and does not imply
+    /// `complete_restore`. A read-only handle is no incarnation, and passes.
+    #[doc(hidden)]
+    pub async fn confirm_incarnation(&mut self) -> Result<()> {
+        if self.is_read_only {
+            return Ok(());
+        }
+        let call = Call::Transfer(Transfer::CheckIncarnation);
+        self.run_session_call(call, expect_transfer).await.map(drop)
+    }
+}
+
 fn expect_transfer(output: CallOutput) -> Option<Option<TransferOutput>> {
     match output {
         CallOutput::Done => Some(None),
