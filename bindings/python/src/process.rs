@@ -741,10 +741,7 @@ impl Process {
         py: Python<'_>,
         #[pyo3(from_py_with = extract_path)] path: PathBuf,
     ) -> PyResult<bool> {
-        self.run_call(py, |process| {
-            process.wait_for_restart_path(&path)?;
-            process.restore_file(path)
-        })
+        self.run_call(py, |process| process.restore_file(path))
     }
 
     /// Replace the directory `path` with the tree of the restored checkpoint, and return whether there is one.

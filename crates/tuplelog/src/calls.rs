@@ -11,7 +11,6 @@ use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput, CheckpointData, Durability, RecoveryStatistics, Session};
 
-use crate::restart_file::PredecessorWait;
 use crate::transfers::match_reader::MatchWait;
 use crate::{
     AsyncProcess, CheckpointBuilder, Error, Group, Process, Reduction, Result, Selection, Variables,
@@ -253,10 +252,11 @@ define_calls! {
         process.publish_staged_file(path.as_ref())
     }
 
-    /// The wait of [`restore_file`](Self::restore_file), as a call that a binding can interrupt.
-    #[doc(hidden)]
-    fn wait_for_restart_path(path: &Path) -> () {
-        PredecessorWait::new(process, path).run()
+    /// Replaces the file `path` with the restored checkpoint, and returns whether there is one. It waits
+    /// while an earlier incarnation still has `path`, and is refused while any other handle uses it. Neither
+    /// can happen to [`restart_path`](Self::restart_path).
+    fn restore_file(path: impl AsRef<Path>) -> bool {
+        process.run_file_restore(path.as_ref())
     }
 
     /// Returns whether the job is being suspended. The answer is logged, so the program may branch on
@@ -421,19 +421,6 @@ macro_rules! define_accessors {
             /// `TMPDIR`, and is deleted with the handle. Calls must not depend on the path.
             pub fn restart_path(&self) -> Result<PathBuf> {
                 self.as_async().lock_restart_files()?.create_private_path()
-            }
-
-            /// Replaces the file `path` with the restored checkpoint, and returns whether there is
-            /// one. It blocks the thread while it writes, and while an earlier incarnation still has
-            /// `path`. It is refused while any other handle uses `path`. Neither can happen to
-            /// [`restart_path`](Self::restart_path).
-            pub fn restore_file(&self, path: impl AsRef<Path>) -> Result<bool> {
-                PredecessorWait::new(self.as_async(), path.as_ref()).run_blocking()?;
-                let mut files = self.as_async().lock_restart_files()?;
-                match self.restored_checkpoint() {
-                    Some(data) => files.write_file(path.as_ref(), data).map(|()| true),
-                    None => files.claim_restore_file(path.as_ref()).map(|()| false),
-                }
             }
 
             /// Returns a checkpoint without variables, in the memory of

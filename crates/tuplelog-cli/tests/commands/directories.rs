@@ -113,6 +113,24 @@ fn fenced_incarnation_does_not_restore_over_the_files_of_a_finished_successor() 
 }
 
 #[test]
+fn fenced_incarnation_does_not_restore_over_the_file_of_a_finished_successor() {
+    let (cluster, directory) = (start_cluster(0), TempDir::new().unwrap());
+    let path = directory.path().join("restart");
+    cluster.open_process("model").checkpoint_and_wait(b"old".to_vec()).unwrap();
+    let mut fenced = cluster.open_process("model");
+    let mut successor = cluster.open_process("model");
+    assert!(successor.restore_file(&path).unwrap());
+    fs::write(&path, "final").unwrap();
+    successor.finish().unwrap();
+    drop(successor);
+
+    let error = fenced.restore_file(&path).unwrap_err();
+
+    assert!(error.is_fatal(), "{error}");
+    assert_eq!(fs::read_to_string(path).unwrap(), "final");
+}
+
+#[test]
 fn file_in_a_restart_directory_cannot_be_published() {
     let (cluster, directory) = (start_cluster(0), TempDir::new().unwrap());
     let path = directory.path().join("RESTART");

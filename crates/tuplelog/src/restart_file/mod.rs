@@ -9,6 +9,7 @@ mod lock_list;
 mod mark;
 mod predecessor_wait;
 mod private_directory;
+mod restore;
 mod stable_read;
 #[cfg(test)]
 mod tests;

@@ -29,13 +29,6 @@ impl<'a> PredecessorWait<'a> {
         Ok(())
     }
 
-    pub fn run_blocking(mut self) -> Result<()> {
-        while self.must_wait()? {
-            std::thread::sleep(POLL_INTERVAL);
-        }
-        Ok(())
-    }
-
     /// Fails if the session has failed during the wait, or after the `deadline` of its options.
     fn must_wait(&mut self) -> Result<bool> {
         let is_locked = self.process.lock_restart_files()?.has_predecessor_lock(self.path);
