@@ -7,34 +7,38 @@ checked each promise. Those of [the earlier checks](fault-check-of-recovery.md) 
 ## An accelerated month
 
 `tools/testbed/accelerated_month.py` runs a recorded job of 12 Python workers on 6 servers and 12 agents, with a lease of 3 s. In each of 30 *days*, five machines are lost for good and
-replaced, the job is suspended twice, and 12 s pass without a fault. That makes 135 agents, 15 servers and 60 suspensions in 11 minutes. Three servers and seven agents run throughout.
+replaced, the job is suspended twice, and 12 s pass without a fault. That makes 135 agents, 15 servers and 60 suspensions in 12 minutes. Three servers and seven agents run throughout.
 It does not accelerate traffic: a run has half a million calls, where the brief has that many in 2 s.
 
-Each cell has the medians of the first, middle and last ten days. Both runs had 4 cores of a machine with a load of 60 to 300, so latencies compare only within a run.
+Each cell has the medians of the first, middle and last ten days. Each run had 4 cores of a machine whose load varied from 25 to 300, and the times vary with it.
 
-| | d6af04a5 | 06673af5 |
-|---|---|---|
-| Calls; restarts; violations | 458,328; 853; none | 498,576; 855; none |
-| Files in the rendezvous directory | **9.5, 14.5, 19.5** | 7, 7, 7 |
-| Failed connections a second, without a fault | **7, 36, 51** | 0.1, 0.1, 0.1 |
-| Memory of a server, MB | 151, 190, 213 | 176, 204, 217 |
-| Disk of a server, MB | 349, 387, 398 | 357, 390, 391 |
-| Descriptors of a server | 166, 168, 169 | 178, 179, 179 |
-| Memory of an agent, MB | 24, 24, 24 | 23, 23, 23 |
-| Descriptors of an agent | 64, 84, 103 | 50, 50, 49, without the pool |
-| Session rows | 360, 360, 360 | 360, 360, 360 |
-| Agents in `status` | 37, 82, 127 | 37, 82, 127 |
-| Removed servers in `status` | 2.5, 7.5, 12.5 | 2.5, 7.5, 12.5 |
-| Control logs of all servers, MB | 30, 54, 75 | 30, 52, 71 |
-| Median call, ms | 4.4, 1.7, 1.5 | 4.0, 4.0, 4.0 |
+| | d6af04a5 | 06673af5 | 63dca206 |
+|---|---|---|---|
+| Calls; restarts; violations | 458,328; 853; none | 498,576; 855; none | 454,512; 854; none |
+| Files in the rendezvous directory | **9.5, 14.5, 19.5** | 7, 7, 7 | 7, 7, 7 |
+| Failed connections a second, without a fault | **7, 36, 51** | 0.1, 0.1, 0.1 | 0.1, 0, 0 |
+| Memory of a server, MB | 151, 190, 213 | 176, 204, 217 | 173, 198, 213 |
+| Disk of a server, MB | 349, 387, 398 | 357, 390, 391 | 362, 388, 389 |
+| Descriptors of a server | 166, 168, 169 | 178, 179, 179 | 177, 177, 178 |
+| Memory of an agent, MB | 24, 24, 24 | 23, 23, 23 | 25, 25, 25 |
+| Descriptors of an agent | 64, 84, 103 | 50, 50, 49, without the pool | 52, 55, 55, without the pool |
+| Session rows | 360, 360, 360 | 360, 360, 360 | 360, 360, 360 |
+| Agents in `status` | 37, 82, 127 | 37, 82, 127 | 37, 82, 127 |
+| Removed servers in `status` | 2.5, 7.5, 12.5 | 2.5, 7.5, 12.5 | 2.5, 7.5, 12.5 |
+| Control logs of all servers, MB | 30, 54, 75 | 30, 52, 71 | 30, 56, 71 |
+| Median call, ms | 4.4, 1.7, 1.5 | 4.0, 4.0, 4.0 | 1.5, 1.8, 1.9 |
+| p99 of a call, ms | 25, 16, 10 | 12, 12, 12 | 19, 15, 32 |
+| Processor time of all servers for a step, ms | 125, 82, 85 | 86, 89, 92 | 82, 92, 102 |
+| The test | failed | passed | passed |
 
 | What grows | Cause |
 |---|---|
 | Rendezvous files and failed connections | Removed servers were never forgotten. Fixed. |
 | The descriptors of an agent | First taken for a leak. They are connections to dead holders, in a pool of at most 64, and had stopped at 104. The test now leaves that pool out. |
-| The memory of a server | Most of it is huge pages that the allocator keeps. With `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=0`, a third run had 25 MB on day 1, 45 on day 10, 54 on day 20 and 59 on day 29. That growth slows, but **its cause was not found**. |
+| The memory of a server | Most of it is huge pages that the allocator keeps. With `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=0`, a further run at d6af04a5 had 25 MB on day 1, 45 on day 10, 54 on day 20 and 59 on day 29. That growth slows, but **its cause was not found**. |
 | Agents in `status` | A lost agent is listed for 15 minutes, which is longer than the run. So the run does not show that they are forgotten. |
 | Removed servers | One row for each stays, so that it is refused if it returns. |
+| The processor time for a step | It rose by 6% and by 23% in the two later runs. Load of the machine is the likely cause, but a quiet run has not shown that. |
 | The control logs | Their segments double in size from 64 KiB. **The run is too short to show their limit,** and the test sets none. |
 
 ## The promises
@@ -76,11 +80,15 @@ All ran in the development profile, on 4 cores.
 | 06673af5 | `--seed 105 --seconds 150 --servers 5 --large-values` | 123,239 | 36 | passed |
 | aed29253 | `--seed 106 --seconds 120 --agents 4 --machine-count 2` | 84,480 | 32 | passed |
 | aed29253 | `--seed 107 --seconds 240 --agents 4 --servers 5 --machine-count 3 --large-values` | 185,392 | 37 | passed |
+| db52ef8a | `--seed 108 --seconds 270 --servers 5 --agents 5 --standby --machine-count 2`, with `--only` four impairments | 288,375 | 5 | passed; the longest call took 15.3 s |
 
-At 3adc76a6, 130 of the 134 probes of the testbed passed. Two of the others are above, and two expected the old limits of values.
+At 3adc76a6, 130 of the 134 probes of the testbed passed. Two of the others are above, and two expected the old limits of values. At db52ef8a, four more schedules of ensembles,
+with sliced reductions, and six of `exec` passed.
 
 | Commit | First seed of each class | protocol | features | limits | streams | Failed |
 |---|---|---|---|---|---|---|
 | 86d55dc0 | 30000 | 100 | 60 | 20 | 30 | none |
 | 96f1913f | 31000 | 60 | 30 | 10 | 20 | none |
 | 6c96f0e0 | 32000 | 300 | 150 | 40 | 80 | none |
+
+At 63dca206, 59 of 60 seeds of the class of gangs passed, from 5000033000. In [the other](seed-campaigns.md#still-open), two shards wait for an operator.
