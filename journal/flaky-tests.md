@@ -9,9 +9,22 @@ Each of these failed a full run, or a run of the fault harness, and passed when 
 | `worker_submits_only_detached_jobs` | By reading: `run --resume` listed a running job, which finished before the resume arrived. | It then follows the finished job. |
 | `completion` in the fault harness | A dying shim closed its socket before it had killed the descendants, whose `open` then returned an error. | It keeps the socket until they are dead. |
 | `gangs_survive_a_node_loss_and_a_requeue`, in one of its first two runs | A sync that waited for a dead machine held a duplicate of a connection. So the closed connection stayed in the shim's `epoll` set, the shim spun and ignored its kill, and the gang never restarted. | Each event disarms its connection, and only an open one is armed again. |
+| `session_of_a_child_is_raised_before_its_spawn_returns` | By reading: `setsid` changes the session before the autogroup, so the priority went to the parent's. | It waits until the child has another autogroup. |
+| `concurrent_puts_of_many_chunks_drain_a_full_quota`, in 5 of 15 runs under load | A deadlock of partial puts: 59 chunks and no tuple. Reservations counted on all the free space, of which puts without one then used a third. Which change made that order likely is not known. | A further reservation waits unless all of them fit four times. See below. |
 | `resume_keeps_the_context_until_an_update_replaces_it`, once at a load of 200 | **Unknown.** The worker ran, and `run` exited with 1 without its output. 600 repetitions passed. An error of `run` itself, such as a thread that could not start, would look the same. | The assertion now prints the errors. |
 
 A test that fails with a temporary cluster now prints the end of each node's log.
+
+## The deadlock of partial puts
+
+| Change | Runs that did not end within 45 s, with 8 to 10 at once |
+|---|---|
+| My first guess: a new server has a plan in which it stores nothing, and so reserves nothing. Removed again. | 4 of 11 |
+| Further reservations only while all fit four times | 2 of 30. Both had made progress. A request that its client had abandoned was probably granted later, and then blocked the others for 60 s. |
+| And a request drops the earlier ones of its incarnation | 0 of 32; the longest took 18 s |
+
+The price is that puts of several chunks take turns on a nearly full cluster, and a paused one delays the others by up to 60 s. It is no proof: the one reserved put still shares the
+space with unreserved ones, which other shards admit. Only a reservation for every put, or one that every shard knows, would be.
 
 ## MPI between emulated Slurm nodes
 

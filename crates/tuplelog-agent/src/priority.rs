@@ -34,6 +34,15 @@ fn is_session_leader(pid: Pid) -> bool {
     getsid(Some(session)) == Ok(session)
 }
 
+/// `setsid` changes the session before the autogroup, so a new session leader may still share that of this process.
+fn has_own_autogroup(child: Pid) -> bool {
+    let read_name = |pid: Pid| {
+        let text = fs::read_to_string(format!("/proc/{}/autogroup", pid.as_raw_pid())).ok()?;
+        text.split(' ').next().map(String::from)
+    };
+    read_name(child).is_some_and(|name| Some(name) != read_name(getpid()))
+}
+
 /// Raises the priority of the session that `leader` leads, and returns whether that is permitted.
 pub(crate) fn raise_priority(leader: Pid) -> bool {
     let is_permitted = is_permitted();
@@ -64,7 +73,7 @@ pub(crate) fn spawn_with_priority<T>(is_urgent: bool, spawn: impl FnOnce() -> T)
             // The kernel appends each child to the list.
             let child = children.last().filter(|pid| !earlier_children.contains(pid));
             let child = child.copied().and_then(Pid::from_raw);
-            if let Some(child) = child.filter(|&child| is_session_leader(child)) {
+            if let Some(child) = child.filter(|&child| has_own_autogroup(child)) {
                 return set_session_nice(child, RAISED_NICE);
             }
         }

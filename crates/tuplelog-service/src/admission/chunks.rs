@@ -56,6 +56,14 @@ impl ChunkAdmission {
         origin: Origin,
         request: CapacityRequest,
     ) {
+        // The client has abandoned an earlier request, so it would never release what that reserves.
+        if matches!(request.subject, Subject::Upload) {
+            self.queue.remove_other_waiters(origin, |other| {
+                matches!(other.subject, Subject::Upload)
+                    && other.header.process == request.header.process
+                    && other.header.incarnation == request.header.incarnation
+            });
+        }
         let assessment = assess(&mut self.uploads, leader, &request);
         self.queue.enqueue_request(leader, origin, request, assessment);
     }
@@ -136,10 +144,15 @@ fn assess(
                      of at most {max_bytes} bytes; put smaller batches, raise --disk-quota, or add servers"
                 ))));
             }
-            let reserved_bytes = uploads.values().map(|(bytes, _)| bytes).sum();
+            // Puts without a reservation use the same capacity until it is no longer plentiful. Several
+            // reservations that had counted on all of it would then each stop short of their last chunk.
+            let reserved_bytes: u64 = uploads.values().map(|(bytes, _)| bytes).sum();
+            let (alone, available_bytes) = measure_upload(leader, claim, 0);
+            let total_bytes = reserved_bytes + alone.needed_bytes;
+            let is_plentiful = total_bytes.saturating_mul(PLENTIFUL_FACTOR) <= available_bytes;
             let (shortfall, _) = measure_upload(leader, claim, reserved_bytes);
             if shortfall.needed_bytes > 0 {
-                if shortfall.missing_bytes > 0 {
+                if shortfall.missing_bytes > 0 || (reserved_bytes > 0 && !is_plentiful) {
                     return Assessment::Blocked(Some(shortfall));
                 }
                 uploads.insert(header.process, (shortfall.needed_bytes, now));

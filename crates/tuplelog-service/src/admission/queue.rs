@@ -158,6 +158,21 @@ impl AdmissionQueue {
         }
     }
 
+    /// Drops the waiters but `origin` for which `is_obsolete` holds, without a reply.
+    pub(super) fn remove_other_waiters(
+        &mut self,
+        origin: Origin,
+        is_obsolete: impl Fn(&CapacityRequest) -> bool,
+    ) {
+        self.waiters.retain(|(_, other), waiter| {
+            let is_kept = *other == origin || !is_obsolete(&waiter.request);
+            if !is_kept {
+                self.wait_starts.remove(other);
+            }
+            is_kept
+        });
+    }
+
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         for (origin, start) in
             self.wait_starts.extract_if(|origin, _| origin.connection == connection)
