@@ -319,6 +319,8 @@ A model that wrote none of these features read each hunk since d6af04a5 that rem
 | The tests of collectives and the simulator use version 5. | The calls of version 4 are now pinned by digests, and its bits are compared with those of version 5. **The simulator no longer runs version 4.** |
 | `promoted_result_that_exceeds_a_message_is_aborted_by_every_member` | **Narrower.** The promotion now refuses the result, so no test reaches the last KiB of a message. |
 | The simulator has a class of gangs. | The other classes keep their draws and rules. For a gang, the silence of one agent for the lease excuses a restart even if its shim is heard, which is **looser** than for other workers. The harness kills agents under gangs, and has no such excuse. |
+| The property test of arrays refuses `U2` instead of `m8[s]`. | It follows the product, which now accepts times. |
+| The Slurm scenario of gangs links its own `MPI_Finalize`, and uses TCP. | Its assertions are unchanged. It no longer runs that call of the library. |
 | `members_exchange_files_and_continue_without_one_that_is_retired`, the test of the MPI member | Stricter: a chunked file from a named member, and a gang too. A second gang may restart only if it had the killed agent. |
 
 That model changed these itself, so they have had no second reader. The checker excuses a restart by a fault on the machine of any stream of the incarnation, which differs only in a gang. One

@@ -65,7 +65,7 @@ No run lost a tuple or gave a wrong answer.
 | With a credential for another space, `tuple take` and `tuple read` wait for the space to be created. | They hang without a message, instead of failing. |
 | The manual said that a finished external process keeps no checkpoint. | It does, until `process finish`. The manual is corrected. |
 | `test_minority` saw a put complete after two of three servers had got SIGSTOP. | The test was wrong. SIGSTOP wakes one thread, and the others run until that one is scheduled. At a load of 150, 20 of 1,494 such puts completed, and none of 1,046 once every thread had stopped. The testbed now waits for that. |
-| `test_lossy_machine` moved its workers after 16.7 s at a load of 200. | Its limit is 15 s. It [failed under load before](fault-check-of-recovery.md#findings). |
+| `test_lossy_machine` moved the workers of a machine with a small MTU after 16.7, 24.5, 25.6 and 27.4 s, and twice after 11 s. | Its limit is 15 s. On the same loaded cores d6af04a5 took 19.2 s once, and 11 s three times. That may be a regression, as from renewals at only two servers, but the runs are too few and none was traced. |
 
 ## Runs
 
@@ -81,6 +81,7 @@ All ran in the development profile, on 4 cores.
 | aed29253 | `--seed 106 --seconds 120 --agents 4 --machine-count 2` | 84,480 | 32 | passed |
 | aed29253 | `--seed 107 --seconds 240 --agents 4 --servers 5 --machine-count 3 --large-values` | 185,392 | 37 | passed |
 | db52ef8a | `--seed 108 --seconds 270 --servers 5 --agents 5 --standby --machine-count 2`, with `--only` four impairments | 288,375 | 5 | passed; the longest call took 15.3 s |
+| f2fd0555 | `--seed 109 --seconds 100 --servers 3 --standby warm --spares 1 --large-values` | 80,070 | 24 | passed |
 
 At 3adc76a6, 130 of the 134 probes of the testbed passed. Two of the others are above, and two expected the old limits of values. At db52ef8a, four more schedules of ensembles,
 with sliced reductions, and six of `exec` passed.
@@ -92,3 +93,18 @@ with sliced reductions, and six of `exec` passed.
 | 6c96f0e0 | 32000 | 300 | 150 | 40 | 80 | none |
 
 At 63dca206, 59 of 60 seeds of the class of gangs passed, from 5000033000. In [the other](seed-campaigns.md#still-open), two shards wait for an operator.
+
+## The last record
+
+These ran on the final product code, 85ed1473, three at a time on 4 cores.
+
+| Options of the harness | Logical calls | Faults |
+|---|---|---|
+| `--seed 201 --seconds 330 --servers 6 --agents 4 --machine-count 2 --large-values` | 83,358 | 50 |
+| `--seed 202 --seconds 150 --servers 5 --standby --spares 1 --idle-takers 64` | 53,830 | 33 |
+| `--seed 203 --seconds 170 --servers 3` | 36,658 | 36 |
+| `--seed 204 --seconds 120 --only slow-consumer,fill-server-disk` | 57,655 | 3 |
+| `--seed 205 --seconds 100 --servers 5 --standby --only-recovery remove-server,crash-during-promotion,drain-machine,lose-holders` | 35,340 | 5 |
+
+All passed: 266,841 calls under 127 faults, without a violation. The longest recovery took 11.6 s, and the longest call 11.8 s. So did 250 seeds of the simulator, from 40000 of
+each class (120 protocol, 30 features, 60 limits, 20 streams, 20 gangs), and the five probes of full clusters. **This check ran no seed of the stability class,** at any commit.
