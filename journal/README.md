@@ -40,6 +40,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Restart directories, and `tuplelog exec`](restart-directories.md)
 - [Checkpoints in parts](checkpoint-parts.md)
 - [Gangs: one worker on several machines](gangs.md)
+- [Upgrades of one node at a time](rolling-upgrades.md)
 - [Output files that outlast a power loss](durable-output.md)
 - [One sync for a machine](shared-sync.md)
 - [What a checkpoint and a finish wait for](last-checkpoint.md)
