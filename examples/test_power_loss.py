@@ -49,8 +49,7 @@ def test_files_from_before_a_power_loss_are_complete(faulty_cluster, tmp_path, m
     faulty_cluster.wait_until(gate.exists)
     faulty_cluster.cycle_power()
     last_durable_step = 20 if method == "publish" else 15
-    # The sync of an agent of another test may have saved every file.
-    assert all(step > last_durable_step for step in list_lost_steps(directory))
+    assert min(list_lost_steps(directory)) > last_durable_step
     assert faulty_cluster.run_command("job", "attach", "test")["state"] == "finished"
     assert list_lost_steps(directory) == []
 

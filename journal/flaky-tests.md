@@ -11,9 +11,9 @@ Each of these failed a full run, or a run of the fault harness, and passed when 
 | `gangs_survive_a_node_loss_and_a_requeue`, in one of its first two runs | A sync that waited for a dead machine held a duplicate of a connection. So the closed connection stayed in the shim's `epoll` set, the shim spun and ignored its kill, and the gang never restarted. | Each event disarms its connection, and only an open one is armed again. |
 | `session_of_a_child_is_raised_before_its_spawn_returns` | By reading: `setsid` changes the session before the autogroup, so the priority went to the parent's. | It waits until the child has another autogroup. |
 | `concurrent_puts_of_many_chunks_drain_a_full_quota`, in 5 of 15 runs under load | A deadlock of partial puts: 59 chunks and no tuple. Reservations counted on all the free space, of which puts without one then used a third. Which change made that order likely is not known. | A further reservation waits unless all of them fit four times. See below. |
-| The fault harness, with a failed job `streams` | The harness. It killed one stream in six after its `finish`, so a worker of three streams failed five times in a row in about 1% of the runs, which rightly fails a job. | It does that once for each worker. This is narrower, and had no second reader. |
+| The fault harness, with a failed job `streams` | The harness. It killed one stream in six after its `finish`, so a worker of three streams failed five times in a row in about 1% of the runs, which rightly fails a job. | **Open.** One such crash for each worker passed, but is narrower, and was reverted. A higher failure limit for that job would keep every crash. |
 | The assimilation example | The test. The job could finish before its suspension. | The script delays two cycles until it has injected its faults. |
-| `test_files_from_before_a_power_loss_are_complete` | The test. It required that some file was lost, but another test's sync of the whole machine probably saved them all. | It accepts no loss, and so shows less in such a run. No second reader. |
+| `test_files_from_before_a_power_loss_are_complete` | The test. It required that some file was lost, but another test's sync of the whole machine probably saved them all. | **Open.** Accepting a run without a loss is weaker, and was reverted. The test should run while no other agent does. |
 | `resume_keeps_the_context_until_an_update_replaces_it`, once at a load of 200 | **Unknown.** The worker ran, and `run` exited with 1 without its output. 600 repetitions passed. An error of `run` itself, such as a thread that could not start, would look the same. | The assertion now prints the errors. |
 
 A test that fails with a temporary cluster now prints the end of each node's log.

@@ -105,7 +105,6 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
     let change_path = coupled::get_change_path(&options.history_directory);
     let is_changed = change_path.exists();
     let is_coupled = COUPLED_JOBS.iter().any(|job| job.has_worker(&process));
-    let crash_marker_path = options.history_directory.join(format!("{process}.epilogue-crash"));
     let is_taker = process.starts_with(idle_takers::JOB_NAME);
     // The checker reads no subdirectory.
     let directory = options.history_directory.join(if is_changed { "changed-program" } else { "" });
@@ -129,10 +128,7 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
             false => run_role(&mut client, options)?,
         }
         client.run_call(Call::Finish)?;
-        // Once for each worker, because consecutive crashes without progress rightly fail its job.
-        let is_crashing = fastrand::u32(..EPILOGUE_CRASH_PERIOD) == 0
-            && fs::File::create_new(&crash_marker_path).is_ok();
-        if is_crashing { client.crash_stream() } else { Ok(()) }
+        if fastrand::u32(..EPILOGUE_CRASH_PERIOD) == 0 { client.crash_stream() } else { Ok(()) }
     });
     if let Err(error) = &result {
         history.append_event(describe_error(error))?;
