@@ -12,7 +12,7 @@ Each of these failed a full run, or a run of the fault harness, and passed when 
 | `session_of_a_child_is_raised_before_its_spawn_returns` | By reading: `setsid` changes the session before the autogroup, so the priority went to the parent's. | It waits until the child has another autogroup. |
 | `concurrent_puts_of_many_chunks_drain_a_full_quota`, in 5 of 15 runs under load | A deadlock of partial puts: 59 chunks and no tuple. Reservations counted on all the free space, of which puts without one then used a third. Which change made that order likely is not known. | A further reservation waits unless all of them fit four times. See below. |
 | The fault harness, with a failed job `streams` | The harness. It killed one stream in six after its `finish`, so a worker of three streams failed five times in a row in about 1% of the runs, which rightly fails a job. | **Open.** One such crash for each worker passed, but is narrower, and was reverted. A higher failure limit for that job would keep every crash. |
-| The assimilation example | The test. The job could finish before its suspension. | The script delays two cycles until it has injected its faults. |
+| The assimilation example | The test. The job could finish before its suspension. | **Open.** Delaying two cycles passed, but the suspension then timed out instead of saving checkpoints, so a second reader judged it weaker, and it was reverted. End the delay once the suspension is pending. |
 | `test_files_from_before_a_power_loss_are_complete` | The test. It required that some file was lost, but another test's sync of the whole machine probably saved them all. | **Open.** Accepting a run without a loss is weaker, and was reverted. The test should run while no other agent does. |
 | `resume_keeps_the_context_until_an_update_replaces_it`, once at a load of 200 | **Unknown.** The worker ran, and `run` exited with 1 without its output. 600 repetitions passed. An error of `run` itself, such as a thread that could not start, would look the same. | The assertion now prints the errors. |
 

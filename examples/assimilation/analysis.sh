@@ -7,8 +7,6 @@ mkdir -p RESTART
 cycle=$(cat RESTART/cycle 2>/dev/null || echo 0)
 while [ "$cycle" -lt "$CYCLE_COUNT" ]; do
     cycle=$((cycle + 1)) ranks=''
-    # demo.sh delays the observations of a cycle, so that its faults come before the end.
-    while [ -e "$home/delay-$cycle" ]; do sleep 0.1; done
     mpiexec -n 1 "$home/model"
     members=$(tuplelog members member)
     for rank in $members; do

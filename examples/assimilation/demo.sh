@@ -18,15 +18,12 @@ mpifort -O2 model.f90 -o model
 tuplelog local start --dir cluster --servers 4 --agents 12 --slots 2 >/dev/null
 
 echo "== The first run loses a rack, is suspended, and continues after a restart of the cluster"
-touch delay-3 delay-6
 tuplelog run job.toml >run.log &
 run_pid=$!
 wait_for_cycle 2
 tuplelog local kill --dir cluster --rack rack-0
-rm delay-3
 wait_for_cycle 5
-tuplelog job suspend ocean --timeout 1s >/dev/null
-rm delay-6
+tuplelog job suspend ocean >/dev/null
 wait "$run_pid" || [ $? = 75 ]
 tuplelog local stop --dir cluster
 tuplelog local start --dir cluster >/dev/null
