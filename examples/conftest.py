@@ -55,8 +55,10 @@ class FaultyCluster:
         rows = self.run_command("process", "list", "--space", space)
         return {row["name"]: row["incarnation"] for row in rows}
 
-    def start(self) -> None:
+    def mount(self) -> None:
         subprocess.run(["mount", "-o", "loop", self._image, self.disk], check=True)
+
+    def start(self) -> None:
         options = ["--agents", RACK_COUNT, "--", "--disk-quota=1GiB"]
         self.run_command("local", "start", "--dir", self.cluster_file.parent, *options)
 
@@ -72,7 +74,11 @@ class FaultyCluster:
         self._kill_processes(self._pause_nodes(lambda node: node["rack"] == rack))
 
     def cycle_power(self) -> None:
-        """Kill every node and worker, discard all unsynced writes, and start the nodes again."""
+        self.cut_power()
+        self.start()
+
+    def cut_power(self) -> None:
+        """Kill every node and worker, and discard all unsynced writes. `disk` stays readable."""
         processes = self._pause_nodes(lambda node: True)
         descriptor = os.open(self.disk, os.O_RDONLY)
         assert os.fstat(descriptor).st_dev != self._image.stat().st_dev
@@ -80,7 +86,7 @@ class FaultyCluster:
         os.close(descriptor)
         self._kill_processes(processes)
         self._unmount()
-        self.start()
+        self.mount()
 
     def _list_nodes(self) -> Any:
         return json.loads(self.cluster_file.with_name("nodes.json").read_text())
@@ -125,6 +131,7 @@ def faulty_cluster() -> Iterator[FaultyCluster]:
     with tempfile.TemporaryDirectory(prefix="power-") as directory:
         cluster = FaultyCluster(Path(directory))
         try:
+            cluster.mount()
             cluster.start()
             yield cluster
         finally:

@@ -47,9 +47,10 @@ def test_files_from_before_a_power_loss_are_complete(faulty_cluster, tmp_path, m
     command = [sys.executable, "-c", WORKER, directory, method, gate]
     faulty_cluster.run_command("run", "--detach", "--space", "test", "--", *command)
     faulty_cluster.wait_until(gate.exists)
-    faulty_cluster.cycle_power()
+    faulty_cluster.cut_power()
     last_durable_step = 20 if method == "publish" else 15
     assert min(list_lost_steps(directory)) > last_durable_step
+    faulty_cluster.start()
     assert faulty_cluster.run_command("job", "attach", "test")["state"] == "finished"
     assert list_lost_steps(directory) == []
 

@@ -7,6 +7,8 @@ mkdir -p RESTART
 cycle=$(cat RESTART/cycle 2>/dev/null || echo 0)
 while [ "$cycle" -lt "$CYCLE_COUNT" ]; do
     cycle=$((cycle + 1)) ranks=''
+    # This keeps the job from finishing before demo.sh has injected its faults.
+    while [ -e "$home/delay-$cycle" ]; do sleep 0.1; done
     mpiexec -n 1 "$home/model"
     members=$(tuplelog members member)
     for rank in $members; do

@@ -18,12 +18,17 @@ mpifort -O2 model.f90 -o model
 tuplelog local start --dir cluster --servers 4 --agents 12 --slots 2 >/dev/null
 
 echo "== The first run loses a rack, is suspended, and continues after a restart of the cluster"
+touch "delay-$((CYCLE_COUNT - 3))"
 tuplelog run job.toml >run.log &
 run_pid=$!
 wait_for_cycle 2
 tuplelog local kill --dir cluster --rack rack-0
 wait_for_cycle 5
-tuplelog job suspend ocean >/dev/null
+tuplelog job suspend ocean >/dev/null &
+suspend_pid=$!
+until tuplelog job list | grep -q suspend; do kill -0 "$run_pid" && sleep 0.1 || exit 1; done
+rm delay-*
+wait "$suspend_pid"
 wait "$run_pid" || [ $? = 75 ]
 tuplelog local stop --dir cluster
 tuplelog local start --dir cluster >/dev/null

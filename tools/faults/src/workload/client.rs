@@ -133,6 +133,10 @@ impl<'a> Client<'a> {
         Ok(kill_process(getpid(), Signal::KILL)?)
     }
 
+    pub fn get_incarnation(&self) -> u64 {
+        self.process.incarnation().0
+    }
+
     pub fn is_replaying(&self) -> bool {
         self.process.is_replaying()
     }

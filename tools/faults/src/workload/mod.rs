@@ -43,6 +43,8 @@ pub const SUPPORT_PROCESS_COUNT: u32 = 1 + RESPONDER_COUNT;
 const STOP_KEY: i64 = -1;
 /// One in this many streams is killed after `finish`.
 const EPILOGUE_CRASH_PERIOD: u32 = 6;
+/// One less than the default of `--max-failures`: a further crash must fail the job.
+const MAX_EPILOGUE_CRASH_COUNT: usize = 4;
 
 #[derive(Debug, clap::Args)]
 pub struct WorkerOptions {
@@ -105,6 +107,7 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
     let change_path = coupled::get_change_path(&options.history_directory);
     let is_changed = change_path.exists();
     let is_coupled = COUPLED_JOBS.iter().any(|job| job.has_worker(&process));
+    let crash_directory = options.history_directory.join("epilogue-crashes").join(&process);
     let is_taker = process.starts_with(idle_takers::JOB_NAME);
     // The checker reads no subdirectory.
     let directory = options.history_directory.join(if is_changed { "changed-program" } else { "" });
@@ -128,12 +131,25 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
             false => run_role(&mut client, options)?,
         }
         client.run_call(Call::Finish)?;
-        if fastrand::u32(..EPILOGUE_CRASH_PERIOD) == 0 { client.crash_stream() } else { Ok(()) }
+        inject_epilogue_crash(&mut client, &crash_directory)
     });
     if let Err(error) = &result {
         history.append_event(describe_error(error))?;
     }
     result
+}
+
+/// Kills some streams. `crash_directory` has a file for each incarnation of the worker that ended so.
+fn inject_epilogue_crash(client: &mut Client, crash_directory: &Path) -> Result<()> {
+    if fastrand::u32(..EPILOGUE_CRASH_PERIOD) != 0 {
+        return Ok(());
+    }
+    fs::create_dir_all(crash_directory)?;
+    if fs::read_dir(crash_directory)?.count() >= MAX_EPILOGUE_CRASH_COUNT {
+        return Ok(());
+    }
+    fs::write(crash_directory.join(client.get_incarnation().to_string()), "")?;
+    client.crash_stream()
 }
 
 fn describe_error(error: &anyhow::Error) -> Event {
