@@ -18,12 +18,10 @@ use tuplelog_protocol::key::{StringDigest, StringTable};
 use tuplelog_protocol::limits::LIST_PAGE_BYTES;
 use tuplelog_protocol::message::{ClientMessage, ClientMessageBody, Request, RequestId, Response};
 use tuplelog_protocol::space::{Space, SpaceSettings};
+use tuplelog_protocol::timing::COMMANDS;
 use tuplelog_transport::{
     ClusterClient, ClusterFile, ClusterFileError, ConnectError, Dialer, RequestError,
 };
-
-/// How long a command waits for an unavailable shard.
-pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Why a request of an [`Admin`] failed.
 #[derive(Debug, thiserror::Error)]
@@ -75,7 +73,11 @@ impl Admin {
     /// Creates a client whose requests time out after 20 s. Must be called within a tokio runtime.
     pub fn connect(cluster_path: &Path) -> Result<Self, ClusterFileError> {
         let dialer = Dialer::new(ClusterFile::load(cluster_path)?, None).with_inherited_addresses();
-        Ok(Self { client: ClusterClient::new(dialer.clone()), dialer, timeout: DEFAULT_TIMEOUT })
+        Ok(Self {
+            client: ClusterClient::new(dialer.clone()),
+            dialer,
+            timeout: COMMANDS.unavailable_timeout,
+        })
     }
 
     /// Returns a clone with another timeout. With `Duration::MAX` it waits through any outage.

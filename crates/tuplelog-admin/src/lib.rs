@@ -9,7 +9,7 @@ mod peer_checkpoints;
 mod propagation;
 pub mod status;
 
-pub use client::{Admin, AdminError, DEFAULT_TIMEOUT};
+pub use client::{Admin, AdminError};
 pub use propagation::DelayReporter;
 
 #[cfg(test)]

@@ -4,22 +4,17 @@
 //! and the control shard records the loss once it serves.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::message::{Refusal, ServerRequest};
+use tuplelog_protocol::timing::{NETWORK, POLLING};
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_transport::RequestError;
 
 use crate::{Admin, AdminError};
-
-/// A server that does not answer within this time is asked again in the next attempt.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// A refusal is final after this long. Servers that have just started are still checking each other.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why a loss was not declared.
 #[derive(Debug, thiserror::Error)]
@@ -83,7 +78,7 @@ impl Admin {
         scope: LossScope,
         accepts_data_loss: bool,
     ) -> Result<(), LossError> {
-        let (admin, started_at) = (self.with_timeout(ATTEMPT_TIMEOUT), Instant::now());
+        let (admin, started_at) = (self.with_timeout(NETWORK.reply_timeout), Instant::now());
         let mut stores = LostStores::default();
         loop {
             // An attempt during which this process was paused is not the last one.
@@ -97,12 +92,14 @@ impl Admin {
                     | LossError::StillAwaited { .. }
                     | LossError::NoMajority { .. },
                 ) => self.timeout,
-                Err(_) => REFUSAL_TIMEOUT,
+                // Servers that have just started are still checking each other, so a refusal is not
+                // final at once.
+                Err(_) => NETWORK.request_timeout,
             };
             if elapsed >= timeout {
                 return result;
             }
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            tokio::time::sleep(POLLING.retry_interval).await;
         }
     }
 
@@ -177,7 +174,7 @@ impl Admin {
 
     /// Returns the command that ends the wait of unverified replicas, with its cause and its risk.
     pub async fn find_remedy(&self) -> Option<String> {
-        self.dialer.find_remedy(self.timeout.min(2 * ATTEMPT_TIMEOUT)).await
+        self.dialer.find_remedy(self.timeout.min(2 * NETWORK.reply_timeout)).await
     }
 
     /// Returns what the replicas of each running server wait for. Fails if no server answers.

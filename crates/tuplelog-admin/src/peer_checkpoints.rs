@@ -9,12 +9,10 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::peer::{
     CheckpointCopy, CopyHeader, CopyQuery, Holder, HolderRequest, HolderResponse,
 };
+use tuplelog_protocol::timing::NETWORK;
 use tuplelog_transport::{Connection, RequestError};
 
 use crate::{Admin, AdminError};
-
-/// An agent that does not answer within this time counts as one without a copy.
-const HOLDER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Admin {
     /// Returns the newest copy from which `process` could recover, and its age, if that is newer than its
@@ -55,7 +53,8 @@ impl Admin {
         query: CopyQuery,
     ) -> Option<(Connection, CopyHeader, Duration)> {
         let connect = self.dialer.connect_to_agent(agent, address);
-        let mut connection = timeout(HOLDER_TIMEOUT, connect).await.ok()?.ok()?;
+        let mut connection =
+            timeout(NETWORK.listener_handshake_timeout, connect).await.ok()?.ok()?;
         match exchange_messages(&mut connection, HolderRequest::Find(query)).await? {
             HolderResponse::Found(Some((header, age))) => Some((connection, header, age)),
             _ => None,
@@ -81,5 +80,8 @@ async fn exchange_messages(
     request: HolderRequest,
 ) -> Option<HolderResponse> {
     connection.queue(&request).ok()?;
-    codec::decode(&timeout(HOLDER_TIMEOUT, connection.receive()).await.ok()?.ok()?).ok()
+    codec::decode(
+        &timeout(NETWORK.listener_handshake_timeout, connection.receive()).await.ok()?.ok()?,
+    )
+    .ok()
 }

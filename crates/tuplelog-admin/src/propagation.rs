@@ -15,13 +15,10 @@ use tuplelog_protocol::inspect::{Inspection, JobSummary, ProcessFilter, ProcessS
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_protocol::message::{Request, Role};
+use tuplelog_protocol::timing::{COMMANDS, POLLING};
 use tuplelog_transport::RequestError;
 
 use crate::{Admin, AdminError};
-
-const FEED_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const FIRST_REPORT_DELAY: Duration = Duration::from_secs(3);
-const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Receives the shards that have not confirmed a change, after 3 s and then every 30 s.
 pub type DelayReporter = fn(&BTreeSet<ShardId>);
@@ -65,7 +62,7 @@ impl Admin {
             loop {
                 match admin.inspect_shard(shard, Inspection::FeedCursor).await? {
                     Report::FeedCursor(cursor) if cursor >= version => return Ok(()),
-                    Report::FeedCursor(_) => sleep(FEED_POLL_INTERVAL).await,
+                    Report::FeedCursor(_) => sleep(POLLING.query_interval).await,
                     _ => return Err(RequestError::UnexpectedResponse.into()),
                 }
             }
@@ -98,7 +95,7 @@ async fn wait_for_control<T>(
     request: impl Future<Output = Result<T, AdminError>>,
     report_delay: DelayReporter,
 ) -> Result<T, AdminError> {
-    let mut report_at = Instant::now() + FIRST_REPORT_DELAY;
+    let mut report_at = Instant::now() + COMMANDS.notice_delay;
     wait_with_reports(request, &mut report_at, || report_delay(&[ShardId::CONTROL].into())).await
 }
 
@@ -110,7 +107,7 @@ async fn run_on_shards<F: Future<Output = Result<(), AdminError>>>(
 ) -> Result<(), AdminError> {
     let mut tasks: FuturesUnordered<_> =
         shards.iter().map(|&shard| start_task(shard).map_ok(move |()| shard)).collect();
-    let mut report_at = Instant::now() + FIRST_REPORT_DELAY;
+    let mut report_at = Instant::now() + COMMANDS.notice_delay;
     while let Some(shard) =
         wait_with_reports(tasks.next(), &mut report_at, || report_delay(&shards)).await
     {
@@ -130,6 +127,6 @@ async fn wait_with_reports<T>(
             return output;
         }
         report_delay();
-        *report_at = Instant::now() + REPORT_INTERVAL;
+        *report_at = Instant::now() + COMMANDS.warning_interval;
     }
 }

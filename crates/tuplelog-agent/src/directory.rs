@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AgentEpoch, AssignmentId, Launch, StandbyMode, environment};
+use tuplelog_protocol::timing::{SERVERS, SUPERVISION};
 use tuplelog_transport::DirectoryLock;
 
 use crate::error::AgentError;
@@ -34,10 +35,6 @@ const SPARE_FILE_PREFIX: &str = "spare-";
 const BOOT_FILE: &str = "boot";
 /// Names the cluster to which the id and the records belong.
 const CLUSTER_FILE: &str = "cluster-id";
-/// The child of a killed agent holds the lock until it has called `exec`.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// Far below the age at which any cleaner of temporary files deletes one.
-const TOUCH_INTERVAL: Duration = Duration::from_mins(1);
 
 /// What an agent records about a worker, so that its successor can adopt it. A spare has the default values
 /// for what depends on the assignment.
@@ -175,7 +172,10 @@ impl DataDirectory {
         if !self.fifos.descriptor_path().join(SOCKET_FILE).exists() {
             self.socket_removal.notify_one();
         }
-        if state.touched_at.is_none_or(|time| time.elapsed() >= TOUCH_INTERVAL) {
+        if state
+            .touched_at
+            .is_none_or(|time| time.elapsed() >= SUPERVISION.directory_touch_interval)
+        {
             state.touched_at = Some(Instant::now());
             subdirectories.into_iter().chain([&self.root]).for_each(HeldDirectory::touch_files);
         }
@@ -383,7 +383,7 @@ fn identify_directory(directory: &Path) -> io::Result<String> {
 /// may only be paused, so it keeps the agent id, and neither agent can signal the workers of the other.
 fn acquire_lock(directory: &Path) -> io::Result<Option<DirectoryLock>> {
     let (boot_id, boot_path) = (read_boot_id()?, directory.join(BOOT_FILE));
-    let deadline = Instant::now() + LOCK_TIMEOUT;
+    let deadline = Instant::now() + SUPERVISION.exit_timeout;
     let mut lock = DirectoryLock::acquire(directory, None)?;
     while lock.is_none() && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(5));
@@ -394,7 +394,7 @@ fn acquire_lock(directory: &Path) -> io::Result<Option<DirectoryLock>> {
         return Ok(lock);
     }
     if lock.is_none() && holder_boot_id.is_some() {
-        lock = DirectoryLock::acquire(directory, Some(DirectoryLock::PROBE_TIMEOUT))?;
+        lock = DirectoryLock::acquire(directory, Some(SERVERS.lock_holder_timeout))?;
         if lock.is_some() {
             fs::write(directory.join(ID_FILE), "")?;
         }

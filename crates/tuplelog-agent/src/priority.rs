@@ -6,21 +6,18 @@
 //! `journal/recovery-priority.md`.
 
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fs, thread};
 
 use nix::unistd::getsid;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CapabilitySet, capabilities, gettid};
+use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 
 /// The weight of 87 ordinary sessions.
 const RAISED_NICE: &[u8] = b"-20";
 const NORMAL_NICE: &[u8] = b"0";
-/// It bounds the effect on other processes. A replacement that is not done by then is slowed again.
-const DURATION: Duration = Duration::from_secs(5);
-/// How often a child that is starting is checked for its session.
-const SESSION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 fn is_permitted() -> bool {
     // Without `SYS_ADMIN`, Linux limits the rate of changes, so it could refuse to end this one.
@@ -68,7 +65,7 @@ pub(crate) fn spawn_with_priority<T>(is_urgent: bool, spawn: impl FnOnce() -> T)
     let Some(earlier_children) = list_children() else { return spawn() };
     let (sender, completion) = channel::<()>();
     let raise_child = move || {
-        while completion.recv_timeout(SESSION_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        while completion.recv_timeout(POLLING.thread_interval) == Err(RecvTimeoutError::Timeout) {
             let children = list_children().unwrap_or_default();
             // The kernel appends each child to the list.
             let child = children.last().filter(|pid| !earlier_children.contains(pid));
@@ -102,13 +99,13 @@ impl RecoveryPriority {
     /// Raises the priority of this shim, and of `worker` if that has started.
     pub fn raise(&mut self, worker: Option<Pid>) {
         if worker.into_iter().chain([getpid()]).all(raise_priority) {
-            self.ends_at = Some(Instant::now() + DURATION);
+            self.ends_at = Some(Instant::now() + SUPERVISION.priority_duration);
         }
     }
 
     /// Starts the duration of a raised priority again. A cold standby has spent it asleep.
     pub fn extend(&mut self) {
-        self.ends_at = self.ends_at.map(|_| Instant::now() + DURATION);
+        self.ends_at = self.ends_at.map(|_| Instant::now() + SUPERVISION.priority_duration);
     }
 
     pub fn is_raised(&self) -> bool {

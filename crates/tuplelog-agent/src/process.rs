@@ -20,6 +20,7 @@ use rustix::process::{self, Pid, WaitOptions, WaitStatus};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::job::ExitCause;
+use tuplelog_protocol::timing::POLLING;
 
 use crate::context::ProcessSettings;
 use crate::procfs::{
@@ -29,7 +30,6 @@ use crate::procfs::{
 
 /// The prefix of a line that replaces the metadata of a record.
 const METADATA_KEY: &str = "metadata=";
-const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// One process, identified by its pid and its start time.
 ///
@@ -125,7 +125,7 @@ impl ProcessHandle {
             if start_time.elapsed() >= timeout {
                 return false;
             }
-            std::thread::sleep(EXIT_POLL_INTERVAL);
+            std::thread::sleep(POLLING.thread_interval);
         }
         true
     }

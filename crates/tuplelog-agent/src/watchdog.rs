@@ -13,10 +13,7 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_gettime, timerfd_settime,
 };
-use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
-
-/// It leaves the shims over half of the heartbeat timeout to connect.
-const TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+use tuplelog_protocol::timing::SUPERVISION;
 
 /// One shim speaks for all until the agent has been silent for this fraction of the lease.
 const LATE_LEASE_DIVISOR: u32 = 4;
@@ -45,8 +42,9 @@ impl Watchdog {
     }
 
     pub fn restart(&self, lease: Duration) {
-        let late_duration = (lease / LATE_LEASE_DIVISOR).saturating_sub(TIMEOUT);
-        self.set_timeout(TIMEOUT, late_duration.min(OVERDUE_TIME));
+        let late_duration =
+            (lease / LATE_LEASE_DIVISOR).saturating_sub(SUPERVISION.watchdog_timeout);
+        self.set_timeout(SUPERVISION.watchdog_timeout, late_duration.min(OVERDUE_TIME));
     }
 
     /// Makes the agent overdue now. A timeout of zero would stop the timer instead.
@@ -59,7 +57,7 @@ impl Watchdog {
         let remaining_time = Duration::try_from(setting.it_value).unwrap_or_default();
         if remaining_time.is_zero() || remaining_time > OVERDUE_TIME {
             AgentState::Late
-        } else if remaining_time > TIMEOUT {
+        } else if remaining_time > SUPERVISION.watchdog_timeout {
             AgentState::Overdue
         } else {
             AgentState::Running

@@ -1,13 +1,11 @@
 //! Names the streams for which a replay barrier waits. The barrier has no timeout, so only the user can end
 //! a wait for a stream that is never opened.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::JobState;
-
-/// How long the awaited streams must stay the same before the user is told.
-const NOTICE_DELAY: Duration = Duration::from_secs(10);
+use tuplelog_protocol::timing::COMMANDS;
 
 #[derive(Default)]
 pub struct AwaitedStreamCheck {
@@ -22,7 +20,7 @@ impl AwaitedStreamCheck {
     pub fn check_job(&mut self, now: Instant, job: &JobSummary) -> Option<String> {
         let (count, names) = (job.unverified_count, &job.unverified_names);
         if (count, names) != (self.awaited_count, &self.awaited_names) {
-            let notice_at = (count > 0).then(|| now + NOTICE_DELAY);
+            let notice_at = (count > 0).then(|| now + COMMANDS.blocked_notice_delay);
             *self = Self { awaited_count: count, awaited_names: names.clone(), notice_at };
         }
         self.notice_at.take_if(|time| *time <= now && job.state == JobState::Running)?;

@@ -12,10 +12,11 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 use tuplelog::restart_directory::{create_tree, is_tree};
 use tuplelog::{Bytes, OpenOptions, Variables};
-use tuplelog_admin::{Admin, DEFAULT_TIMEOUT};
+use tuplelog_admin::Admin;
 use tuplelog_protocol::ids::{ShardId, TupleId};
 use tuplelog_protocol::inspect::{ProcessState, ProcessSummary};
 use tuplelog_protocol::key::TemplateKey;
+use tuplelog_protocol::timing::COMMANDS;
 
 use crate::npz::NpzWriter;
 use crate::payloads::{ensure_space_exists, list_tuple_page, load_whole_tuple};
@@ -125,8 +126,12 @@ pub async fn export_checkpoint<'a>(
         });
     }
     let options = OpenOptions::new().cluster(cluster_path).space(space).name(name).external(true);
-    let process =
-        options.stream(stream.index).read_only(true).deadline(DEFAULT_TIMEOUT).open_async().await?;
+    let process = options
+        .stream(stream.index)
+        .read_only(true)
+        .deadline(COMMANDS.unavailable_timeout)
+        .open_async()
+        .await?;
     let data = (process.share_restored_checkpoint()).with_context(|| {
         format!("process {name:?} has no durable checkpoint, and no agent has a copy")
     })?;

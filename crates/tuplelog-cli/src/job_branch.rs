@@ -4,10 +4,11 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use tokio::time::timeout;
-use tuplelog_admin::{Admin, DEFAULT_TIMEOUT};
+use tuplelog_admin::Admin;
 use tuplelog_protocol::control::Branch;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::timing::COMMANDS;
 
 use crate::job_file::convert_path;
 use crate::output_directory::generate_branch_directory;
@@ -24,9 +25,11 @@ pub async fn branch_job(
 ) -> anyhow::Result<JobSummary> {
     check_source(admin, job).await?;
     // A worker that is cut off from its agent could otherwise still make calls during the copy.
-    timeout(DEFAULT_TIMEOUT, admin.propagate_job_stop(job, report_pending_shards))
+    timeout(COMMANDS.unavailable_timeout, admin.propagate_job_stop(job, report_pending_shards))
         .await
-        .with_context(|| format!("a shard did not answer within {DEFAULT_TIMEOUT:?}"))??;
+        .with_context(|| {
+            format!("a shard did not answer within {:?}", COMMANDS.unavailable_timeout)
+        })??;
     let output_directory = Some(convert_path(&generate_branch_directory(cluster_path, job, name))?);
     let (token, source, revision) = (fastrand::u64(..), job.id, job.revision);
     let complete = async |_, space| {

@@ -16,6 +16,7 @@ use tuplelog_admin::status::{format_variant, list_progress};
 use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{ExitCause, JobState};
+use tuplelog_protocol::timing::{COMMANDS, POLLING};
 
 use crate::GlobalOptions;
 use crate::awaited_streams::AwaitedStreamCheck;
@@ -26,9 +27,6 @@ use crate::report::print_notice;
 use crate::report::{escape_lines, report_pending_shards};
 use crate::worker_output::{OutputReader, Progress, Sink};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long processes may lack a slot, or the cluster may be silent, before the user is told.
-const WARNING_DELAY: Duration = Duration::from_secs(3);
 const FAILURE_LINE_COUNT: usize = 10;
 /// The model time is first shown after the shorter of these, which then doubles up to the longer.
 const PROGRESS_INTERVALS: [Duration; 2] = [Duration::from_secs(5), Duration::from_mins(10)];
@@ -168,7 +166,8 @@ impl JobMonitor {
             let start_time = Instant::now();
             self.copy_in_thread(Progress::Ongoing).await?;
             // Thousands of files on a shared file system take long to list, so list them less often.
-            let delay = (4 * start_time.elapsed()).clamp(POLL_INTERVAL, WARNING_DELAY);
+            let delay =
+                (4 * start_time.elapsed()).clamp(POLLING.query_interval, COMMANDS.notice_delay);
             if let Ok(job) = tokio::time::timeout(delay, &mut stopped).await {
                 self.copy_in_thread(Progress::Ended).await?;
                 return job;
@@ -278,7 +277,7 @@ pub async fn wait_until_stopped(
     id: JobId,
     observe: impl AsyncFn(&JobSummary) -> anyhow::Result<()>,
 ) -> anyhow::Result<JobSummary> {
-    let mut slot_warning_time = Some(Instant::now() + WARNING_DELAY);
+    let mut slot_warning_time = Some(Instant::now() + COMMANDS.notice_delay);
     let mut awaited_streams = AwaitedStreamCheck::default();
     let mut finished_peers = FinishedPeerCheck::default();
     loop {
@@ -289,7 +288,7 @@ pub async fn wait_until_stopped(
             return Ok(job);
         }
         if job.pending_count == 0 || job.state != JobState::Running {
-            slot_warning_time = Some(Instant::now() + WARNING_DELAY);
+            slot_warning_time = Some(Instant::now() + COMMANDS.notice_delay);
         } else if slot_warning_time.take_if(|time| *time <= Instant::now()).is_some() {
             print_notice!(
                 "tuplelog: {} of {} processes wait for a free slot; start agents with `tuplelog \
@@ -305,20 +304,20 @@ pub async fn wait_until_stopped(
             print_notice!("tuplelog: {}", escape_lines(&notice));
         }
         finished_peers.check_job(admin, &job).await?;
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(POLLING.query_interval).await;
     }
 }
 
 /// Awaits a control request, and tells the user if that takes long.
 pub async fn warn_if_slow<T>(admin: &Admin, request: impl Future<Output = T>) -> T {
     tokio::pin!(request);
-    if let Ok(response) = tokio::time::timeout(WARNING_DELAY, &mut request).await {
+    if let Ok(response) = tokio::time::timeout(COMMANDS.notice_delay, &mut request).await {
         return response;
     }
     print_notice!("tuplelog: waiting for the control shard; `tuplelog status` shows what is down");
     let report_remedy = async {
         // Servers that have just started still wait for each other.
-        tokio::time::sleep(WARNING_DELAY).await;
+        tokio::time::sleep(COMMANDS.notice_delay).await;
         admin.find_remedy().await.inspect(|remedy| print_notice!("tuplelog: {remedy}"));
         std::future::pending().await
     };

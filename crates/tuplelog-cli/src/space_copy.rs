@@ -5,11 +5,12 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tuplelog::{AsyncProcess, OpenMode, OpenOptions};
-use tuplelog_admin::{Admin, AdminError, DEFAULT_TIMEOUT};
+use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::ids::{Incarnation, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::space::Space;
+use tuplelog_protocol::timing::COMMANDS;
 use tuplelog_transport::RequestError;
 
 use crate::payloads::{list_tuple_page, load_whole_tuple};
@@ -42,7 +43,7 @@ pub async fn copy_space<T>(
         .sync_output(false)
         .cluster(cluster_path)
         .external(true)
-        .deadline(DEFAULT_TIMEOUT);
+        .deadline(COMMANDS.unavailable_timeout);
     let copy = SpaceCopy { admin, options, source, target };
     let error = match copy.copy_contents().await {
         Err(error) => error,

@@ -8,7 +8,6 @@ use std::io::{self, Read, Seek};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -16,11 +15,9 @@ use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, tee};
 use tuplelog_protocol::context::MAX_INPUT_BYTES;
+use tuplelog_protocol::timing::COMMANDS;
 
 use crate::report::print_notice;
-
-/// How long the writer of a pipe may take to close it. A pipe that a script has only inherited is never closed.
-const END_OF_INPUT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the contents of `path`, which `--input` names, and waits for their end.
 pub fn read_input_file(path: &Path) -> anyhow::Result<Vec<u8>> {
@@ -51,7 +48,7 @@ pub fn peek_standard_input() -> anyhow::Result<Vec<u8>> {
 }
 
 fn peek_stream(file: &File, is_pipe: bool) -> anyhow::Result<Vec<u8>> {
-    let timeout = Timespec::try_from(END_OF_INPUT_TIMEOUT)?;
+    let timeout = Timespec::try_from(COMMANDS.end_of_input_timeout)?;
     // A pipe reports `POLLHUP`, which needs no flag.
     let wait_for_end = || poll(&mut [PollFd::new(file, PollFlags::RDHUP)], Some(&timeout));
     let has_ended = retry_on_intr(wait_for_end)? > 0;
@@ -75,9 +72,10 @@ fn peek_stream(file: &File, is_pipe: bool) -> anyhow::Result<Vec<u8>> {
     };
     ensure!(
         has_ended && peeked_length == input.len(),
-        "the standard input has data, but has not ended within {END_OF_INPUT_TIMEOUT:?}, and a job \
+        "the standard input has data, but has not ended within {:?}, and a job \
          stores its whole input; pass --input /dev/stdin to wait for its end, or --input /dev/null \
-         if it is not meant for the workers"
+         if it is not meant for the workers",
+        COMMANDS.end_of_input_timeout
     );
     Ok(input)
 }

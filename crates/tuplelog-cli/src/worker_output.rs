@@ -4,17 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, IsTerminal, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_agent::output::parse_file_name;
 use tuplelog_protocol::ids::AssignmentEpoch;
+use tuplelog_protocol::timing::COMMANDS;
 
 use crate::report::{escape_lines, print_notice};
 
 /// A longer line is split.
 const MAX_LINE_BYTES: u64 = 1 << 20;
-/// A progress bar, which redraws one unfinished line after each `\r`, is shown at this interval.
-const PROGRESS_BAR_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Where lines go.
 pub struct Sink {
@@ -68,7 +67,8 @@ impl FileCursor {
     /// whole line is still copied when it ends.
     fn poll_progress_bar<'a>(&mut self, line: &'a [u8], file_length: u64) -> Option<&'a [u8]> {
         let time = self.partial_line_time.get_or_insert_with(Instant::now);
-        let is_due = time.elapsed() >= PROGRESS_BAR_INTERVAL && file_length > self.shown_length;
+        let is_due =
+            time.elapsed() >= COMMANDS.progress_bar_interval && file_length > self.shown_length;
         if !is_due || !line.contains(&b'\r') {
             return None;
         }

@@ -7,19 +7,15 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 use tuplelog_protocol::call::Call;
 use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathRequest, PathSample};
-use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use tuplelog_protocol::message::{
     ClientMessage, ClientMessageBody, Request, RequestId, ServerMessage, ServerRequest,
 };
+use tuplelog_protocol::timing::SUPERVISION;
 
 use crate::cipher::Cipher;
 use crate::config::PathConfig;
 use crate::packet::{Packet, TimedReply, WINDOW_CALL_COUNT};
 use crate::timeout::{PeakDelay, TimeoutEstimator};
-
-/// Heartbeats use the connection after this long without a datagram. A home answers every other one.
-const HEARTBEAT_FALLBACK_TIMEOUT: Duration =
-    HEARTBEAT_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
 
 /// Something to send to the server.
 #[derive(Debug)]
@@ -246,7 +242,7 @@ impl ClientPath {
     /// A lost heartbeat is not recovered, so only the missing replies show that the path has failed.
     fn seal_heartbeat(&mut self, now: Instant, message: &ClientMessage) -> Option<Vec<u8>> {
         if matches!(self.validation, Validation::Valid)
-            && now - self.received_at >= HEARTBEAT_FALLBACK_TIMEOUT
+            && now - self.received_at >= SUPERVISION.datagram_fallback_timeout
         {
             let interval = self.config.min_probe_interval;
             self.validation = Validation::Probing { probe_at: now, interval };

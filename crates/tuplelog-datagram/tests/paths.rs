@@ -10,11 +10,12 @@ use tuplelog_protocol::call::{Call, CallHeader, Operation};
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathRequest};
-use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, HeartbeatKind};
+use tuplelog_protocol::heartbeat::{Heartbeat, HeartbeatKind};
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::message::{
     ClientMessage, ClientMessageBody, Request, RequestId, Response, ServerMessage, ServerRequest,
 };
+use tuplelog_protocol::timing::SUPERVISION;
 
 const CLIENT_PATH_ID: PathId = PathId(3);
 
@@ -318,7 +319,7 @@ fn unanswered_heartbeats_are_not_repeated_and_move_to_the_connection() {
         path.client.send_message(path.now, message.clone());
         path.expect_datagram();
         assert_eq!(path.client.poll_timeout(), None);
-        path.now += HEARTBEAT_INTERVAL;
+        path.now += SUPERVISION.heartbeat_interval;
     }
 
     path.client.send_message(path.now, message.clone());

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_agent::process::{ProcessHandle, ProcessRecord, Signal};
 use tuplelog_agent::{DataDirectory, kill_workers};
+use tuplelog_protocol::timing::COMMANDS;
 use tuplelog_transport::ClusterPaths;
 
 use crate::error::LocalError;
@@ -17,7 +18,6 @@ use crate::options::LocalOptions;
 use crate::temporary::Cleaner;
 
 pub(crate) const NODES_FILE: &str = "nodes.json";
-const STOP_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A cluster on this machine. Every method blocks, and may be called inside a tokio runtime.
 ///
@@ -141,7 +141,7 @@ impl LocalCluster {
     }
 
     pub(crate) fn stop_nodes(&self, nodes: &[&Node]) -> Result<(), LocalError> {
-        let deadline = Instant::now() + STOP_TIMEOUT;
+        let deadline = Instant::now() + COMMANDS.local_stop_timeout;
         let processes = self.signal_nodes(nodes, Signal::TERM)?;
         processes.iter().for_each(|process| process.send_signal(Signal::CONT));
         for process in &processes {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::{StatusReport, get_status};
 use tuplelog_agent::process::ProcessHandle;
+use tuplelog_protocol::timing::{COMMANDS, POLLING};
 use tuplelog_transport::{
     check_restore_completion, create_cluster_files, create_trusted_directory,
 };
@@ -18,10 +19,7 @@ use crate::error::LocalError;
 use crate::node::{Node, NodeRole, add_nodes};
 use crate::options::LocalOptions;
 
-const START_TIMEOUT: Duration = Duration::from_secs(120);
 const LOG_TAIL_LINE_COUNT: usize = 20;
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
 impl LocalCluster {
     /// Starts the cluster in `directory`, and returns once it serves and its agents are registered.
@@ -48,7 +46,7 @@ impl LocalCluster {
         let mut cluster = Self::open(executable, directory)?;
         add_nodes(&mut cluster.nodes, &cluster.directory, options);
         write_json(directory, NODES_FILE, &cluster.nodes)?;
-        let result = cluster.start_and_wait(is_new, START_TIMEOUT);
+        let result = cluster.start_and_wait(is_new, COMMANDS.local_start_timeout);
         if let Err(LocalError::NodeExited { .. }) = result {
             // A start without server arguments would repeat those that a server may have refused.
             let server_arguments = previous.unwrap_or_default().server_arguments;
@@ -60,7 +58,7 @@ impl LocalCluster {
 
     /// Starts the nodes that are not running, and returns once they serve.
     pub fn start_stopped_nodes(&mut self) -> Result<(), LocalError> {
-        self.start_stopped_nodes_with_timeout(START_TIMEOUT)
+        self.start_stopped_nodes_with_timeout(COMMANDS.local_start_timeout)
     }
 
     /// Like [`Self::start_stopped_nodes`], but fails after `timeout`, and leaves the nodes running.
@@ -184,7 +182,7 @@ impl LocalCluster {
     ) -> Result<(), LocalError> {
         let deadline = Instant::now() + timeout;
         loop {
-            let status = self.get_status(PROBE_TIMEOUT)?;
+            let status = self.get_status(COMMANDS.local_probe_timeout)?;
             started.iter().try_for_each(|node| self.check_running(node))?;
             let Some(cause) = find_unmet_condition(&status, &self.options, started, is_new) else {
                 return Ok(());
@@ -193,7 +191,7 @@ impl LocalCluster {
                 let logs = self.directory.join("logs");
                 return Err(LocalError::StartTimeout { timeout, cause, logs, is_running: !is_new });
             }
-            std::thread::sleep(PROBE_INTERVAL);
+            std::thread::sleep(POLLING.local_interval);
         }
     }
 

@@ -6,6 +6,7 @@
 pub mod codec;
 pub mod limits;
 mod stored;
+pub mod timing;
 pub mod version;
 mod wire;
 

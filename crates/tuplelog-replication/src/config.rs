@@ -4,27 +4,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::ClusterHistory;
+use tuplelog_protocol::timing::SERVERS;
 
 use crate::contacts::ContactTable;
 use crate::token::TokenStore;
 
-/// The period of the Raft clock. Every Raft timeout is a multiple of it.
-pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// A leader sends heartbeats every 100 ms.
-pub(crate) const HEARTBEAT_TICKS: usize = 2;
+/// The interval of the heartbeats of a leader.
+pub(crate) const HEARTBEAT_TICKS: usize = convert_to_ticks(SERVERS.raft_heartbeat_interval);
 /// Two servers with a quiet group exchange some message at this interval.
 pub(crate) const CONTACT_TICKS: u64 = 2 * HEARTBEAT_TICKS as u64;
 /// The interval of the heartbeats of a quiet group.
 pub(crate) const KEEP_ALIVE_TICKS: u64 = 20 * HEARTBEAT_TICKS as u64;
-/// A follower campaigns after 600 to 1000 ms of silence: in its turn if it has a leader.
-pub(crate) const ELECTION_TICKS: std::ops::RangeInclusive<usize> = 12..=20;
+/// A follower campaigns after this much silence: in its turn if it has a leader.
+pub(crate) const ELECTION_TICKS: std::ops::RangeInclusive<usize> =
+    convert_to_ticks(SERVERS.min_election_timeout)..=convert_to_ticks(SERVERS.max_election_timeout);
 
 /// The size at which a leader stops adding entries to an append message.
 pub(crate) const APPEND_MESSAGE_BYTES: u64 = 1 << 20;
 
 /// Returns the number of ticks in `milliseconds`.
 pub(crate) const fn count_ticks(milliseconds: u64) -> u64 {
-    milliseconds / TICK_INTERVAL.as_millis() as u64
+    milliseconds / SERVERS.raft_tick.as_millis() as u64
+}
+
+const fn convert_to_ticks(duration: Duration) -> usize {
+    count_ticks(duration.as_millis() as u64) as usize
 }
 
 /// The limits of one [`crate::ReplicaHost`].

@@ -6,8 +6,9 @@ use std::time::Instant;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::timing::SERVERS;
 
-use crate::config::{CONTACT_TICKS, TICK_INTERVAL};
+use crate::config::CONTACT_TICKS;
 
 /// What all hosts of one server have exchanged with each other store.
 #[derive(Debug, Default)]
@@ -53,7 +54,7 @@ impl Contacts {
         let observe = |store: StoreId| {
             let contact = table.entry(store).or_default();
             // The ticks of the hosts differ in phase, so the next one may be almost a tick away.
-            let interval = TICK_INTERVAL * CONTACT_TICKS as u32 - TICK_INTERVAL / 2;
+            let interval = SERVERS.raft_tick * CONTACT_TICKS as u32 - SERVERS.raft_tick / 2;
             if contact.sent_at.is_none_or(|sent_at| now >= sent_at + interval) {
                 contact.sent_at = Some(now);
                 due_stores.push(store);

@@ -6,13 +6,13 @@ use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::ReplicaId;
 use tuplelog_storage::WriteTicket;
 
-use crate::config::count_ticks;
+use crate::config::{ELECTION_TICKS, count_ticks};
 use crate::marks::PeerMarks;
 use crate::message::{CheckResponse, LogPosition};
 use crate::token::Token;
 
 /// A peer that sent nothing for this long is silent.
-const SILENCE_TICKS: u64 = count_ticks(600);
+const SILENCE_TICKS: u64 = *ELECTION_TICKS.start() as u64;
 /// A peer that is in no member list is forgotten when it has sent nothing for this long.
 const FORGET_TICKS: u64 = count_ticks(10_000);
 

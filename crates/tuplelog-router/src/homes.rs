@@ -7,11 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::heartbeat::{
-    HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, HeartbeatKind, ServerList,
-};
+use tuplelog_protocol::heartbeat::{HeartbeatKind, ServerList};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::RequestId;
+use tuplelog_protocol::timing::SUPERVISION;
 
 const HOME_COUNT: usize = 2;
 /// A home is replaced after this many consecutive requests without a reply, or after one if no other answers.
@@ -19,7 +18,7 @@ const MAX_MISS_COUNT: u32 = 2;
 /// The ticks in a heartbeat timeout. A sender leaves at most one home in that time that does not forward,
 /// because none does during an outage of the control shard. It hurries only just after it has lost a home.
 const REVIEW_TICK_COUNT: u32 =
-    (HEARTBEAT_TIMEOUT.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u32;
+    (SUPERVISION.heartbeat_timeout.as_millis() / SUPERVISION.heartbeat_interval.as_millis()) as u32;
 
 #[derive(Debug)]
 pub(crate) struct Home {
@@ -180,7 +179,7 @@ impl Homes {
     }
 
     fn has_recent_loss(&self, now: Instant) -> bool {
-        self.lost_at.is_some_and(|time| now - time < 3 * HEARTBEAT_TIMEOUT)
+        self.lost_at.is_some_and(|time| now - time < 3 * SUPERVISION.heartbeat_timeout)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -12,8 +12,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::iter::repeat_n;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::health::{LinkQuality, MIN_SLOW_DELAY, find_lower_median};
+use tuplelog_protocol::health::{LinkQuality, find_lower_median};
 use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::timing::SUPERVISION;
 
 /// The tuning of the probes. `journal/blame.md` gives the reasons for the defaults.
 #[derive(Clone, Copy, Debug)]
@@ -192,7 +193,7 @@ impl LinkMonitor {
     ) {
         self.echo_at = Some(now);
         if let Some(probe) = self.silent_probe.as_mut().filter(|probe| probe.store == store) {
-            probe.has_prompt_echo |= now - probe.sent_at < MIN_SLOW_DELAY;
+            probe.has_prompt_echo |= now - probe.sent_at < SUPERVISION.min_slow_link_delay;
         }
         let Some(link) = self.links.get_mut(&store) else { return };
         let Some(probe) = link.probe.take_if(|probe| probe.is_repeated || !is_repetition) else {
@@ -347,7 +348,7 @@ impl LinkMonitor {
             let &Sample { echo_at, delay, allows_retry, .. } = link.samples.back()?;
             (allows_retry
                 && now - echo_at < self.config.window
-                && delay >= MIN_SLOW_DELAY
+                && delay >= SUPERVISION.min_slow_link_delay
                 && link.is_idle(now))
             .then_some((echo_at, store))
         });

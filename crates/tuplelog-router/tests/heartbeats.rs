@@ -5,11 +5,10 @@ use std::time::Instant;
 
 use tuplelog_protocol::cluster::{LeaseHolder, ShardRoute};
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::heartbeat::{
-    HEARTBEAT_INTERVAL, HeartbeatKind, HomeStatus, ListedServer, ServerList,
-};
+use tuplelog_protocol::heartbeat::{HeartbeatKind, HomeStatus, ListedServer, ServerList};
 use tuplelog_protocol::ids::{AgentId, ShardId, StoreId, Term};
 use tuplelog_protocol::message::{ClientMessageBody, Response, ServerMessage, ServerRequest};
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_router::{Endpoint, Router};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,7 +53,7 @@ impl Fixture {
 
     /// Returns the receivers of the heartbeat.
     fn run_tick(&mut self) -> Vec<u64> {
-        self.now += HEARTBEAT_INTERVAL;
+        self.now += SUPERVISION.heartbeat_interval;
         self.router.handle_timeout(self.now);
         self.router.send_heartbeat(self.now, self.now, LeaseHolder::Agent(AgentId(1)), None);
         let mut receivers = Vec::new();
@@ -74,7 +73,8 @@ impl Fixture {
             if heartbeat.kind == HeartbeatKind::Query && fault != Some(Fault::Silent) {
                 let status = self.build_status(fault != Some(Fault::NotForwarding));
                 let (id, result) = (transmit.message.id, Ok(Response::HomeStatus(status.into())));
-                let delay = HEARTBEAT_INTERVAL * if fault == Some(Fault::Late) { 3 } else { 0 };
+                let delay =
+                    SUPERVISION.heartbeat_interval * if fault == Some(Fault::Late) { 3 } else { 0 };
                 let reply = ServerMessage::Reply { id, reservation: Default::default(), result };
                 self.replies.push((self.now + delay, transmit.store, reply));
             }

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{LeaseHolder, ShardRoute};
-use tuplelog_protocol::health::{LinkQuality, LinkReport, MIN_SLOW_DELAY, Reporter};
-use tuplelog_protocol::heartbeat::{
-    HEARTBEAT_INTERVAL, HeartbeatKind, HomeStatus, ListedServer, ServerList,
-};
+use tuplelog_protocol::health::{LinkQuality, LinkReport, Reporter};
+use tuplelog_protocol::heartbeat::{HeartbeatKind, HomeStatus, ListedServer, ServerList};
 use tuplelog_protocol::ids::{AgentId, ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
     Channel, ClientMessageBody, Request, Response, ServerMessage, ServerRequest,
 };
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_router::{Endpoint, Router};
 
 const STEP: Duration = Duration::from_millis(1);
@@ -95,7 +94,7 @@ impl Fixture {
                 self.router.handle_timeout(self.now);
             }
             if let Some(due_at) = self.tick_at.filter(|time| *time <= self.now) {
-                self.tick_at = Some(self.now + HEARTBEAT_INTERVAL);
+                self.tick_at = Some(self.now + SUPERVISION.heartbeat_interval);
                 self.router.handle_timeout(self.now);
                 self.router.send_heartbeat(self.now, due_at, LeaseHolder::Agent(AgentId(1)), None);
             }
@@ -177,7 +176,7 @@ impl Fixture {
     }
 
     fn list_bad_links(&self) -> Vec<u64> {
-        self.list_links(|median, _| median >= MIN_SLOW_DELAY)
+        self.list_links(|median, _| median >= SUPERVISION.min_slow_link_delay)
     }
 
     /// Lists the links without an echo, and those whose median and stall count satisfy `is_late`.
@@ -266,7 +265,9 @@ fn slow_link_among_many_stays_measured_at_a_bounded_rate() {
             fixture.run_for(500);
             assert_eq!(fixture.list_bad_links(), [7]);
         }
-        fixture.faults.extend((0..20).map(|store| (StoreId(store), Fault::Delay(MIN_SLOW_DELAY))));
+        fixture.faults.extend(
+            (0..20).map(|store| (StoreId(store), Fault::Delay(SUPERVISION.min_slow_link_delay))),
+        );
         fixture.probe_count = 0;
         fixture.run_for(10_000);
         assert!(fixture.probe_count <= 55, "{} probes", fixture.probe_count);

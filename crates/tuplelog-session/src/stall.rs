@@ -8,27 +8,20 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::admission::{STALL_TIMEOUT, StallReport};
+use tuplelog_protocol::admission::StallReport;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::inspect::Inspection;
 use tuplelog_protocol::message::{BusyCause, Request};
+use tuplelog_protocol::timing::{CALLS, COMMANDS};
 use tuplelog_router::Stall;
 
 use crate::context::{Context, Purpose, StepRequest};
 use crate::error::Error;
 use crate::execution::executor::CallExecutor;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// The router confirms the health of a shard with a blocked take only every 2 s.
-const MIN_DEADLINE: Duration = Duration::from_secs(3);
-/// A check that is later than this shows that the process itself was paused, and so could not have
-/// heard from a healthy shard.
-const MAX_CHECK_LATENESS: Duration = Duration::from_secs(1);
 /// A blocked call on a hung leader can exceed its deadline by one interval between health checks.
 const HEALTH_CHECKS_PER_DEADLINE: u32 = 4;
-const WARNING_DELAY: Duration = Duration::from_secs(5);
-const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 enum StallCause {
@@ -64,7 +57,7 @@ pub(crate) struct StallMonitor {
 impl StallMonitor {
     /// Starts the checks. They stop by themselves when the program waits for nothing.
     pub fn start_checking(&mut self, now: Instant) {
-        self.check_at.get_or_insert(now + CHECK_INTERVAL);
+        self.check_at.get_or_insert(now + CALLS.stall_check_interval);
     }
 
     /// Stops the checks at once, so that they do not wake a program that computes.
@@ -94,10 +87,10 @@ impl StallMonitor {
         let Some(check_at) = self.check_at.take_if(|check_at| *check_at <= now) else {
             return Ok(());
         };
-        if now - check_at > MAX_CHECK_LATENESS {
-            self.pauses.push(check_at - CHECK_INTERVAL..now);
+        if now - check_at > CALLS.max_check_lateness {
+            self.pauses.push(check_at - CALLS.stall_check_interval..now);
         }
-        let deadline = context.options.deadline.map(|deadline| deadline.max(MIN_DEADLINE));
+        let deadline = context.options.deadline.map(|deadline| deadline.max(CALLS.min_deadline));
         self.flush_awaited_since =
             is_awaiting_flush.then(|| self.flush_awaited_since.unwrap_or(now));
         let is_awaited =
@@ -148,8 +141,9 @@ impl StallMonitor {
         describe: impl FnOnce() -> String,
     ) {
         let (now, process) = (context.now, &context.options.name);
-        let may_warn = self.warned_at.is_none_or(|warned_at| now - warned_at >= WARNING_INTERVAL);
-        if duration >= WARNING_DELAY && may_warn {
+        let may_warn =
+            self.warned_at.is_none_or(|warned_at| now - warned_at >= COMMANDS.warning_interval);
+        if duration >= COMMANDS.warning_delay && may_warn {
             self.warned_at = Some(now);
             self.warning =
                 Some(format!("process {process:?} has waited {duration:.0?} for {}", describe()));
@@ -164,7 +158,7 @@ impl StallMonitor {
         exceeds_reservation: impl FnOnce(&Context) -> bool,
     ) {
         let now = context.now;
-        let is_old = |time: &Instant| now >= *time + STALL_TIMEOUT;
+        let is_old = |time: &Instant| now >= *time + CALLS.stall_timeout;
         let awaited_since = self.flush_awaited_since.filter(is_old);
         let flush_shortfall = awaited_since.and_then(|_| {
             context.list_stalls().find_map(|(purpose, stall, _)| match (purpose, stall.cause) {
@@ -310,7 +304,7 @@ fn find_longest_stall(
 ) -> Option<(Instant, ShardId, StallCause)> {
     let stalls = list_awaited_requests(context, executor, is_selected).map(|(stall, due_since)| {
         let (since, cause) = match due_since.filter(|&due_since| due_since < stall.since) {
-            Some(due_since) if context.now - stall.since < MIN_DEADLINE => {
+            Some(due_since) if context.now - stall.since < CALLS.min_deadline => {
                 (due_since, StallCause::NoAnswer)
             }
             earlier => (earlier.unwrap_or(stall.since), StallCause::NoLeader),

@@ -4,24 +4,17 @@
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::admission::PROGRESS_REPORT_INTERVAL;
 use tuplelog_protocol::cluster::{LeaseHolder, TimeUsage, WorkerActivity};
 use tuplelog_protocol::control::{ControlRequest, Opened};
-use tuplelog_protocol::heartbeat::HOT_RENEWAL_INTERVAL;
 use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::job::StandbyMode;
 use tuplelog_protocol::message::ServerRequest;
+use tuplelog_protocol::timing::{CALLS, SUPERVISION};
 
 use crate::context::{Context, Purpose};
 use crate::options::OpenMode;
 
-/// The limit of the mean interval between renewals.
-const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_RENEWALS_PER_LEASE: u32 = 5;
-/// A timer of a process that runs is not later than this.
-const MAX_TIMER_LATENESS: Duration = Duration::from_millis(500);
-/// Each renewal scales the time usage down to this sum, so that older time decays.
-const TIME_USAGE_WINDOW: Duration = Duration::from_secs(60);
 
 pub(crate) struct Supervision {
     job: Option<JobId>,
@@ -45,8 +38,8 @@ impl Supervision {
         let is_supervised = job.is_some() || context.options.assignment.is_some();
         let may_renew = is_supervised && context.options.mode == OpenMode::Recover;
         let max_interval = match opened.standby_mode {
-            StandbyMode::Hot => HOT_RENEWAL_INTERVAL,
-            StandbyMode::Cold | StandbyMode::Warm => MAX_RENEWAL_INTERVAL,
+            StandbyMode::Hot => SUPERVISION.hot_renewal_interval,
+            StandbyMode::Cold | StandbyMode::Warm => SUPERVISION.max_renewal_interval,
         };
         let mut supervision = Self {
             job,
@@ -75,9 +68,9 @@ impl Supervision {
         self.renew_lease_due_by(context, context.now);
         let Context { now, process, .. } = *context;
         if self.report_at.take_if(|due_at| *due_at <= now).is_some() {
-            self.report_at = Some(now + PROGRESS_REPORT_INTERVAL);
+            self.report_at = Some(now + CALLS.progress_report_interval);
             // Only the waits on a full cluster depend on this, but one may fill while the program computes.
-            if self.measure_time_without_progress(context) < PROGRESS_REPORT_INTERVAL {
+            if self.measure_time_without_progress(context) < CALLS.progress_report_interval {
                 context.cancel(|purpose| matches!(purpose, Purpose::ReportProgress));
                 context
                     .send_control(ControlRequest::ReportProgress(process), Purpose::ReportProgress);
@@ -97,7 +90,7 @@ impl Supervision {
         (self.call_started_at, self.call_ended_at) = (None, Some(context.now));
         context.router.set_call_start(None);
         if context.is_consumer && context.options.assignment.is_none() && !context.is_read_only() {
-            self.report_at.get_or_insert(context.now + PROGRESS_REPORT_INTERVAL);
+            self.report_at.get_or_insert(context.now + CALLS.progress_report_interval);
         }
     }
 
@@ -108,7 +101,8 @@ impl Supervision {
     /// A late renewal timer shows that the whole process was stopped, at some time after the last
     /// renewal. That time does not count toward the progress timeout.
     fn discount_pause(&mut self, now: Instant) {
-        if let Some(due_at) = self.renew_at.filter(|due_at| now - *due_at > MAX_TIMER_LATENESS)
+        if let Some(due_at) =
+            self.renew_at.filter(|due_at| now - *due_at > SUPERVISION.max_timer_lateness)
             && let Some(ended_at) = &mut self.call_ended_at
         {
             *ended_at = now.min(*ended_at + (now - due_at) + self.renewal_interval * 3 / 2);
@@ -124,7 +118,8 @@ impl Supervision {
     fn sample_time_usage(&mut self, now: Instant) -> TimeUsage {
         self.update_time_usage(now);
         let TimeUsage { compute_time, wait_time } = &mut self.time_usage;
-        let factor = TIME_USAGE_WINDOW.div_duration_f64(*compute_time + *wait_time).min(1.0);
+        let factor =
+            SUPERVISION.time_usage_window.div_duration_f64(*compute_time + *wait_time).min(1.0);
         (*compute_time, *wait_time) = (compute_time.mul_f64(factor), wait_time.mul_f64(factor));
         self.time_usage
     }

@@ -17,7 +17,7 @@ use crate::process::is_running;
 use crate::record::replace_record;
 use crate::scheduler::{create_step_command, list_resource_options};
 use crate::supervisor::Site;
-use crate::timing::STEP_INTERVAL;
+use crate::timing::ALLOCATION;
 
 /// Keeps a watcher on each node. `started_count` counts those of the current step.
 pub async fn keep_watchers(site: &Site, started_count: &watch::Sender<usize>) -> ! {
@@ -25,7 +25,7 @@ pub async fn keep_watchers(site: &Site, started_count: &watch::Sender<usize>) ->
         if let Err(error) = run_watchers(site, started_count).await {
             log!("{error:#}; retrying");
         }
-        sleep(STEP_INTERVAL).await;
+        sleep(ALLOCATION.step_interval).await;
     }
 }
 
@@ -88,7 +88,7 @@ impl Agents {
     }
 
     pub fn start_missing(&mut self, site: &Site, nodes: &[String]) -> Result<()> {
-        self.next_start_time = Some(Instant::now() + STEP_INTERVAL);
+        self.next_start_time = Some(Instant::now() + ALLOCATION.step_interval);
         let Site { options, directory, .. } = site;
         let slot_options = list_slot_options(options, site.requested_node_count)?;
         for node in nodes {

@@ -9,6 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tuplelog_admin::Admin;
+use tuplelog_protocol::timing::NETWORK;
 
 use crate::agents::{Agents, keep_watchers};
 use crate::directory::Directory;
@@ -20,7 +21,7 @@ use crate::options::Options;
 use crate::process::create_owned_command;
 use crate::scheduler::{SlurmJob, query_switches};
 use crate::supervisor::{Site, Supervisor};
-use crate::timing::{REGISTRATION_TIMEOUT, REQUEST_TIMEOUT};
+use crate::timing::ALLOCATION;
 use crate::{Exit, SUSPENDED_CODE, USAGE_CODE};
 
 const TERMINATED_CODE: u8 = 143;
@@ -42,7 +43,7 @@ async fn retry_query<T>(query: impl AsyncFn() -> Result<T>) -> T {
             Ok(value) => return value,
             Err(error) => log!("{error:#}; retrying"),
         }
-        sleep(REQUEST_TIMEOUT).await;
+        sleep(NETWORK.request_timeout).await;
     }
 }
 
@@ -72,7 +73,7 @@ async fn supervise_until_signal(options: Options) -> Result<u8> {
         result = supervise(options, &job, &has_signal) => return result,
     }
     // After `scancel`, a time limit or a requeue, the Slurm job is no longer running, so this does nothing.
-    if timeout(REQUEST_TIMEOUT, sentinel.wait()).await.is_ok() {
+    if timeout(NETWORK.request_timeout, sentinel.wait()).await.is_ok() {
         job.requeue().await;
     }
     Ok(TERMINATED_CODE)
@@ -107,7 +108,7 @@ async fn supervise(
         // Until a watcher runs on another node, nothing notices the loss of this one.
         let registration =
             watcher_count.wait_for(|count| *count >= site.requested_node_count as usize);
-        drop(timeout(REGISTRATION_TIMEOUT, registration).await);
+        drop(timeout(ALLOCATION.registration_timeout, registration).await);
         let lock = DirectoryLock::acquire(&site.directory, site.options.heartbeat_timeout).await?;
         let path = site.directory.get_lock_heartbeat_path();
         tokio::select! {
@@ -134,7 +135,7 @@ async fn run_cluster(
     let client_path = directory.get_client_path();
     let admin = directory.retry("read", &client_path, || Admin::connect(&client_path)).await?;
     let allocation = retry_query(async || job.query_allocation().await).await;
-    let admin = admin.with_timeout(REQUEST_TIMEOUT);
+    let admin = admin.with_timeout(NETWORK.request_timeout);
     let mut supervisor = Supervisor::new(site, lock, admin, allocation, agents, server_count);
     if let Outcome::Exit(code) = supervisor.run_job(has_signal).await? {
         return Ok(code);

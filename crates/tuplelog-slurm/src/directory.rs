@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::options::{Options, split_words};
 use crate::process::{create_owned_command, get_program_name};
 use crate::scheduler::SlurmJob;
-use crate::timing::{FILE_RETRY_TIMEOUT, TICK};
+use crate::timing::ALLOCATION;
 use crate::{Exit, USAGE_CODE};
 
 const DEFAULT_SERVER_COUNT: usize = 3;
@@ -106,12 +106,13 @@ impl Directory {
     async fn retry_async<T>(&self, operation: impl AsyncFn() -> Result<T>) -> Result<T> {
         let start_time = Instant::now();
         loop {
-            let is_last = self.job.restart_count == 0 && start_time.elapsed() >= FILE_RETRY_TIMEOUT;
+            let is_last = self.job.restart_count == 0
+                && start_time.elapsed() >= ALLOCATION.file_retry_timeout;
             match operation().await {
                 Err(error) if !is_last && !error.is::<Exit>() => log!("{error:#}; retrying"),
                 result => return result,
             }
-            sleep(TICK).await;
+            sleep(ALLOCATION.tick).await;
         }
     }
 

@@ -7,12 +7,11 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 use tokio::sync::watch;
 use tokio::time::sleep;
+use tuplelog_protocol::timing::NETWORK;
 
 use crate::record::{read_record, write_record};
 use crate::scheduler::{Allocation, SlurmJob, is_controller_reachable};
-use crate::timing::{
-    QUERY_INTERVAL, REQUEST_TIMEOUT, REQUEUE_MARGIN, SHORT_HEARTBEAT_TIMEOUT, TICK,
-};
+use crate::timing::ALLOCATION;
 
 const DISCONNECTED: &str = "disconnected";
 
@@ -27,7 +26,8 @@ impl HeartbeatWriter {
         let (sender, is_connected) = watch::channel(true);
         tokio::spawn(async move {
             while sender.send(is_controller_reachable().await).is_ok() {
-                let interval = if *sender.borrow() { REQUEST_TIMEOUT } else { TICK };
+                let interval =
+                    if *sender.borrow() { NETWORK.request_timeout } else { ALLOCATION.tick };
                 sleep(interval).await;
             }
         });
@@ -46,7 +46,7 @@ impl HeartbeatWriter {
                 let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
                 let _ = futimens(file, &Timestamps { last_access: now, last_modification: now });
             }
-            sleep(TICK).await;
+            sleep(ALLOCATION.tick).await;
         }
     }
 }
@@ -66,11 +66,14 @@ impl SilenceCounter {
         let is_disconnected = record == DISCONNECTED;
         let modified = fs::metadata(path).and_then(|metadata| metadata.modified()).ok();
         let heartbeat = Some((record, modified.filter(|_| !is_disconnected)));
-        self.silence =
-            if heartbeat == self.heartbeat { self.silence + TICK } else { Duration::ZERO };
+        self.silence = if heartbeat == self.heartbeat {
+            self.silence + ALLOCATION.tick
+        } else {
+            Duration::ZERO
+        };
         self.heartbeat = heartbeat;
         if is_disconnected
-            && is_multiple(self.silence, SHORT_HEARTBEAT_TIMEOUT)
+            && is_multiple(self.silence, ALLOCATION.short_heartbeat_timeout)
             && !is_controller_reachable().await
         {
             self.silence = Duration::ZERO;
@@ -87,17 +90,19 @@ fn is_multiple(silence: Duration, period: Duration) -> bool {
 pub async fn watch_batch_host(job: &SlurmJob, path: &Path, timeout: Duration) -> ! {
     let (mut counter, mut allocation) = (SilenceCounter::default(), Allocation::default());
     loop {
-        sleep(TICK).await;
+        sleep(ALLOCATION.tick).await;
         let silence = counter.measure_silence(path).await.unwrap_or_default();
-        if silence < SHORT_HEARTBEAT_TIMEOUT {
+        if silence < ALLOCATION.short_heartbeat_timeout {
             continue;
         }
-        if silence == SHORT_HEARTBEAT_TIMEOUT || is_multiple(silence, QUERY_INTERVAL) {
+        if silence == ALLOCATION.short_heartbeat_timeout
+            || is_multiple(silence, ALLOCATION.query_interval)
+        {
             allocation = job.query_allocation().await.unwrap_or(allocation);
         }
-        if silence >= timeout || allocation.get_remaining_time() <= REQUEUE_MARGIN {
+        if silence >= timeout || allocation.get_remaining_time() <= ALLOCATION.requeue_margin {
             job.requeue().await;
-            sleep(QUERY_INTERVAL).await;
+            sleep(ALLOCATION.query_interval).await;
         }
     }
 }

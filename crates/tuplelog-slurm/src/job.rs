@@ -15,10 +15,11 @@ use tuplelog_admin::status::get_status;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter};
 use tuplelog_protocol::job::{JobState, environment};
+use tuplelog_protocol::timing::NETWORK;
 
 use crate::process::{create_owned_command, get_exit_code, get_program_name};
 use crate::supervisor::{Site, Supervisor};
-use crate::timing::{REQUEST_TIMEOUT, REQUEUE_MARGIN, TICK};
+use crate::timing::ALLOCATION;
 use crate::{Exit, SUSPENDED_CODE};
 
 const MAX_REQUESTS_PER_PASS: u32 = 6;
@@ -63,7 +64,7 @@ async fn suspend_active_jobs(admin: Admin) -> Result<()> {
                 let _ = request_suspension(&admin, job, Duration::ZERO).await;
             }
         }
-        sleep(TICK).await;
+        sleep(ALLOCATION.tick).await;
     }
 }
 
@@ -154,7 +155,7 @@ impl Supervisor<'_> {
         let (mut job_id, mut cause, mut idle_count) = (None, None, 0);
         let mut slot_wait = SlotWait::default();
         loop {
-            if let Ok(status) = timeout(TICK, client.wait()).await {
+            if let Ok(status) = timeout(ALLOCATION.tick, client.wait()).await {
                 let code = get_exit_code(status?);
                 if code > 128 && !INTERRUPTED_CODES.contains(&code) {
                     log!("the client ended with code {code}; restarting it");
@@ -172,13 +173,15 @@ impl Supervisor<'_> {
                 log!("the job was suspended; submit the script again to resume it");
                 return Ok(Outcome::Exit(code));
             }
-            let slack = self.allocation.get_remaining_time().saturating_sub(REQUEUE_MARGIN);
+            let slack =
+                self.allocation.get_remaining_time().saturating_sub(ALLOCATION.requeue_margin);
             if cause.is_some() && slack.is_zero() {
                 log!("the suspension is incomplete; processes will replay from their checkpoints");
                 break;
             }
             // The requests of one pass must not delay the requeue.
-            self.admin = admin.with_timeout(REQUEST_TIMEOUT.min(slack / MAX_REQUESTS_PER_PASS));
+            self.admin =
+                admin.with_timeout(NETWORK.request_timeout.min(slack / MAX_REQUESTS_PER_PASS));
             let admin = self.admin.clone();
             self.run_pass().await?;
             // All jobs were suspended before the client started, so its job is the first to be active.

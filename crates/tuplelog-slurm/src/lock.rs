@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::directory::Directory;
 use crate::heartbeat::SilenceCounter;
-use crate::timing::TICK;
+use crate::timing::ALLOCATION;
 use crate::{Exit, SUSPENDED_CODE};
 
 pub struct DirectoryLock {
@@ -61,7 +61,7 @@ impl DirectoryLock {
                     continue;
                 }
             }
-            sleep(TICK).await;
+            sleep(ALLOCATION.tick).await;
         }
     }
 

@@ -18,7 +18,7 @@ use crate::options::parse_seconds;
 use crate::process::{create_owned_command, get_exit_code, get_program_name};
 use crate::record::is_superseded;
 use crate::scheduler::SlurmJob;
-use crate::timing::{STOP_TIMEOUT, TICK};
+use crate::timing::ALLOCATION;
 use crate::{Exit, USAGE_CODE};
 
 /// The hidden subcommand whose arguments are a [`Step`].
@@ -78,7 +78,7 @@ pub async fn run_step(step: Step) -> Result<ExitCode> {
             }
             _ => return Ok(ExitCode::SUCCESS),
         };
-        if timeout(TICK, termination.recv()).await.is_ok() {
+        if timeout(ALLOCATION.tick, termination.recv()).await.is_ok() {
             return Ok(code.into());
         }
         let node = std::env::var("SLURMD_NODENAME").unwrap_or_default();
@@ -108,7 +108,7 @@ impl Daemon {
         }
         let mut child = command.spawn().with_context(|| format!("cannot start the {role}"))?;
         while !is_superseded(&self.record_path, &self.record) {
-            if let Ok(status) = timeout(TICK, child.wait()).await {
+            if let Ok(status) = timeout(ALLOCATION.tick, child.wait()).await {
                 return Ok(get_exit_code(status?));
             }
         }
@@ -117,7 +117,7 @@ impl Daemon {
         }
         tokio::select! {
             _ = child.wait() => {}
-            () = sleep(STOP_TIMEOUT) => child.kill().await?,
+            () = sleep(ALLOCATION.stop_timeout) => child.kill().await?,
         }
         Ok(get_exit_code(child.wait().await?))
     }

@@ -8,10 +8,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
+use tuplelog_protocol::timing::NETWORK;
 
 use crate::node::STEP_SUBCOMMAND;
 use crate::process::{create_command, create_owned_command, get_program_name};
-use crate::timing::REQUEST_TIMEOUT;
 
 /// Each of these would limit a step to the CPUs or GPUs of one task, or request the GPUs of all nodes, or
 /// the memory of a job that has submitted this one.
@@ -106,7 +106,7 @@ async fn map_nodes(
 }
 
 pub async fn is_controller_reachable() -> bool {
-    let reply = timeout(REQUEST_TIMEOUT, query("scontrol", &["ping"])).await;
+    let reply = timeout(NETWORK.request_timeout, query("scontrol", &["ping"])).await;
     matches!(reply, Ok(Ok(text)) if text.contains(" UP"))
 }
 
@@ -157,7 +157,7 @@ impl SlurmJob {
                 Ok(is_requeued) => return is_requeued,
                 Err(error) => log!("{error:#}; retrying"),
             }
-            sleep(REQUEST_TIMEOUT).await;
+            sleep(NETWORK.request_timeout).await;
         }
     }
 

@@ -13,7 +13,7 @@ use crate::process::is_running;
 use crate::record::{read_record, replace_record, write_record};
 use crate::scheduler::create_step_command;
 use crate::supervisor::Site;
-use crate::timing::{MAX_RESTART_INTERVAL, QUERY_INTERVAL, TICK};
+use crate::timing::ALLOCATION;
 
 /// A server moves to another node after this many consecutive early exits on one.
 const EXITS_PER_MOVE: u32 = 3;
@@ -43,15 +43,15 @@ impl Server {
     /// Counts the exit of the step, and doubles the interval unless it has run for long.
     fn record_exit(&mut self) {
         let (Some(node), Some(start_time)) = (&self.node, self.start_time) else {
-            self.restart_interval = TICK;
+            self.restart_interval = ALLOCATION.tick;
             return;
         };
         let exit_count = self.exit_counts.entry(node.clone()).or_default();
-        if start_time.elapsed() >= 2 * MAX_RESTART_INTERVAL {
-            (*exit_count, self.restart_interval) = (0, TICK / 2);
+        if start_time.elapsed() >= 2 * ALLOCATION.max_restart_interval {
+            (*exit_count, self.restart_interval) = (0, ALLOCATION.tick / 2);
         }
         *exit_count += 1;
-        self.restart_interval = MAX_RESTART_INTERVAL.min(2 * self.restart_interval);
+        self.restart_interval = ALLOCATION.max_restart_interval.min(2 * self.restart_interval);
     }
 }
 
@@ -71,7 +71,8 @@ impl Servers {
     /// Lists the servers that should start now.
     pub fn list_due(&mut self, heartbeat_timeout: Duration) -> Vec<usize> {
         // A cluster that does not answer may be waiting for a server that was activated again.
-        let is_silent = self.last_status_time.elapsed() >= QUERY_INTERVAL + heartbeat_timeout;
+        let is_silent =
+            self.last_status_time.elapsed() >= ALLOCATION.query_interval + heartbeat_timeout;
         let is_due = |server: &mut Server| {
             server.step.take_if(|step| !is_running(step));
             server.step.is_none()

@@ -16,9 +16,7 @@ use crate::lock::DirectoryLock;
 use crate::options::Options;
 use crate::scheduler::{Allocation, SlurmJob};
 use crate::servers::Servers;
-use crate::timing::{
-    QUERY_INTERVAL, REGISTRATION_TIMEOUT, REQUEUE_MARGIN, SUSPENSION_MARGIN, TICK,
-};
+use crate::timing::ALLOCATION;
 
 /// What stays the same during an allocation.
 pub struct Site {
@@ -75,7 +73,7 @@ impl<'a> Supervisor<'a> {
             servers,
             agents,
             lock_time: now,
-            next_query_time: now + TICK,
+            next_query_time: now + ALLOCATION.tick,
         }
     }
 
@@ -108,7 +106,7 @@ impl<'a> Supervisor<'a> {
                     status.flushes.suspension_time.unwrap_or(self.suspension_time);
                 self.servers.update_removals(site, &status);
             }
-            self.next_query_time = Instant::now() + QUERY_INTERVAL;
+            self.next_query_time = Instant::now() + ALLOCATION.query_interval;
         }
         self.lock.check_held()
     }
@@ -122,11 +120,11 @@ impl<'a> Supervisor<'a> {
         let mut task = pin!(task);
         loop {
             self.run_pass().await?;
-            if let Ok(result) = timeout(TICK, &mut task).await {
+            if let Ok(result) = timeout(ALLOCATION.tick, &mut task).await {
                 return result;
             }
             ensure!(
-                self.allocation.get_remaining_time() > REQUEUE_MARGIN,
+                self.allocation.get_remaining_time() > ALLOCATION.requeue_margin,
                 "the job has not started before the time limit; still waiting for {description}"
             );
         }
@@ -138,12 +136,12 @@ impl<'a> Supervisor<'a> {
         self.agents.enable();
         loop {
             self.run_pass().await?;
-            sleep(TICK).await;
+            sleep(ALLOCATION.tick).await;
             let agents =
                 self.admin.get_cluster_status().await.map(|status| describe_agents(&status));
             let up_count = agents.iter().flatten().filter(|agent| agent.up).count();
             if up_count == self.allocation.nodes.len()
-                || start_time.elapsed() >= REGISTRATION_TIMEOUT
+                || start_time.elapsed() >= ALLOCATION.registration_timeout
                 || self.is_time_limit_near()
             {
                 return Ok(());
@@ -154,7 +152,7 @@ impl<'a> Supervisor<'a> {
     /// The job gets at least half of an allocation, so that a short one makes progress too.
     pub fn is_time_limit_near(&self) -> bool {
         let lead_time =
-            self.site.options.suspend_timeout + self.suspension_time + SUSPENSION_MARGIN;
+            self.site.options.suspend_timeout + self.suspension_time + ALLOCATION.suspension_margin;
         self.allocation.get_remaining_time() <= lead_time.min(self.lock_time.elapsed())
     }
 }

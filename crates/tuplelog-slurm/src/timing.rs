@@ -1,32 +1,38 @@
-//! The durations that no option changes.
+//! The definition of [`ALLOCATION`].
 
-use std::time::Duration;
+use tuplelog_protocol::define_timing;
+use tuplelog_protocol::timing::{NETWORK, SECOND, get_micros};
 
-/// Of the passes of the supervisor, the heartbeats, and the retries.
-pub const TICK: Duration = Duration::from_secs(2);
-/// Between two queries of the Slurm controller, and of the status of the cluster.
-pub const QUERY_INTERVAL: Duration = Duration::from_secs(30);
-/// Of a ping of the Slurm controller, and of a request to the cluster. Also the interval of the pings.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// A suspension is planned to end this long before the time limit.
-pub const SUSPENSION_MARGIN: Duration = Duration::from_secs(60);
-/// Slurm does not requeue a job at its time limit, so the supervisor does that this long before.
-pub const REQUEUE_MARGIN: Duration = Duration::from_secs(15);
-/// Replaces the heartbeat timeout within [`REQUEUE_MARGIN`] of the time limit.
-pub const SHORT_HEARTBEAT_TIMEOUT: Duration = TICK.saturating_mul(3);
-/// The supervisor continues without the watchers or agents that have not started within this time.
-pub const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(30);
-/// A superseded server or agent gets SIGKILL this long after SIGTERM.
-pub const STOP_TIMEOUT: Duration = Duration::from_secs(20);
-/// Slurm refuses all steps of a job beyond `MaxStepCount`. So those of agents and watchers start at most
-/// once in this interval.
-pub const STEP_INTERVAL: Duration = Duration::from_secs(10);
-/// For the same reason, the interval between the starts of a server doubles up to this.
-pub const MAX_RESTART_INTERVAL: Duration = Duration::from_secs(120);
-/// The first allocation retries a failed file operation for this long, because its cause may be a wrong
-/// argument. Later ones retry until their time limit.
-pub const FILE_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
-
-const _: () =
-    assert!(SHORT_HEARTBEAT_TIMEOUT.as_secs() + TICK.as_secs() < REQUEUE_MARGIN.as_secs());
-const _: () = assert!(REQUEUE_MARGIN.as_secs() < SUSPENSION_MARGIN.as_secs());
+define_timing! {
+    /// The timing of the supervisor of an allocation that no option changes.
+    pub const ALLOCATION: AllocationTiming {
+        /// Between two passes of the supervisor, two heartbeats, and two retries.
+        tick = 2 * SECOND;
+        /// Between two queries of the Slurm controller, and of the status of the cluster.
+        query_interval = 30 * SECOND;
+        /// A suspension is planned to end this long before the time limit.
+        suspension_margin = 60 * SECOND;
+        /// Slurm does not requeue a job at its time limit, so the supervisor does that this long before.
+        requeue_margin = 15 * SECOND;
+        /// Replaces the heartbeat timeout within `requeue_margin` of the time limit.
+        short_heartbeat_timeout = 3 * tick;
+        /// The supervisor continues without the watchers or agents that have not started within this time.
+        registration_timeout = 30 * SECOND;
+        /// A superseded server or agent gets SIGKILL this long after SIGTERM.
+        stop_timeout = 20 * SECOND;
+        /// Slurm refuses all steps of a job beyond `MaxStepCount`. So those of agents and watchers start
+        /// at most once in this interval.
+        step_interval = 10 * SECOND;
+        /// For the same reason, the interval between the starts of a server doubles up to this.
+        max_restart_interval = 12 * step_interval;
+        /// The first allocation retries a failed file operation for this long, because its cause may be
+        /// a wrong argument. Later ones retry until their time limit.
+        file_retry_timeout = 60 * SECOND;
+    }
+    requires {
+        short_heartbeat_timeout + tick < requeue_margin;
+        tick + get_micros(NETWORK.request_timeout) < requeue_margin;
+        requeue_margin < suspension_margin;
+        step_interval < registration_timeout;
+    }
+}

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::limits::MAX_SHARD_COUNT;
 use tuplelog_protocol::message::Role;
+use tuplelog_protocol::timing::SUPERVISION;
 
 use crate::config_value::{self, deserialize_path, expand_home};
 use crate::credential_files::{AUTHORITY_FILE, FileContents, generate_credential_files};
@@ -33,7 +34,7 @@ const CERTIFICATE_BEGIN: &str = "-----BEGIN CERTIFICATE-----";
 const CERTIFICATE_END: &str = "-----END CERTIFICATE-----";
 const SHARD_COUNTS: RangeInclusive<u32> = 1..=MAX_SHARD_COUNT;
 /// A worker renews its lease every 2.25 s at most, so a shorter lease would expire without a fault.
-const LEASES: RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from_hours(24);
+const LEASES: RangeInclusive<Duration> = SUPERVISION.min_lease..=Duration::from_hours(24);
 
 /// The TOML document. Its paths are relative to its own directory.
 #[derive(Debug, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::message::{Channel, Role};
+use tuplelog_protocol::timing::NETWORK;
 
 use crate::address_book::AddressBook;
 use crate::blocking_lookup::BlockingLookups;
@@ -24,22 +25,6 @@ use crate::error::{ConnectError, ConnectionError};
 use crate::handshake::{self, AddressList, Hello, HelloReply, NodeId, Purpose};
 use crate::tls::Tls;
 use crate::{credentials, rendezvous, socket};
-
-/// Allows one retransmission of the SYN. The caller then starts over, instead of waiting through
-/// the exponential backoff of the kernel.
-const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Long enough for a server at which every client connects at once.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A resolution that ended less than this long ago is not repeated.
-const MIN_RESOLUTION_INTERVAL: Duration = Duration::from_millis(50);
-/// The same for a server that gets the addresses from the control leader. It resolves one only for the sake
-/// of a peer that has moved and does not reach that leader.
-const INFORMED_RESOLUTION_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a resolution waits for the seeds once the rendezvous directory has named a store, and
-/// the reverse.
-const SECOND_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The delay before the next seed is asked while the previous one has not answered.
-const SEED_STAGGER: Duration = Duration::from_millis(100);
 
 /// The most addresses that an agent passes to a worker. Any one that answers names the others.
 const MAX_EXPORTED_ADDRESS_COUNT: usize = 64;
@@ -137,7 +122,7 @@ impl Dialer {
     /// Reads the rendezvous directory, asks the seeds, and returns every store that is known. Some
     /// may be down. Fails only with a permanent error.
     pub async fn discover_stores(&self) -> Result<Vec<StoreId>, ConnectError> {
-        self.resolve_addresses(MIN_RESOLUTION_INTERVAL).await?;
+        self.resolve_addresses(NETWORK.min_resolution_interval).await?;
         Ok(self.book().list_stores())
     }
 
@@ -165,11 +150,11 @@ impl Dialer {
     ) -> Result<Connection, ConnectError> {
         if self.book().needs_resolution(store) {
             let resolution = self.resolve_addresses(match self.book().has_leader() {
-                true => INFORMED_RESOLUTION_INTERVAL,
-                false => MIN_RESOLUTION_INTERVAL,
+                true => NETWORK.address_refresh_interval,
+                false => NETWORK.min_resolution_interval,
             });
             // An unresponsive seed or file system must not keep a known address from being tried.
-            timeout(TCP_CONNECT_TIMEOUT, resolution).await.unwrap_or(Ok(()))?;
+            timeout(NETWORK.connect_timeout, resolution).await.unwrap_or(Ok(()))?;
         }
         let address = self.get_address(store).ok_or(ConnectError::UnknownAddress(store))?;
         let result =
@@ -281,7 +266,7 @@ impl Dialer {
         second: impl Future<Output = Result<bool, ConnectError>>,
     ) -> Result<bool, ConnectError> {
         match first {
-            Ok(true) => timeout(SECOND_SOURCE_TIMEOUT, second).await.unwrap_or(first),
+            Ok(true) => timeout(NETWORK.connect_timeout, second).await.unwrap_or(first),
             _ => first.and(second.await),
         }
     }
@@ -335,7 +320,7 @@ impl Dialer {
         targets.extend(entries.values().map(|entry| entry.address.to_string()));
         let mut queries: FuturesUnordered<_> = (first_target.into_iter().chain(targets).zip(0..))
             .map(|(target, index)| async move {
-                sleep(SEED_STAGGER * index).await;
+                sleep(NETWORK.seed_interval * index).await;
                 (index < first_seed_index, self.exchange_addresses(&target, None).await)
             })
             .collect();
@@ -365,12 +350,12 @@ impl Dialer {
             Hello::Open {
                 purpose: Purpose::Requests(Channel::Bulk) | Purpose::PeerCheckpoints,
                 ..
-            } => socket::BULK_USER_TIMEOUT,
-            Hello::Open { purpose: Purpose::Launch, .. } => socket::LAUNCH_USER_TIMEOUT,
-            _ => socket::DIALER_USER_TIMEOUT,
+            } => NETWORK.bulk_user_timeout,
+            Hello::Open { purpose: Purpose::Launch, .. } => NETWORK.launch_user_timeout,
+            _ => NETWORK.dialer_user_timeout,
         };
         let connect = socket::connect(address, self.0.source_ip, user_timeout);
-        let socket = timeout(TCP_CONNECT_TIMEOUT, connect).await??;
+        let socket = timeout(NETWORK.connect_timeout, connect).await??;
         let credentials = &self.cluster().credentials;
         let (config, role) = match hello {
             Hello::Open { node: NodeId::Agent(_), .. } => {
@@ -382,7 +367,9 @@ impl Dialer {
         let tls = UnbufferedClientConnection::new(config, name).map_err(ConnectionError::from)?;
         let mut connection = Connection::new(socket, Tls::Client(tls));
         handshake::queue_message(&mut connection, hello)?;
-        let reply = timeout(HANDSHAKE_TIMEOUT, handshake::receive_message(&mut connection)).await?;
+        let reply =
+            timeout(NETWORK.dialer_handshake_timeout, handshake::receive_message(&mut connection))
+                .await?;
         match reply.map_err(|error| classify_tls_error(error, &connection))? {
             HelloReply::Accepted(list) => Ok((connection, list)),
             HelloReply::OtherNode(node) => Err(node.describe_mismatch()),

@@ -13,6 +13,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::timing::POLLING;
+
 const LOCK_FILE_NAME: &str = "lock";
 const PROBE_FILE_NAME: &str = "lock-probe";
 
@@ -26,11 +28,6 @@ pub struct DirectoryLock {
 }
 
 impl DirectoryLock {
-    /// How often the holder answers probes.
-    pub const POLL_INTERVAL: Duration = Duration::from_secs(1);
-    /// The time in which a running holder answers a probe, even on a busy file system.
-    pub const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
-
     /// Locks `directory`. Returns `None` if it is locked and the holder answers within
     /// `probe_timeout`, or if that is `None`.
     pub fn acquire(directory: &Path, probe_timeout: Option<Duration>) -> io::Result<Option<Self>> {
@@ -55,7 +52,7 @@ impl DirectoryLock {
         !self.file.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
     }
 
-    /// Answers a pending probe. It blocks, and is due in each [`Self::POLL_INTERVAL`].
+    /// Answers a pending probe. It blocks, and is due in each `POLLING.background_interval`.
     pub fn answer_probe(&self) {
         answer_probe(&self.probe_path);
     }
@@ -65,7 +62,9 @@ impl DirectoryLock {
         let (path, (sender, receiver)) = (self.probe_path.clone(), mpsc::channel());
         self.stop_sender = Some(sender);
         let answer_probes = move || {
-            while receiver.recv_timeout(Self::POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            while receiver.recv_timeout(POLLING.background_interval)
+                == Err(RecvTimeoutError::Timeout)
+            {
                 answer_probe(&path);
             }
         };
@@ -93,7 +92,7 @@ fn is_probe_answered(path: &Path, timeout: Duration) -> io::Result<bool> {
     File::create(path)?.set_len(1)?;
     let deadline = Instant::now() + timeout;
     while Instant::now() < deadline {
-        thread::sleep(DirectoryLock::POLL_INTERVAL / 4);
+        thread::sleep(POLLING.background_interval / 4);
         if !is_probe_pending(path)? {
             return Ok(true);
         }
@@ -110,14 +109,15 @@ fn answer_probe(path: &Path) {
 
 #[cfg(test)]
 mod tests {
+    use tuplelog_protocol::timing::SERVERS;
+
     use super::*;
 
     #[test]
     fn running_holder_keeps_the_lock_until_it_is_dropped() {
         let directory = tempfile::tempdir().unwrap();
-        let acquire = || {
-            DirectoryLock::acquire(directory.path(), Some(DirectoryLock::PROBE_TIMEOUT)).unwrap()
-        };
+        let acquire =
+            || DirectoryLock::acquire(directory.path(), Some(SERVERS.lock_holder_timeout)).unwrap();
         let mut holder = acquire().unwrap();
         holder.start_answering().unwrap();
         assert!(acquire().is_none());
@@ -131,8 +131,8 @@ mod tests {
         let _dead_holder = try_lock_file(&directory.path().join(LOCK_FILE_NAME)).unwrap().unwrap();
         let acquire = |timeout| DirectoryLock::acquire(directory.path(), timeout).unwrap();
         assert!(acquire(None).is_none());
-        let mut successor = acquire(Some(DirectoryLock::POLL_INTERVAL)).unwrap();
+        let mut successor = acquire(Some(POLLING.background_interval)).unwrap();
         successor.start_answering().unwrap();
-        assert!(acquire(Some(DirectoryLock::PROBE_TIMEOUT)).is_none());
+        assert!(acquire(Some(SERVERS.lock_holder_timeout)).is_none());
     }
 }

@@ -5,13 +5,13 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use rustls::server::UnbufferedServerConnection;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tuplelog_protocol::message::{Channel, Role};
+use tuplelog_protocol::timing::{NETWORK, POLLING};
 
 use crate::connection::Connection;
 use crate::descriptors::{DescriptorShortage, SocketUse, check_descriptor, reserve_descriptors};
@@ -21,14 +21,8 @@ use crate::handshake::{self, AddressList, Hello, HelloReply, NodeId, Purpose};
 use crate::socket;
 use crate::tls::Tls;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the memory and descriptors of unauthenticated peers. Others wait in the backlog.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
-/// While no permit is free, a handshake of this age yields its own. So peers that never complete theirs
-/// delay a connection by about twice this, the time to drain the backlog.
-const EVICTION_AGE: Duration = Duration::from_millis(500);
-/// The pause while no descriptor is free, or after a failed accept.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// The listening socket of a server or an agent.
 #[derive(Debug)]
@@ -38,7 +32,7 @@ pub struct Listener {
     dialer: Dialer,
     node: NodeId,
     handshake_permits: Arc<Semaphore>,
-    /// Each notification ends the oldest handshake that has reached [`EVICTION_AGE`].
+    /// Each notification ends the oldest handshake that has reached `NETWORK.handshake_eviction_age`.
     eviction: Arc<Notify>,
     /// The number of connections that were refused for lack of descriptors.
     refusal_count: Arc<AtomicU64>,
@@ -103,7 +97,7 @@ impl Listener {
                     Err(cause) => tracing::warn!(%cause, "cannot accept a connection"),
                 }
             }
-            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            tokio::time::sleep(POLLING.min_backoff).await;
         }
     }
 
@@ -165,12 +159,12 @@ impl Incoming {
         let answer =
             Box::pin(answer_hello(&mut connection, &self.dialer, self.node, &self.refusal_count));
         let wait_for_eviction = Box::pin(async {
-            tokio::time::sleep(EVICTION_AGE).await;
+            tokio::time::sleep(NETWORK.handshake_eviction_age).await;
             self.eviction.notified().await;
         });
         let peer = tokio::select! {
             biased;
-            peer = tokio::time::timeout(HANDSHAKE_TIMEOUT, answer) => peer??,
+            peer = tokio::time::timeout(NETWORK.listener_handshake_timeout, answer) => peer??,
             () = wait_for_eviction => {
                 return Err(io::Error::other("a newer connection evicted the handshake").into());
             }

@@ -15,15 +15,12 @@ use std::time::{Duration, Instant};
 
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
+use tuplelog_protocol::timing::CHECKPOINTS;
 
 /// The key of the segment is this, XOR the user id.
 const BASE_KEY: u32 = u32::from_be_bytes(*b"tlS2");
 const MODE: libc::c_int = 0o600;
-/// After a sync has run for this long, one waiter starts the next, because its process may be paused or dead.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The mean time between background syncs is at least this, which is also the longest delay of one.
-const BACKGROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// This many need no delay after a pause, as when the workers of a coupled job save at the same step.
 const BACKGROUND_BURST_COUNT: u32 = 4;
 
@@ -58,14 +55,16 @@ impl SyncCounters {
     /// Returns the delay of the next background sync. The limit covers a writer in another time namespace.
     fn get_background_delay(&self, now: Duration) -> Duration {
         let end = Duration::from_nanos(self.background_end.load(SeqCst));
-        let burst_end = now + BACKGROUND_INTERVAL * (BACKGROUND_BURST_COUNT - 1);
-        end.saturating_sub(burst_end).min(BACKGROUND_INTERVAL)
+        let burst_end = now + CHECKPOINTS.background_sync_interval * (BACKGROUND_BURST_COUNT - 1);
+        end.saturating_sub(burst_end).min(CHECKPOINTS.background_sync_interval)
     }
 
     fn record_background_sync(&self, now: Duration) {
         let end = Duration::from_nanos(self.background_end.load(SeqCst));
-        let start = end.clamp(now, now + BACKGROUND_INTERVAL * (BACKGROUND_BURST_COUNT - 1));
-        self.background_end.store((start + BACKGROUND_INTERVAL).as_nanos() as u64, SeqCst);
+        let start = end
+            .clamp(now, now + CHECKPOINTS.background_sync_interval * (BACKGROUND_BURST_COUNT - 1));
+        self.background_end
+            .store((start + CHECKPOINTS.background_sync_interval).as_nanos() as u64, SeqCst);
     }
 
     /// Returns after the end of a call of `sync` that began after this call, in any process.
@@ -156,9 +155,11 @@ pub fn sync_machine_in_background() {
 
 fn run_shared_sync(urgency: SyncUrgency) {
     match Segment::attach() {
-        Some(segment) => {
-            segment.get_counters().share_sync(urgency, TAKEOVER_TIMEOUT, rustix::fs::sync)
-        }
+        Some(segment) => segment.get_counters().share_sync(
+            urgency,
+            CHECKPOINTS.sync_takeover_timeout,
+            rustix::fs::sync,
+        ),
         None => rustix::fs::sync(),
     }
 }
@@ -211,7 +212,10 @@ mod tests {
         };
         assert_eq!(measure_delays(Duration::ZERO), [0, 0, 0, 0, 200, 200]);
         assert_eq!(measure_delays(Duration::from_secs(1)), [0, 0, 0, 0, 200, 200]);
-        assert_eq!(counters.get_background_delay(Duration::ZERO), BACKGROUND_INTERVAL);
+        assert_eq!(
+            counters.get_background_delay(Duration::ZERO),
+            CHECKPOINTS.background_sync_interval
+        );
     }
 
     #[test]

@@ -6,30 +6,23 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::task::JoinHandle;
 use tuplelog_protocol::directory::ServerContact;
 use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::timing::{NETWORK, POLLING};
 
 use crate::cluster_file::DIRECTORY_MODE;
 use crate::dialer::Dialer;
 use crate::rendezvous::{Entry, remove_entry};
 
-const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
-/// The longest pause between two announcements of a server to the seeds.
-const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 /// Besides the seeds, each announcement goes to this many random servers, so that addresses spread
 /// while the seeds are down.
 const ANNOUNCEMENT_FANOUT: usize = 2;
 /// While the control leader spreads the addresses, the seeds get announcements only for the sake of one that has
 /// restarted. About this many servers then announce to them in an interval.
 const SEED_ANNOUNCER_COUNT: usize = 16;
-
-/// How often the rendezvous entry is compared with the address. An old copy of the same store, or a
-/// purge of a scratch file system, may have replaced or removed it.
-const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 
 /// It is `None` after the withdrawal. The lock orders that with a repair, which an abort does not stop.
 type PublishedEntry = Arc<Mutex<Option<Entry>>>;
@@ -122,7 +115,9 @@ impl Drop for Publication {
 
 async fn repair_entry(dialer: Dialer, entry: PublishedEntry) {
     while let Some(directory) = dialer.cluster().get_rendezvous_directory() {
-        tokio::time::sleep(REPAIR_INTERVAL).await;
+        // An old copy of the store, or a purge of a scratch file system, may replace or remove the
+        // entry.
+        tokio::time::sleep(POLLING.background_interval).await;
         let entry = entry.clone();
         let repair = move || {
             let entry = entry.lock().unwrap_or_else(PoisonError::into_inner);
@@ -135,7 +130,7 @@ async fn repair_entry(dialer: Dialer, entry: PublishedEntry) {
 }
 
 async fn announce_address(dialer: Dialer, store: StoreId, address: SocketAddr) {
-    let mut interval = MIN_ANNOUNCEMENT_INTERVAL;
+    let mut interval = NETWORK.seed_interval;
     while !dialer.cluster().seeds().is_empty() {
         let peers = dialer.book().list_addresses().into_iter().filter(|&(peer, _)| peer != store);
         let includes_seeds = !dialer.book().has_leader()
@@ -153,6 +148,6 @@ async fn announce_address(dialer: Dialer, store: StoreId, address: SocketAddr) {
             }
         }
         tokio::time::sleep(interval).await;
-        interval = MAX_ANNOUNCEMENT_INTERVAL.min(2 * interval);
+        interval = NETWORK.address_refresh_interval.min(2 * interval);
     }
 }

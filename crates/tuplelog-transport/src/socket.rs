@@ -9,31 +9,13 @@ use std::time::Duration;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
+use tuplelog_protocol::timing::NETWORK;
 
 use crate::descriptors::{SocketUse, check_descriptor};
 use crate::fork::create_uninherited_socket;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
-/// How long the side that reconnects lets sent data stay unacknowledged. It bounds the
-/// retransmission backoff, and so the delay after a partition heals.
-pub(crate) const DIALER_USER_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same for uploads. Linux also counts the time for which a busy server leaves the data unread,
-/// and closing the connection then would repeat the upload and add to the overload.
-pub(crate) const BULK_USER_TIMEOUT: Duration = Duration::from_secs(60);
-/// The same for a command on another machine of a gang, which cannot reconnect. The leases end the gang sooner.
-pub(crate) const LAUNCH_USER_TIMEOUT: Duration = Duration::from_hours(24);
-/// How long the side that reconnects lets a connection be silent before it probes the peer. With
-/// calls in datagrams most connections are silent, and an overdue request tests its own sooner.
-const DIALER_KEEPALIVE_TIME: Duration = Duration::from_secs(60);
-/// Both timeouts on the accepting side. A server withdraws the take of a client that has been silent for
-/// 30 s. Data that it sends just before the keepalive would give up starts the user timeout again, so
-/// a connection can last for twice that timeout.
-const LISTENER_KEEPALIVE_TIME: Duration = Duration::from_secs(10);
-const LISTENER_USER_TIMEOUT: Duration = Duration::from_secs(14);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
-/// The time between the SYNs of a connection attempt. The kernel repeats one only after a second.
-const SYN_INTERVAL: Duration = Duration::from_millis(400);
 /// What the kernel takes beyond the data in flight. Without a limit, each connection that waits for
 /// its peer holds a copy of a whole chunk there.
 #[cfg(target_os = "linux")]
@@ -49,13 +31,14 @@ pub(crate) fn limit_upload_buffer(socket: &TcpStream) -> io::Result<()> {
 /// Gives an accepted socket the timeout of a dialed one, for an owner that reconnects too.
 pub(crate) fn shorten_user_timeout(socket: &TcpStream) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    SockRef::from(socket).set_tcp_user_timeout(Some(DIALER_USER_TIMEOUT))?;
+    SockRef::from(socket).set_tcp_user_timeout(Some(NETWORK.dialer_user_timeout))?;
     Ok(())
 }
 
 /// Accepted sockets inherit the options of the listener.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = create_socket(address, LISTENER_KEEPALIVE_TIME, LISTENER_USER_TIMEOUT)?;
+    let socket =
+        create_socket(address, NETWORK.listener_keepalive_time, NETWORK.listener_user_timeout)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -65,13 +48,14 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// in another process. Must be called within a tokio runtime.
 pub fn bind_launch_socket(ip: IpAddr) -> io::Result<std::net::TcpListener> {
     let address = SocketAddr::new(ip, 0);
-    let socket = create_socket(address, DIALER_KEEPALIVE_TIME, LAUNCH_USER_TIMEOUT)?;
+    let socket =
+        create_socket(address, NETWORK.dialer_keepalive_time, NETWORK.launch_user_timeout)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)?.into_std()
 }
 
 /// The first attempt lasts, for a network that is slow. Beside it, a second one starts over every
-/// `SYN_INTERVAL`, for a network that returns from an outage.
+/// `NETWORK.syn_interval`, for a network that returns from an outage.
 pub(crate) async fn connect(
     address: SocketAddr,
     source: Option<IpAddr>,
@@ -79,9 +63,9 @@ pub(crate) async fn connect(
 ) -> io::Result<TcpStream> {
     let start_attempt = || connect_once(address, source, user_timeout);
     let repeat_attempts = async {
-        sleep(SYN_INTERVAL).await;
+        sleep(NETWORK.syn_interval).await;
         loop {
-            if let Ok(result) = timeout(SYN_INTERVAL, start_attempt()).await {
+            if let Ok(result) = timeout(NETWORK.syn_interval, start_attempt()).await {
                 return result;
             }
         }
@@ -112,8 +96,9 @@ async fn connect_once(
     source: Option<IpAddr>,
     user_timeout: Duration,
 ) -> io::Result<TcpStream> {
-    let socket =
-        create_uninherited_socket(|| create_socket(address, DIALER_KEEPALIVE_TIME, user_timeout))?;
+    let socket = create_uninherited_socket(|| {
+        create_socket(address, NETWORK.dialer_keepalive_time, user_timeout)
+    })?;
     check_descriptor(&socket, SocketUse::Outgoing)?;
     if let Some(source) = source {
         #[cfg(target_os = "linux")]
@@ -143,7 +128,8 @@ fn create_socket(
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
-    let keepalive = TcpKeepalive::new().with_time(keepalive_time).with_interval(KEEPALIVE_INTERVAL);
+    let keepalive =
+        TcpKeepalive::new().with_time(keepalive_time).with_interval(NETWORK.keepalive_interval);
     options.set_tcp_keepalive(&keepalive)?;
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(user_timeout))?;
@@ -182,7 +168,7 @@ mod tests {
         let options = SockRef::from(&socket);
         let user_timeout = options.tcp_user_timeout().unwrap().unwrap();
         let idle_timeout =
-            user_timeout.max(options.tcp_keepalive_time().unwrap()) + KEEPALIVE_INTERVAL;
+            user_timeout.max(options.tcp_keepalive_time().unwrap()) + NETWORK.keepalive_interval;
         assert!(idle_timeout + user_timeout <= Duration::from_secs(30));
     }
 }

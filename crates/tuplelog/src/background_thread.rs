@@ -14,16 +14,10 @@ use std::time::Duration;
 use std::{io, mem};
 
 use tokio::runtime::Runtime;
+use tuplelog_protocol::timing::{CALLS, SUPERVISION};
 
 use crate::host_program::spawn_isolated_thread;
 
-/// The first delay before the thread polls again while there is background work. It doubles each
-/// time that the thread finds a call, since a program that is mostly in calls needs no help.
-const MIN_DELAY: Duration = Duration::from_millis(10);
-/// An upload or a declined hint is late by at most this much.
-const MAX_DELAY: Duration = Duration::from_millis(40);
-/// The delay without background work. A lease renewal is late by at most this much.
-const IDLE_DELAY: Duration = Duration::from_millis(200);
 const NOT_POISONED: &str = "nothing panics while it holds the state";
 
 /// Whether a call uses the runtime.
@@ -170,7 +164,7 @@ impl Shared {
 
 fn run_between_calls(runtime: &Runtime, shared: &Shared) {
     let mut state = shared.lock_state();
-    let mut delay = MIN_DELAY;
+    let mut delay = CALLS.min_background_delay;
     loop {
         if state.work == Work::Urgent {
             state.work = Work::Deferrable;
@@ -179,29 +173,30 @@ fn run_between_calls(runtime: &Runtime, shared: &Shared) {
             Caller::Closed => return,
             Caller::New => {
                 state.caller = Caller::Observed;
-                delay = MAX_DELAY.min(2 * delay);
+                delay = CALLS.max_background_delay.min(2 * delay);
             }
             Caller::Observed | Caller::Awaited => {
                 state.caller = Caller::Awaited;
                 let is_awaited = |state: &mut State| state.caller == Caller::Awaited;
                 state = shared.condition.wait_while(state, is_awaited).expect(NOT_POISONED);
-                delay = MIN_DELAY;
+                delay = CALLS.min_background_delay;
             }
             Caller::Absent => {
                 drop(state);
                 runtime.block_on(wait_for_claim(shared));
                 state = shared.lock_state();
-                delay = MIN_DELAY;
+                delay = CALLS.min_background_delay;
             }
         }
         if state.work == Work::None {
             state.work = Work::Awaited;
-            state = shared.wait_while(state, IDLE_DELAY, |work| work == Work::Awaited);
+            state = shared
+                .wait_while(state, SUPERVISION.idle_poll_interval, |work| work == Work::Awaited);
             if state.work == Work::Awaited {
                 state.work = Work::None;
                 continue;
             }
-            delay = MIN_DELAY;
+            delay = CALLS.min_background_delay;
         }
         state = shared.wait_while(state, delay, |work| work != Work::Urgent);
     }

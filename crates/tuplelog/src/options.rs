@@ -16,6 +16,7 @@ use tuplelog_protocol::job::{AssignmentId, environment};
 use tuplelog_protocol::program::Program;
 use tuplelog_protocol::shim::WorkerIdentity;
 use tuplelog_protocol::space::SpaceSettings;
+use tuplelog_protocol::timing::COMMANDS;
 use tuplelog_session::{CopyTarget, OpenMode, PeerCheckpointConfig, SessionOptions};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
@@ -415,7 +416,7 @@ impl OpenOptions {
             },
             has_agent: agent_socket.is_some(),
             peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
-            deadline: self.deadline.or(is_replay.then_some(REPLAY_DEADLINE)),
+            deadline: self.deadline.or(is_replay.then_some(COMMANDS.replay_deadline)),
             copy_target: self.copy_target,
             syncs_gang: stream.index == 0 && machine_count > Some(1),
             has_fixed_intervals: self.has_fixed_intervals,
@@ -465,9 +466,6 @@ fn read_identity_variable(identity: &WorkerIdentity, variable: &str) -> Option<S
 
 /// In the directory of the agent, for the digests of large files.
 const DIGEST_DIRECTORY: &str = "digests";
-
-/// The default deadline under `tuplelog process replay`, for which a user is waiting.
-const REPLAY_DEADLINE: Duration = Duration::from_secs(60);
 
 /// Looks up an environment variable.
 type Variables<'a> = dyn Fn(&str) -> Option<String> + 'a;

@@ -4,10 +4,10 @@ use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::mpsc;
 use std::task::Poll;
-use std::time::Duration;
 use std::{fmt, io};
 
 use tokio::time::{Instant, Sleep};
+use tuplelog_protocol::timing::POLLING;
 
 use crate::background_thread::BackgroundThread;
 use crate::fork::ProcessLocal;
@@ -15,8 +15,6 @@ use crate::host_program::run_in_default_float_mode;
 use crate::options::InterruptHook;
 use crate::restart_file::RestartFiles;
 use crate::{AsyncProcess, Error, Result};
-
-const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One incarnation of a logical process, with blocking calls. [`open`](crate::open) returns it.
 ///
@@ -138,7 +136,7 @@ impl BlockingExecutor {
         let _context = thread.runtime().enter();
         let interrupt_check = interrupt_hook.map(|hook| InterruptCheck {
             hook,
-            timer: Box::pin(tokio::time::sleep(INTERRUPT_CHECK_INTERVAL)),
+            timer: Box::pin(tokio::time::sleep(POLLING.interrupt_interval)),
         });
         Ok(Self { interrupt_check, thread })
     }
@@ -184,7 +182,7 @@ struct InterruptCheck {
 impl InterruptCheck {
     /// Restarts the timer, and returns whether the call must stop.
     fn run_hook(&mut self) -> bool {
-        self.timer.as_mut().reset(Instant::now() + INTERRUPT_CHECK_INTERVAL);
+        self.timer.as_mut().reset(Instant::now() + POLLING.interrupt_interval);
         (self.hook)()
     }
 }

@@ -4,16 +4,14 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use tuplelog_protocol::replay_report::{ReplayEvent, ReplayReport};
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_session::Session;
 
 use crate::Error;
 use crate::options::StreamPosition;
 use crate::session_driver::report_warning;
-
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Reports the progress of one stream of the replayed worker.
 #[derive(Debug)]
@@ -59,7 +57,7 @@ impl ReplayReporter {
                 && report.failure.is_none()
                 && report.find_unverified_stream(stream_count).is_some()
             {
-                tokio::time::sleep(POLL_INTERVAL).await;
+                tokio::time::sleep(POLLING.query_interval).await;
             }
         }
     }

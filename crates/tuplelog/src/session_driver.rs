@@ -7,13 +7,14 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::task::JoinHandle;
 use tracing::subscriber::NoSubscriber;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::job::environment;
+use tuplelog_protocol::timing::CALLS;
 use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
@@ -24,10 +25,6 @@ use crate::output_sync::OutputSync;
 use crate::replay_result::ReplayReporter;
 use crate::shim_connection::ShimConnection;
 use crate::{Error, Result};
-
-/// How long closing a handle waits for the withdrawal of its call: the lowest deadline. Afterwards
-/// the leader withdraws the call, when it sees the connection close or starts its term.
-const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the events of the session have reported, and a caller may be waiting for.
 #[derive(Default)]
@@ -170,7 +167,7 @@ fn lock_state(state: &Mutex<State>) -> MutexGuard<'_, State> {
 async fn report_remedy(dialer: Dialer) {
     static QUERY: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
     if let Ok(_guard) = QUERY.try_lock()
-        && let Some(remedy) = dialer.find_remedy(WITHDRAWAL_TIMEOUT).await
+        && let Some(remedy) = dialer.find_remedy(CALLS.min_deadline).await
     {
         report_warning(&remedy);
     }
@@ -341,11 +338,12 @@ impl SessionDriver {
             if state.session().is_withdrawing() { Poll::Pending } else { Poll::Ready(()) }
         });
         Some(async {
-            if tokio::time::timeout(WITHDRAWAL_TIMEOUT, withdrawal).await.is_err() {
+            if tokio::time::timeout(CALLS.min_deadline, withdrawal).await.is_err() {
                 report_warning(&format!(
                     "a shard did not confirm the withdrawal of the last call within \
-                     {WITHDRAWAL_TIMEOUT:?}; if the call has taken a tuple, the next open of the \
-                     process gets it"
+                     {:?}; if the call has taken a tuple, the next open of the \
+                     process gets it",
+                    CALLS.min_deadline
                 ));
             }
         })

@@ -9,18 +9,17 @@
 use std::ffi::{c_int, c_void};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, mem, process, ptr};
 
 use libc::{SIG_DFL, SIG_IGN, sighandler_t};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::shim::ShimRequest;
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_transport::{STOP_SIGNALS, ShimSocket};
 
 /// A scan takes a system call for each signal, so only the first operations of a stream each have one.
 const UNLIMITED_SCAN_COUNT: u32 = 64;
-/// The least time between two later scans.
-const SCAN_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A handler without `SA_SIGINFO` ignores the registers of the last two arguments.
 type Handler = unsafe extern "C-unwind" fn(c_int, *mut libc::siginfo_t, *mut c_void);
@@ -112,7 +111,7 @@ impl SignalObserver {
         let now = Instant::now();
         if self.unlimited_scan_count > 0 || now >= self.next_scan_time {
             self.unlimited_scan_count = self.unlimited_scan_count.saturating_sub(1);
-            self.next_scan_time = now + SCAN_INTERVAL;
+            self.next_scan_time = now + POLLING.thread_interval;
             wrap_signal_handlers();
         }
     }

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tuplelog_agent::core::Tick;
 use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_router::Router;
 
 use crate::client_paths::ClientPaths;
@@ -31,7 +31,7 @@ impl Shims {
             std::mem::take(&mut self.clients)
                 .into_keys()
                 .for_each(|address| environment.close_connections(address));
-            self.heartbeat_at = environment.now + 2 * HEARTBEAT_INTERVAL;
+            self.heartbeat_at = environment.now + 2 * SUPERVISION.heartbeat_interval;
         } else if self.clients.is_empty() {
             self.heartbeat_at = environment.now;
         }
@@ -53,7 +53,7 @@ impl Shims {
             paths.deliver_event(now, event, router);
         }
         if self.heartbeat_at <= now {
-            self.heartbeat_at = now + HEARTBEAT_INTERVAL;
+            self.heartbeat_at = now + SUPERVISION.heartbeat_interval;
             workers.iter().for_each(|&(id, worker)| self.send_heartbeat(environment, id, worker));
         }
         for (&address, (router, paths)) in &mut self.clients {

@@ -6,7 +6,7 @@ use serde::Serialize;
 use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::ids::{ProcessId, StoreId};
 use tuplelog_protocol::inspect::{AgentSummary, ClusterStatus, ServerState, ShardSummary};
-use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
+use tuplelog_protocol::timing::CHECKPOINTS;
 
 use super::flushes::round_up_to_seconds;
 
@@ -159,7 +159,7 @@ fn explain_slow_recovery(cluster: &ClusterStatus, agents: &[&AgentSummary]) -> O
     let mut estimates = (cluster.flushes.slow_recoveries.iter())
         .filter(|(_, agent)| agent.is_some_and(|agent| agent_ids.contains(&agent)))
         .map(|(report, _)| report.estimate)
-        .filter(|estimate| estimate.get_deadline_headroom(RECOVERY_DEADLINE).is_none());
+        .filter(|estimate| estimate.get_deadline_headroom(CHECKPOINTS.recovery_deadline).is_none());
     let slowest = estimates.next()?;
     let [total, detection, start, download, replay] = [
         slowest.get_total_time(),

@@ -2,14 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use serde::Serialize;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::inspect::{BlockedCall, ProcessState, ProcessSummary};
-
-/// Workers report every 2 s, so a shorter time since the last call may be only the age of a report.
-const MIN_TIME_SINCE_CALL: Duration = Duration::from_secs(5);
+use tuplelog_protocol::timing::SUPERVISION;
 
 /// A process that makes no call while others of its space are blocked. Only the workers of jobs
 /// report the optional values.
@@ -48,7 +45,7 @@ pub(super) fn list_stragglers<'a>(
         let is_blocked = blocked.contains(&process.id);
         // A watch outlives its call, and a stopped worker keeps its waiter, so a report overrules both.
         let is_straggler = match &process.activity {
-            Some(activity) => activity.time_since_call >= MIN_TIME_SINCE_CALL,
+            Some(activity) => activity.time_since_call >= SUPERVISION.activity_report_lifetime,
             None => !is_blocked && process.state == ProcessState::Running,
         };
         if is_straggler {

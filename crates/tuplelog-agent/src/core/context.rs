@@ -6,12 +6,10 @@ use std::time::Instant;
 
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::heartbeat::HEARTBEAT_TIMEOUT;
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId, ShardId};
-use tuplelog_protocol::job::{
-    AgentDescriptor, AgentEpoch, Assignment, MAX_POLL_HOLD_TIME, SpareGroup,
-};
+use tuplelog_protocol::job::{AgentDescriptor, AgentEpoch, Assignment, SpareGroup};
 use tuplelog_protocol::message::{Refusal, RequestId, Response};
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_router::{Completion, Router, RouterConfig};
 
 use super::spares::SparePools;
@@ -50,7 +48,7 @@ pub(super) struct Context {
 impl Context {
     pub fn new(now: Instant, config: AgentConfig, descriptor: &AgentDescriptor, seed: u64) -> Self {
         // A poll is not repeated while the leader holds it.
-        let retransmit_timeout = MAX_POLL_HOLD_TIME + HEARTBEAT_TIMEOUT;
+        let retransmit_timeout = SUPERVISION.max_poll_hold_time + SUPERVISION.heartbeat_timeout;
         let mut router = Router::with_config(
             seed,
             RouterConfig { retransmit_timeout, ..RouterConfig::default() },

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::timing::SUPERVISION;
 
 /// The ticks for which a signal counts. The runtime reads a new one each second. This is a count and
 /// no timeout, because an agent that lacks a processor reads the signals as late as it ticks.
 const TICKS_PER_SIGNAL: u32 = 10;
 /// The most that one signal adds to a stall. The worker may have had an answer during a longer gap.
-const MAX_STALL_INCREASE: Duration = HEARTBEAT_INTERVAL.saturating_mul(TICKS_PER_SIGNAL);
+const MAX_STALL_INCREASE: Duration =
+    SUPERVISION.heartbeat_interval.saturating_mul(TICKS_PER_SIGNAL);
 
 struct Isolation {
     stall: Duration,

@@ -8,9 +8,8 @@ use std::time::Instant;
 
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::JobId;
-use tuplelog_protocol::job::{
-    Assignment, ExitCause, SPARE_REPORT_INTERVAL, SpareGroup, SpareReport,
-};
+use tuplelog_protocol::job::{Assignment, ExitCause, SpareGroup, SpareReport};
+use tuplelog_protocol::timing::SUPERVISION;
 
 use super::{Action, AgentConfig, SpareId, WorkerExit};
 
@@ -102,7 +101,8 @@ impl SparePools {
 
     /// Returns the state of each pool, if a report is due.
     pub fn poll_reports(&mut self, now: Instant) -> Option<Vec<SpareReport>> {
-        *self.report_at.as_mut().filter(|time| **time <= now)? = now + SPARE_REPORT_INTERVAL;
+        *self.report_at.as_mut().filter(|time| **time <= now)? =
+            now + SUPERVISION.spare_report_interval;
         let build_report = |pool: &SparePool| {
             let (group, running_count) = (&pool.spares.group, pool.running.len() as u32);
             let has_given_up = running_count < group.spare_count && pool.start_at.is_none();

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::health::LinkReport;
-use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use tuplelog_protocol::ids::AgentId;
+use tuplelog_protocol::timing::SUPERVISION;
 
 use super::context::Context;
 use super::isolation::IsolatedWorkers;
@@ -71,7 +71,7 @@ impl Ticker {
         if now < self.tick_at {
             return;
         }
-        let due_at = std::mem::replace(&mut self.tick_at, now + HEARTBEAT_INTERVAL);
+        let due_at = std::mem::replace(&mut self.tick_at, now + SUPERVISION.heartbeat_interval);
         let (sender, report) = (LeaseHolder::Agent(self.agent), self.take_due_report(context));
         self.has_receiver = context.router.send_heartbeat(now, due_at, sender, report);
         self.unpolled_tick = Some(now);

@@ -9,10 +9,9 @@ use std::time::{Duration, Instant};
 use ::procfs::process::Process;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tracing::warn;
-use tuplelog_protocol::health::{Load, MIN_SLOW_DELAY};
-use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
+use tuplelog_protocol::health::Load;
 use tuplelog_protocol::job::AssignmentId;
-use tuplelog_transport::DirectoryLock;
+use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 
 use crate::directory::DataDirectory;
 
@@ -37,8 +36,8 @@ impl SaturationMeter {
 
     /// Returns whether the machine was saturated since the last sample, in every other tick.
     pub fn take_due_sample(&mut self, now: Instant) -> Option<bool> {
-        let elapsed =
-            Some(now - self.sampled_at).filter(|time| *time > HEARTBEAT_INTERVAL * 3 / 2)?;
+        let elapsed = Some(now - self.sampled_at)
+            .filter(|time| *time > SUPERVISION.heartbeat_interval * 3 / 2)?;
         let process = self.process.as_ref()?;
         let run_delay = Duration::from_nanos(process.schedstat().map_or(0, |row| row.run_delay));
         let mut devices = process.dev_status().unwrap_or_default();
@@ -55,7 +54,8 @@ impl SaturationMeter {
         });
         let operations_per_second = packets_per_second / PACKETS_PER_CALL;
         let load = Load { operations_per_second, bytes_per_second };
-        let is_starved = run_delay.saturating_sub(self.run_delay) >= MIN_SLOW_DELAY;
+        let is_starved =
+            run_delay.saturating_sub(self.run_delay) >= SUPERVISION.min_slow_link_delay;
         tracing::debug!(?load, is_starved);
         (self.sampled_at, self.run_delay, self.counters) = (now, run_delay, counters);
         Some(is_starved || load.reaches_limit(Load::MIN_BUSY))
@@ -71,7 +71,7 @@ pub(super) fn watch_directory(
     let (directory, (sender, receiver)) = (Arc::downgrade(directory), unbounded_channel());
     let mut was_intact = true;
     let watch = move || loop {
-        std::thread::sleep(DirectoryLock::POLL_INTERVAL);
+        std::thread::sleep(POLLING.background_interval);
         let Some(directory) = directory.upgrade().filter(|_| !sender.is_closed()) else { return };
         for worker in take_isolation_files(directory.isolation.descriptor_path()) {
             let _ = sender.send(worker);

@@ -12,7 +12,7 @@ use std::future::poll_fn;
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc};
@@ -22,6 +22,7 @@ use tuplelog_protocol::gang::GangEndpoint;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{AssignmentId, ExitCause};
 use tuplelog_protocol::message::Role;
+use tuplelog_protocol::timing::{COMMANDS, POLLING};
 use tuplelog_transport::{ClusterFile, Dialer, Driver, RequestError};
 
 use self::gangs::{advance_gang, start_gang_machine};
@@ -40,8 +41,6 @@ use crate::watchdog::Watchdog;
 
 /// A test cluster has hundreds of agents on one machine, and each thread counts against `pid_max`.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
-const FIRST_DISCOVERY_WARNING_DELAY: Duration = Duration::from_secs(5);
-const FIRST_REDISCOVERY_DELAY: Duration = Duration::from_millis(500);
 const REDISCOVERY_COUNT: u32 = 7;
 
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
@@ -125,7 +124,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
 
 /// An agent may start long before the servers, so a wrong cluster file is no error.
 async fn warn_until_discovery(dialer: Dialer) {
-    let mut delay = FIRST_DISCOVERY_WARNING_DELAY;
+    let mut delay = COMMANDS.warning_delay;
     loop {
         tokio::time::sleep(delay).await;
         if dialer.count_known_stores() > 0 {
@@ -148,10 +147,10 @@ async fn repeat_first_discovery(dialer: Dialer) {
         return;
     }
     while dialer.count_known_stores() == 0 {
-        tokio::time::sleep(FIRST_REDISCOVERY_DELAY).await;
+        tokio::time::sleep(POLLING.reconnect_delay).await;
     }
     for exponent in 0..REDISCOVERY_COUNT {
-        tokio::time::sleep(FIRST_REDISCOVERY_DELAY * (1 << exponent)).await;
+        tokio::time::sleep(POLLING.reconnect_delay * (1 << exponent)).await;
         let _ = dialer.discover_stores().await;
     }
 }

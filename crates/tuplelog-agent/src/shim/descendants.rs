@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 
 use rustix::process::{RawPid, getpid};
+use tuplelog_protocol::timing::SUPERVISION;
 
-use super::CLEANUP_TIMEOUT;
 use crate::process::{ProcessHandle, Signal};
 use crate::procfs::{ProcessStat, list_process_trees};
 
@@ -58,7 +58,7 @@ pub(super) fn kill_scripts(
     // A parent precedes its child, so it has SIGKILL pending before it can see that child end.
     scripts.iter().for_each(|script| script.send_signal(Signal::KILL));
     // A dying parent could still reap the program.
-    scripts.iter().all(|script| script.wait_for_exit(CLEANUP_TIMEOUT));
+    scripts.iter().all(|script| script.wait_for_exit(SUPERVISION.cleanup_timeout));
     // The parent of the program may have another stream, and then ends the worker itself.
     let mut outermost = program?;
     while spared_pids.contains(&outermost.parent) {

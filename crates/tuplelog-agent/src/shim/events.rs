@@ -15,15 +15,13 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{self, Pid, WaitOptions};
 use tuplelog_protocol::job::ExitCause;
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_transport::STOP_SIGNALS;
 
 use super::ShimSignal;
 use super::relay::{OutputLocation, Relay, RelayEnd};
 use crate::directory::WorkerMetadata;
 use crate::process::convert_wait_status;
-
-/// The delay after a thread could not be created. The output waits in its pipe meanwhile.
-const THREAD_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 pub(super) enum Event {
     /// The descriptor of the stream server is readable.
@@ -131,7 +129,7 @@ impl EventSource {
             }
             let mut remaining = timeout.checked_sub(start_time.elapsed())?;
             if !self.start_relay_if_due() {
-                remaining = remaining.min(THREAD_RETRY_DELAY);
+                remaining = remaining.min(POLLING.local_interval);
             }
             let relay_descriptor = match self.relay_state {
                 RelayState::Idle => self.output.as_fd(),

@@ -6,7 +6,6 @@ use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{CWD, Mode, OFlags};
@@ -18,6 +17,7 @@ use tokio::net::unix::pipe;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::{ExitCause, environment};
+use tuplelog_protocol::timing::POLLING;
 
 use super::spawn::spawn_process;
 use super::{CAUSE_KEY, SHIM_NAME, ShimSignal, TAIL_KEY};
@@ -27,9 +27,6 @@ use crate::error::AgentError;
 use crate::priority::{raise_priority, spawn_with_priority};
 use crate::process::{ProcessHandle, ProcessRecord, create_record, update_record};
 use crate::watchdog::Watchdog;
-
-/// The delay after a FIFO could not be opened, as for lack of descriptors.
-const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The files of one shim. They stay open, so deleting their paths hides neither the shim nor its exit.
 pub struct ShimHandle {
@@ -178,7 +175,7 @@ async fn retry_until_open<T>(open: impl Fn() -> io::Result<T>) -> T {
             Ok(opened) => return opened,
             Err(error) => tracing::warn!(%error, "cannot watch a worker"),
         }
-        tokio::time::sleep(OPEN_RETRY_DELAY).await;
+        tokio::time::sleep(POLLING.max_backoff).await;
     }
 }
 

@@ -40,6 +40,7 @@ use std::{process, thread};
 use nix::sys::signal::SigSet;
 use rustix::process::{getpid, getppid};
 use tuplelog_protocol::job::{ExitCause, StandbyMode, environment};
+use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 
 use self::connections::StreamServer;
 use self::descendants::{kill_all_at_once, list_descendants};
@@ -68,20 +69,6 @@ const TAIL_KEY: &str = "output_tail=";
 
 /// Set to 0 for a shim and not for its worker. It lowers the memory of a shim from 9 MB to 2 MB.
 const EAGER_COMMIT_VARIABLE: &str = "MIMALLOC_ARENA_EAGER_COMMIT";
-
-/// A start that is blocked after this long is stuck on a file system.
-const START_TIMEOUT: Duration = Duration::from_secs(30);
-/// How often a start is checked from then on.
-const START_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a filter such as `| grep` may take to write its buffer, once its input has been killed.
-const FILTER_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a worker may take to print its error and exit, once one of several streams has failed. Its calls
-/// are fenced meanwhile, but it may be blocked in one, or in MPI.
-const FAILURE_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the exit report waits for descendants and output that are stuck on a file system.
-const CLEANUP_TIMEOUT: Duration = Duration::from_secs(20);
-/// The interval of the scans for descendants, which may fork while they are being killed.
-const SCAN_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Runs one worker to its end. The process must exit when this returns.
 pub fn run_shim() -> io::Result<()> {
@@ -172,7 +159,7 @@ fn run_with_watchdog<T>(
     // A forked child shares the pipe until its `exec`, so closing it would signal nothing.
     let (completion, mut completion_writer) = io::pipe()?;
     let watch_start = || {
-        let (mut timeout, mut blocked_children) = (START_TIMEOUT, None);
+        let (mut timeout, mut blocked_children) = (SUPERVISION.start_timeout, None);
         let mut signals = VecDeque::new();
         let (cause, processes) = loop {
             let readiness = wait_until_readable([completion.as_fd(), io::stdin().as_fd()], timeout);
@@ -192,7 +179,8 @@ fn run_with_watchdog<T>(
                 },
                 ([false, false], Some(children)) => {
                     let message = format!(
-                        "the output file, working directory or program did not open within {START_TIMEOUT:?}"
+                        "the output file, working directory or program did not open within {:?}",
+                        SUPERVISION.start_timeout
                     );
                     break (ExitCause::MachineFault(message), children);
                 }
@@ -200,8 +188,11 @@ fn run_with_watchdog<T>(
             }
             blocked_children = worker::find_blocked_start(getpid().as_raw_pid());
             // The main thread also blocks once the start is complete.
-            timeout =
-                if blocked_children.is_some() { Duration::ZERO } else { START_CHECK_INTERVAL };
+            timeout = if blocked_children.is_some() {
+                Duration::ZERO
+            } else {
+                SUPERVISION.start_check_interval
+            };
         };
         processes.iter().for_each(|process| process.send_signal(Signal::KILL));
         // This also kills a worker that has started since, by its parent death signal.
@@ -254,7 +245,9 @@ fn wait_for_worker(
                 if let Some(IncarnationEnd::Failed(_)) = server.get_incarnation_end()
                     && !is_stopped
                 {
-                    kill_at.get_or_insert_with(|| Instant::now() + FAILURE_EXIT_TIMEOUT);
+                    // The calls of the worker are fenced meanwhile, but it may be blocked in one, or
+                    // in MPI.
+                    kill_at.get_or_insert_with(|| Instant::now() + SUPERVISION.exit_timeout);
                 }
             }
             Some(Event::Signal(ShimSignal::Activate)) => {
@@ -338,15 +331,18 @@ fn wait_for_worker(
 /// Kills what is left of the worker, and waits until its output is written.
 fn kill_descendants(events: &mut EventSource) {
     let start_time = Instant::now();
-    while !matches!(events.wait_for_event(SCAN_INTERVAL, None, None), Some(Event::Drained)) {
+    while !matches!(events.wait_for_event(POLLING.local_interval, None, None), Some(Event::Drained))
+    {
         let elapsed = start_time.elapsed();
         // A scan reads every process of the machine, and mostly only the output is left.
         if events.has_descendants {
             list_descendants()
-                .filter(|process| elapsed >= FILTER_TIMEOUT || !is_reading_pipe(process.pid()))
+                .filter(|process| {
+                    elapsed >= SUPERVISION.pipeline_exit_timeout || !is_reading_pipe(process.pid())
+                })
                 .for_each(|process| process.send_signal(Signal::KILL));
         }
-        if elapsed >= CLEANUP_TIMEOUT {
+        if elapsed >= SUPERVISION.cleanup_timeout {
             break;
         }
     }

@@ -5,11 +5,12 @@ use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustix::fs::Advice;
 use tuplelog_protocol::job::environment;
+use tuplelog_protocol::timing::SUPERVISION;
 
 use super::events::wait_until_readable;
 use super::withheld::WithheldOutput;
@@ -18,8 +19,6 @@ use crate::output::{TAIL_BYTES, decode_tail, find_moved_default_directory, open_
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
-/// How long output stays in the page cache, where no other client of a shared file system sees it.
-const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
 
 /// The end of the output, which is kept in memory for the exit report.
 #[derive(Clone, Default)]
@@ -109,7 +108,9 @@ impl Relay {
         let start_time = Instant::now();
         loop {
             self.output.release_withheld_bytes();
-            let Some(timeout) = WRITEBACK_DELAY.checked_sub(start_time.elapsed()) else {
+            let Some(timeout) =
+                SUPERVISION.output_writeback_delay.checked_sub(start_time.elapsed())
+            else {
                 self.output.start_writeback();
                 return Ok(RelayEnd::Idle);
             };

@@ -14,9 +14,9 @@ use std::time::Instant;
 use rustix::process::getpid;
 use tokio::time::timeout_at;
 use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::peer::WorkerMessage;
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_router::{Endpoint, Router};
 use tuplelog_transport::{ClusterFile, Dialer, Driver, LocalSocket};
 
@@ -63,12 +63,12 @@ impl AgentMonitor {
         let watchdog = self.watchdog.as_ref().expect("no thread has the watchdog");
         let mut election = Election::new(metadata.agent.unwrap_or_default());
         if !election.must_substitute(watchdog) {
-            self.retry_at = Some(Instant::now() + HEARTBEAT_INTERVAL);
+            self.retry_at = Some(Instant::now() + SUPERVISION.heartbeat_interval);
             return;
         }
         match start_substitute(watchdog, election, metadata.clone()) {
             Ok(substitute) => (self.watchdog, self.substitute) = (None, Some(substitute)),
-            Err(_) => thread::sleep(HEARTBEAT_INTERVAL),
+            Err(_) => thread::sleep(SUPERVISION.heartbeat_interval),
         }
     }
 }
@@ -117,7 +117,7 @@ async fn substitute_agent(
     while idle_tick_count < IDLE_TICK_COUNT {
         exchange_messages(&mut driver, tick_at).await;
         let tick_time = Instant::now();
-        tick_at = tick_time + HEARTBEAT_INTERVAL;
+        tick_at = tick_time + SUPERVISION.heartbeat_interval;
         if !election.must_substitute(&watchdog) {
             idle_tick_count += 1;
             continue;

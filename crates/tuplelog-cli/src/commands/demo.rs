@@ -21,6 +21,7 @@ use tuplelog_protocol::ids::{JobId, Sequence};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{JobSpec, JobState, Launch, ProcessGroup, StandbyMode};
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
+use tuplelog_protocol::timing::POLLING;
 
 use crate::GlobalOptions;
 use crate::job_file::convert_path;
@@ -38,7 +39,6 @@ const AGENT_COUNT: u32 = 2 * RACK_COUNT;
 const KILL_CYCLE: u32 = CONFIG.cycle_count / 2;
 /// The run lasts seconds, not days, so the replay budget is shorter than by default.
 const REPLAY_BUDGET: Duration = Duration::from_millis(200);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Serialize)]
 struct Report {
@@ -285,7 +285,7 @@ impl Monitor<'_> {
 
     /// Updates the progress bar, and returns the processes of the job unless it has failed.
     async fn poll_processes(&self) -> Result<Vec<ProcessSummary>> {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(POLLING.query_interval).await;
         self.display.bar.set_position((*self.cycle.borrow()).into());
         let processes = self.admin.list_processes(ProcessFilter::Job(self.job)).await?;
         if self.admin.get_job(self.job).await?.state == JobState::Failed {

@@ -1,7 +1,6 @@
 //! `tuplelog node`.
 
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
@@ -15,12 +14,12 @@ use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ServerChange};
 use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::inspect::{ClusterStatus, ServerState, ShardSummary};
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_protocol::verification::LossScope;
 
 use crate::GlobalOptions;
 use crate::report::{format_table, print_notice};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A drain says that it waits for room when it has moved nothing in this many polls.
 const MAX_IDLE_POLL_COUNT: u32 = 20;
 
@@ -221,7 +220,7 @@ async fn wait_until_empty(admin: &Admin, selection: &Selection) -> anyhow::Resul
                 shards.len()
             );
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(POLLING.retry_interval).await;
     }
 }
 

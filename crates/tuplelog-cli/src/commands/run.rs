@@ -16,6 +16,7 @@ use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{FailurePolicy, JobSpec, JobState, ProcessGroup, StandbyMode};
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::parse_duration;
 
@@ -38,9 +39,6 @@ use crate::submitter_input::{peek_standard_input, read_input_file};
 
 const DEFAULT_MAX_FAILURE_COUNT: u32 = 5;
 const MAX_TEMPORARY_AGENT_COUNT: u32 = 16;
-/// A signal to all processes of `run | tee` may end `tee` first, so `run` waits this long for its own
-/// signal after a broken pipe.
-const BROKEN_PIPE_SIGNAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -196,7 +194,8 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             result = follow_job => match result {
                 Err(error) if is_broken_pipe(&error) => {
                     let signal = signals.receive_signal();
-                    tokio::time::timeout(BROKEN_PIPE_SIGNAL_TIMEOUT, signal).await.or(Err(error))?
+                    // A signal to all processes of `run | tee` may end `tee` first.
+                    tokio::time::timeout(SUPERVISION.pipeline_exit_timeout, signal).await.or(Err(error))?
                 }
                 job => return monitor.report_outcome(global, &job?).await,
             },

@@ -13,18 +13,14 @@ use tuplelog_admin::status::{
 use tuplelog_protocol::ensemble::EnsembleSummary;
 use tuplelog_protocol::inspect::{JobSummary, ShardStatistics, SpareSummary};
 use tuplelog_protocol::job::JobState;
-use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
+use tuplelog_protocol::timing::{CHECKPOINTS, COMMANDS};
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
 use crate::report::format_table;
 
-/// The shortest time between the two samples that give the rates.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// The text shows this many rows of a list; the JSON has all.
 const MAX_ROW_COUNT: usize = 20;
-/// A broken link is reported within this time.
-const FAULT_DETECTION_TIME: Duration = Duration::from_secs(12);
 /// A rank with this `compute_ratio` is named, once it has computed for `MIN_SLOW_COMPUTE_SECONDS`.
 const MIN_SLOW_COMPUTE_RATIO: f64 = 2.0;
 const MIN_SLOW_COMPUTE_SECONDS: f64 = 10.0;
@@ -67,7 +63,7 @@ impl Overview {
         if !status.serving {
             return Ok(Self::complete(admin, status, None).await);
         }
-        Self::sample_after(admin, &status, SAMPLE_INTERVAL).await
+        Self::sample_after(admin, &status, COMMANDS.rate_sample_interval).await
     }
 
     /// Samples the cluster `interval` after `earlier`.
@@ -253,7 +249,7 @@ fn list_warnings(
     // The shards answer at different times, so a busy space can have every process in some answer.
     let is_idle = rates.is_some_and(|rates| rates.operations_per_second == 0);
     // A process that is cut off can still have a waiter, so a fault looks like a deadlock.
-    let has_no_fault = status.healthy && status.idle_time >= FAULT_DETECTION_TIME;
+    let has_no_fault = status.healthy && status.idle_time >= COMMANDS.fault_detection_time;
     let blocked = activity.blocked_spaces.iter().filter(|_| is_idle && has_no_fault).map(|space| {
         format!("every process in space {space:?} is blocked on a template; if this lasts, it is a deadlock")
     });
@@ -322,7 +318,7 @@ fn describe_missed_deadline(racks: &[RackRow]) -> Option<String> {
         "the loss of {} of {} racks would miss the recovery deadline of {} s; for {:?}, {}",
         1 + failing.count(),
         racks.len(),
-        RECOVERY_DEADLINE.as_secs(),
+        CHECKPOINTS.recovery_deadline.as_secs(),
         first.name,
         first.reasons.join("; "),
     ))

@@ -14,6 +14,7 @@ use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ids::{ShardId, TupleId};
 use tuplelog_protocol::job::{environment, format_shell_process_name};
 use tuplelog_protocol::key::TemplateKey;
+use tuplelog_protocol::timing::{COMMANDS, POLLING};
 use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
 use tuplelog_protocol::value::Value;
 use tuplelog_transport::config_value::parse_duration;
@@ -31,8 +32,6 @@ use crate::tuple_calls::{MatchCall, PutCall};
 
 /// Stands for no limit. A signal ends a wait by expiring its timeout, so the call must have one.
 const MAX_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
-const UNAVAILABLE_DEADLINE: Duration = Duration::from_secs(20);
-const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const NO_MATCH_EXIT_CODE: u8 = 3;
 
 #[derive(Debug, clap::Subcommand)]
@@ -148,7 +147,7 @@ impl SpaceName {
                             "tuplelog: there is no space {name:?}; waiting until it is created"
                         );
                     }
-                    tokio::time::sleep(SPACE_POLL_INTERVAL).await;
+                    tokio::time::sleep(POLLING.query_interval).await;
                 }
                 result => return Ok(result.map(drop)?),
             }
@@ -161,7 +160,12 @@ impl SpaceName {
             .cluster(global.get_cluster_path()?)
             .space(&self.space);
         let name = format_shell_process_name(fastrand::u64(..));
-        Ok(options.name(name).external(true).deadline(UNAVAILABLE_DEADLINE).open_async().await?)
+        Ok(options
+            .name(name)
+            .external(true)
+            .deadline(COMMANDS.unavailable_timeout)
+            .open_async()
+            .await?)
     }
 }
 

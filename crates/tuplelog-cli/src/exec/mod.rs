@@ -14,13 +14,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{ExitCode, ExitStatus};
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use rustix::fs::{Access, access};
 use tokio::process::{Child, Command};
 use tuplelog::{AsyncProcess, OpenOptions, SUSPENDED_EXIT_CODE, Script, Sequence};
 use tuplelog_protocol::job::environment;
+use tuplelog_protocol::timing::POLLING;
 
 pub use self::calls::{Call, CheckpointMode};
 use self::connection::{Caller, Listener, Request};
@@ -29,9 +29,6 @@ use self::marker::Marker;
 use self::workspace::Workspace;
 use crate::GlobalOptions;
 use crate::in_worker::is_in_worker;
-
-/// How often the marker, the lock of a predecessor and the failure of the handle are checked.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -152,7 +149,7 @@ impl Supervisor {
                         marker.save_if_written(&mut self.process, &self.state_directory, self.restart_sequence).await?;
                     }
                     // A capture that keeps failing takes at most half the time.
-                    poll_at = tokio::time::Instant::now() + started_at.elapsed().max(POLL_INTERVAL);
+                    poll_at = tokio::time::Instant::now() + started_at.elapsed().max(POLLING.retry_interval);
                 }
             }
         }

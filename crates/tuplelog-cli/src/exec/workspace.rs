@@ -15,9 +15,9 @@ use tokio::task::spawn_blocking;
 use tuplelog::restart_directory::{copy_tree, displace_directory, remove_tree};
 use tuplelog::{AsyncProcess, Incarnation};
 use tuplelog_protocol::job::environment;
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_transport::ClusterFile;
 
-use super::POLL_INTERVAL;
 use crate::in_worker::is_in_replay;
 use crate::report::print_notice;
 
@@ -228,7 +228,7 @@ async fn lock_state_directory(
                  avoid that, {REMEDY}"
             );
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(POLLING.retry_interval).await;
         process.check_failure().and_then(|()| process.record_activity())?;
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tuplelog_local::{LocalOptions, Signal};
 use tuplelog_protocol::cluster::ClusterSettings;
-use tuplelog_protocol::heartbeat::HEARTBEAT_TIMEOUT;
+use tuplelog_protocol::timing::SUPERVISION;
 
 use crate::support::{Background, EXECUTABLE, TestCluster, get_worker_arguments, wait_until};
 
@@ -156,7 +156,7 @@ fn failures_of_servers_start_no_standby_and_hide_no_silent_machine() {
     for (first, second) in (0..5).flat_map(|first| (0..first).map(move |second| (first, second))) {
         let names = [first, second].map(|index| format!("server-{index}"));
         names.iter().for_each(|name| cluster.0.pause_node(name).unwrap());
-        std::thread::sleep(2 * HEARTBEAT_TIMEOUT);
+        std::thread::sleep(2 * SUPERVISION.heartbeat_timeout);
         names.iter().for_each(|name| cluster.0.resume_node(name).unwrap());
         assert!(!started_path.exists(), "the pause of {names:?} has started a standby");
     }

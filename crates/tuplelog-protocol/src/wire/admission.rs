@@ -12,10 +12,6 @@ use crate::ids::{Incarnation, ProcessId};
 use crate::key::TupleKey;
 pub use crate::stored::shortfall::*;
 
-/// A request is *stalled* once its shortfall has not fallen for this long.
-pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often an external consumer reports that it is not blocked.
-pub const PROGRESS_REPORT_INTERVAL: Duration = STALL_TIMEOUT.checked_div(6).unwrap();
 /// The approximate memory of a tuple, live or taken.
 pub const TUPLE_MEMORY_BYTES: u64 = 128;
 

@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{AgentId, Incarnation, ProcessId};
 use crate::recovery_time::SlowRecovery;
 
-/// The deadline of a flush that nothing waits for, and the longest that a server accepts.
-pub const MAX_FLUSH_DEADLINE: Duration = Duration::from_hours(24);
-
 /// What a chunk costs however small it is: a sync on a chunk shard and one on the control shard.
 pub const MIN_FLUSH_CHARGE_BYTES: u64 = 256 << 10;
 
@@ -22,9 +19,6 @@ const MAX_WINDOW_CHUNK_COUNT: u64 = 16;
 pub fn get_flush_window(length: u64, part_count: u64) -> u64 {
     (length / BYTES_PER_WINDOW_CHUNK).clamp(part_count, part_count * MAX_WINDOW_CHUNK_COUNT)
 }
-
-/// How often an admitted flush repeats its [`FlushRequest`].
-pub const FLUSH_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Asks to start a flush, or renews the admission of one that has started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

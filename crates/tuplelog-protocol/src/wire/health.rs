@@ -8,11 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::LeaseHolder;
 use crate::ids::{AgentId, StoreId};
 use crate::job::AssignmentId;
-
-/// A link with a shorter delay is never slow.
-pub const MIN_SLOW_DELAY: Duration = Duration::from_millis(20);
-/// The time between two [`LinkReport`]s of a client, and between two decisions about them.
-pub const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+use crate::timing::SUPERVISION;
 
 /// The sender of a [`LinkReport`] that is not a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,7 +40,7 @@ pub struct LinkReport {
 impl LinkReport {
     /// Returns whether it shows a stalled worker, or a link that is late or broken.
     pub fn has_fault(&self) -> bool {
-        let is_prompt = |quality| matches!(quality, LinkQuality::Delay { median, stall_count: 0, .. } if median < MIN_SLOW_DELAY);
+        let is_prompt = |quality| matches!(quality, LinkQuality::Delay { median, stall_count: 0, .. } if median < SUPERVISION.min_slow_link_delay);
         !self.stalled_workers.is_empty()
             || !self.links.iter().all(|&(_, quality)| is_prompt(quality))
     }

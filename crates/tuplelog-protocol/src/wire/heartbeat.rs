@@ -11,16 +11,6 @@ use crate::cluster::{LeaseHolder, ShardRoute};
 use crate::health::LinkReport;
 use crate::ids::StoreId;
 
-/// The time between two ticks of an agent, and between two [`LivenessReport`]s of a server.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// A machine is suspected after this long without a heartbeat. Within it, a sender notices the failure of
-/// both homes in three intervals, and its next home reports it.
-pub const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
-
-/// The mean time between two renewals of a worker that has hot standbys. They show that it runs, even if it has
-/// another network than its agent and its shim.
-pub const HOT_RENEWAL_INTERVAL: Duration = HEARTBEAT_TIMEOUT;
-
 /// Shows that its sender runs, and renews its lease. It is never repeated, because the next follows soon.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {

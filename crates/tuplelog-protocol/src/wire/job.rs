@@ -14,9 +14,6 @@ use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use crate::peer::CopyQuery;
 pub use crate::stored::job::*;
 
-/// The control leader answers a poll for assignments after this long, even if nothing has changed.
-pub const MAX_POLL_HOLD_TIME: Duration = Duration::from_secs(5);
-
 /// The names of the environment variables that an agent gives to a worker.
 pub mod environment {
     /// The path of the cluster file.
@@ -267,9 +264,6 @@ impl SpareGroup {
             && group.program_files == assignment.program_files
     }
 }
-
-/// How often an agent repeats its [`SpareReport`]s, which a new control leader lacks.
-pub const SPARE_REPORT_INTERVAL: Duration = crate::health::REPORT_INTERVAL.saturating_mul(5);
 
 /// The state of the spares of one [`SpareGroup`] on one agent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

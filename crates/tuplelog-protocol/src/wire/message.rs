@@ -372,7 +372,7 @@ pub enum Response {
     Uptime(Duration),
     /// The answer to `AwaitCapacity`: the client should now send the refused request again.
     Admissible,
-    /// The answer to `AwaitCapacity` after `STALL_TIMEOUT`: the client should report that, and ask again.
+    /// The answer to `AwaitCapacity` after `CALLS.stall_timeout`: the client should report that, and ask again.
     Stalled(Shortfall),
 }
 

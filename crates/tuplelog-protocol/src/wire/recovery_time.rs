@@ -7,15 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::Opened;
 use crate::ids::{Incarnation, ProcessId};
 use crate::job::StandbyMode;
-
-/// The time in which a process resumes after the loss of its rack.
-pub const RECOVERY_DEADLINE: Duration = Duration::from_secs(60);
-
-/// The part of the deadline that is kept for an election, the placement and the gather.
-const RECOVERY_SLACK: Duration = Duration::from_secs(3);
-
-/// How often a process repeats its [`SlowRecovery`] while that is true.
-pub const SLOW_RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
+use crate::timing::CHECKPOINTS;
 
 /// The parts of the start of a program that a recovery from a lost machine does not wait for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +25,7 @@ impl EarlyStart {
         let second_saving = match opened.standby_mode {
             StandbyMode::Cold => Duration::ZERO,
             StandbyMode::Warm | StandbyMode::Hot => {
-                time_to_open.min(opened.lease.saturating_sub(RECOVERY_SLACK))
+                time_to_open.min(opened.lease.saturating_sub(CHECKPOINTS.recovery_slack))
             }
         };
         Self {
@@ -81,17 +73,20 @@ impl RecoveryEstimate {
             .max(second_restart.saturating_add(self.unreplicated_replay_time));
         [first_restart, self.replay_time, second_crash_time]
             .into_iter()
-            .fold(RECOVERY_SLACK, Duration::saturating_add)
+            .fold(CHECKPOINTS.recovery_slack, Duration::saturating_add)
     }
 
     /// Returns the time until the process resumes without a second crash.
     pub fn get_single_time(&self) -> Duration {
-        RECOVERY_SLACK.saturating_add(self.get_restart_times()[0]).saturating_add(self.replay_time)
+        CHECKPOINTS
+            .recovery_slack
+            .saturating_add(self.get_restart_times()[0])
+            .saturating_add(self.replay_time)
     }
 
     /// Returns the longest replay that meets `deadline` without a second crash.
     pub fn get_max_single_replay_time(&self, deadline: Duration) -> Option<Duration> {
-        deadline.checked_sub(RECOVERY_SLACK.saturating_add(self.get_restart_times()[0]))
+        deadline.checked_sub(CHECKPOINTS.recovery_slack.saturating_add(self.get_restart_times()[0]))
     }
 
     /// Returns the longest replay with a total time within `deadline`, if `unreplicated_replay_time`
@@ -128,9 +123,12 @@ impl RecoveryEstimate {
         self.replay_budget.checked_sub(self.download_time.saturating_add(self.replay_time))
     }
 
-    /// Returns the lower of the two headrooms, for [`RECOVERY_DEADLINE`].
+    /// Returns the lower of the two headrooms, for `CHECKPOINTS.recovery_deadline`.
     pub fn get_headroom(&self) -> Option<Duration> {
-        Some(self.get_budget_headroom()?.min(self.get_deadline_headroom(RECOVERY_DEADLINE)?))
+        Some(
+            self.get_budget_headroom()?
+                .min(self.get_deadline_headroom(CHECKPOINTS.recovery_deadline)?),
+        )
     }
 }
 
@@ -226,8 +224,10 @@ mod tests {
             (12.0, 50.0, 17.5, false),
             (22.0, 2.0, 12.5, false),
         ] {
-            let limit = create_estimate([start, 0.0, 0.0])
-                .get_max_replay_time(RECOVERY_DEADLINE, Duration::from_secs_f64(unreplicated));
+            let limit = create_estimate([start, 0.0, 0.0]).get_max_replay_time(
+                CHECKPOINTS.recovery_deadline,
+                Duration::from_secs_f64(unreplicated),
+            );
             assert_eq!(limit, Some(Duration::from_secs_f64(expected)));
             let estimate = create_estimate([start, expected, expected.min(unreplicated)]);
             assert_eq!(estimate.get_headroom().is_some(), meets_deadline, "{estimate:?}");

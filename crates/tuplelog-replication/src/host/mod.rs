@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use tuplelog_protocol::cluster::{ClusterHistory, Member, ShardPlacement};
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PayloadId, PlacementVersion, ShardId, StoreId};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_protocol::verification::LossDeclaration;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{
@@ -21,7 +22,7 @@ use tuplelog_storage::{
 };
 
 use self::faults::FaultHistory;
-use crate::config::{HostConfig, TICK_INTERVAL};
+use crate::config::HostConfig;
 use crate::consensus::INVALID_REPLICA;
 use crate::contacts::Contacts;
 use crate::context::{Context, Resources};
@@ -71,7 +72,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             _ => CorruptionPolicy::RetireReplicas,
         };
         let (store, recovered) = LogStore::open(file_system, config.storage.clone(), rng.u64(..))?;
-        let next_tick_time = now + TICK_INTERVAL.mul_f64(rng.f64());
+        let next_tick_time = now + SERVERS.raft_tick.mul_f64(rng.f64());
         let resources = Resources {
             history: config.stored_history.clone(),
             contacts: Contacts::new(config.contact_table.clone().unwrap_or_default()),
@@ -235,7 +236,8 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         if now < self.next_tick_time {
             return;
         }
-        self.next_tick_time = (self.next_tick_time + TICK_INTERVAL).max(now + TICK_INTERVAL / 2);
+        self.next_tick_time =
+            (self.next_tick_time + SERVERS.raft_tick).max(now + SERVERS.raft_tick / 2);
         if !self.context.has_failed {
             self.dispatch_tick(now);
         }

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
 use tuplelog_protocol::codec::{DecodeError, Payload};
 use tuplelog_protocol::ids::{Digest, PayloadId, PlacementVersion, ReplicaId, ShardId, StoreId};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_state::{PayloadChange, StateMachine, StateSnapshot};
 use tuplelog_storage::fs::MemoryFileSystem;
 
-use crate::config::TICK_INTERVAL;
 use crate::consensus::{MESSAGE_TYPES, RaftKind, RaftMessage};
 use crate::membership::Membership;
 use crate::message::{Body, CheckResponse};
@@ -133,7 +133,7 @@ fn malformed_messages_do_not_stop_replica() {
                 body,
             };
             host.handle_peer_message(StoreId(from), message);
-            now += TICK_INTERVAL / 2;
+            now += SERVERS.raft_tick / 2;
             host.handle_timeout(now);
             host.propose(shard, &0, ());
             host.process();

@@ -6,15 +6,16 @@ use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::health::LinkReport;
-use tuplelog_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, HeartbeatKind, HomeStatus};
+use tuplelog_protocol::heartbeat::{Heartbeat, HeartbeatKind, HomeStatus};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{RequestId, ServerRequest};
+use tuplelog_protocol::timing::SUPERVISION;
 
 use super::Router;
 
 impl Router {
     /// Sends the heartbeat of `sender` that was due at `due_at`, with `report`. It must be called in each
-    /// [`HEARTBEAT_INTERVAL`]. Returns `false` if no server is known yet.
+    /// `SUPERVISION.heartbeat_interval`. Returns `false` if no server is known yet.
     pub fn send_heartbeat(
         &mut self,
         now: Instant,
@@ -27,7 +28,7 @@ impl Router {
         }
         self.homes.start_tick(now, self.routes.get_servers(), self.config.suspicion_duration);
         // A sample includes the pauses of this machine.
-        let started_at = now - (now - due_at).min(HEARTBEAT_INTERVAL);
+        let started_at = now - (now - due_at).min(SUPERVISION.heartbeat_interval);
         let (list_digest, mut requests) = (self.homes.list.digest, Vec::new());
         for (home, kind) in self.homes.iter_receivers(self.links.has_recent_loss(now)) {
             self.last_number += 1;

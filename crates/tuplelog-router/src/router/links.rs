@@ -3,19 +3,16 @@
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::health::{LinkReport, REPORT_INTERVAL, Reporter};
+use tuplelog_protocol::health::{LinkReport, Reporter};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{RequestId, ServerRequest};
+use tuplelog_protocol::timing::{CALLS, SUPERVISION};
 
 use super::Router;
 use crate::links::Probe;
 
 /// The request number of every probe. That of a repetition is one more.
 pub(super) const PROBE_NUMBER: u64 = u64::MAX - 1;
-
-/// A call that has been stalled for this long is reported even if no connection has failed. None does
-/// while only a reply is stuck, and that of an upload fails only after a minute.
-const MIN_REPORTED_STALL: Duration = Duration::from_secs(4);
 
 /// The reports of a client, which sends none while its links work and its calls complete.
 #[derive(Debug)]
@@ -35,7 +32,8 @@ pub(super) struct FailureReports {
 impl FailureReports {
     /// Returns the part of the stall that has held up the current call. A failed session measures no more.
     fn get_call_stall(&self, now: Instant) -> Duration {
-        let stall = self.stall.filter(|(_, time)| now - *time <= 2 * REPORT_INTERVAL);
+        let stall =
+            self.stall.filter(|(_, time)| now - *time <= 2 * SUPERVISION.link_report_interval);
         let Some(((stall, _), start)) = stall.zip(self.call_start) else { return Duration::ZERO };
         start.map_or(stall, |start| stall.min(now - start))
     }
@@ -74,7 +72,7 @@ impl Router {
     pub fn set_stall(&mut self, now: Instant, duration: Duration) {
         let Some(reports) = &mut self.failure_reports else { return };
         reports.stall = Some((duration, now));
-        if reports.get_call_stall(now) >= MIN_REPORTED_STALL {
+        if reports.get_call_stall(now) >= CALLS.failover_timeout {
             reports.due_at.get_or_insert(now);
         }
     }
@@ -119,7 +117,7 @@ impl Router {
 
     pub(super) fn record_failed_connection(&mut self, now: Instant, store: StoreId) {
         if let Some(reports) = &mut self.failure_reports {
-            reports.due_at.get_or_insert(now + REPORT_INTERVAL);
+            reports.due_at.get_or_insert(now + SUPERVISION.link_report_interval);
             self.links.record_disconnect(now, store);
         } else if self.links.is_in_rotation(store) {
             self.links.record_disconnect(now, store);
@@ -138,7 +136,7 @@ impl Router {
         if self
             .failure_reports
             .as_ref()
-            .is_some_and(|reports| reports.get_call_stall(now) >= MIN_REPORTED_STALL)
+            .is_some_and(|reports| reports.get_call_stall(now) >= CALLS.failover_timeout)
         {
             return;
         }
@@ -174,7 +172,7 @@ impl Router {
             self.links.restart_probes_if_late(now, due_at);
         }
         let links = self.links.list_links(now);
-        if !links.is_empty() || reports.get_call_stall(now) >= MIN_REPORTED_STALL {
+        if !links.is_empty() || reports.get_call_stall(now) >= CALLS.failover_timeout {
             // The answer to an earlier report would have ended the isolation.
             let has_reported = reports.end.replace(now + self.config.probes.window).is_some();
             reports.has_isolation_signal |= has_reported
@@ -183,7 +181,7 @@ impl Router {
         }
         reports.end.take_if(|end| *end <= now);
         if reports.end.is_some() || self.links.poll_timeout().is_some() {
-            reports.due_at = Some(now + REPORT_INTERVAL);
+            reports.due_at = Some(now + SUPERVISION.link_report_interval);
         }
         if let Some(reporter) = reports.end.map(|_| reports.reporter) {
             let stalled_workers = match reporter {

@@ -2,15 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::cluster::{ClusterMap, ReplicaStatus, ShardRoute};
 use tuplelog_protocol::directory::{ServerContact, TableCopy, TableUpdate};
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
-
-/// How long a leader that the control shard reported is passed on. Clients take a named leader as a
-/// sign that the shard is available.
-const REMOTE_LEADER_DURATION: Duration = Duration::from_secs(3);
+use tuplelog_protocol::timing::SERVERS;
 
 /// Merges what the local replicas know with what the control shard last reported.
 #[derive(Debug)]
@@ -70,7 +67,8 @@ impl RouteDirectory {
 
     pub fn update_remote_routes(&mut self, now: Instant, update: TableUpdate<ShardId, ShardRoute>) {
         if self.remote_routes.apply_update(update) {
-            self.remote_routes_expire_at = Some(now + REMOTE_LEADER_DURATION);
+            // Clients take a named leader as a sign that the shard is available.
+            self.remote_routes_expire_at = Some(now + SERVERS.report_lifetime);
         }
     }
 
@@ -145,6 +143,6 @@ mod tests {
             |now, number| directory.get_route(now, ShardId::chunk(number)).unwrap().replicas;
         assert_eq!(list_replicas(now, 0), stores[..2]);
         assert_eq!(list_replicas(now, 1), stores);
-        assert_eq!(list_replicas(now + REMOTE_LEADER_DURATION, 0), stores);
+        assert_eq!(list_replicas(now + SERVERS.report_lifetime, 0), stores);
     }
 }

@@ -7,11 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::health::DiskLatency;
+use tuplelog_protocol::timing::SERVERS;
 
 use crate::engine::{DiskTiming, DriveIndex, EngineId};
 
-/// The least interval of one sample.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(450);
 /// A latency is lasting if this many consecutive samples have it.
 const SAMPLE_COUNT: usize = 4;
 /// A sample expires after this many intervals. Operations of 5 s, which count as a stall, just fit.
@@ -46,7 +45,7 @@ impl DiskLatencyMeter {
     }
 
     pub fn measure_latency(&mut self, now: Instant) -> DiskLatency {
-        if now - self.sampled_at >= SAMPLE_INTERVAL {
+        if now - self.sampled_at >= SERVERS.disk_sample_interval {
             self.take_samples(now);
         }
         let iter_latencies = |series: &VecDeque<(Duration, Instant)>| {
@@ -69,8 +68,8 @@ impl DiskLatencyMeter {
 
     fn take_samples(&mut self, now: Instant) {
         // A longer interval is a pause of the whole process, which the silence of the server shows.
-        let interval =
-            (now - std::mem::replace(&mut self.sampled_at, now)).min(2 * SAMPLE_INTERVAL);
+        let interval = (now - std::mem::replace(&mut self.sampled_at, now))
+            .min(2 * SERVERS.disk_sample_interval);
         let mut minimums = BTreeMap::new();
         for log in self.logs.values_mut() {
             log.silence += interval;
@@ -87,7 +86,7 @@ impl DiskLatencyMeter {
             series.truncate(SAMPLE_COUNT);
         }
         for series in self.samples.values_mut() {
-            series.retain(|(_, time)| now - *time < MAX_SAMPLE_AGE * SAMPLE_INTERVAL);
+            series.retain(|(_, time)| now - *time < MAX_SAMPLE_AGE * SERVERS.disk_sample_interval);
         }
     }
 }
@@ -124,7 +123,7 @@ mod tests {
             for (number, (drive, timings)) in (0..).zip(list_reports(sample_index)) {
                 meter.record_report(EngineId { kind: ShardKind::Tuple, number }, drive, timings);
             }
-            meter.measure_latency(start + (sample_index + 1) * SAMPLE_INTERVAL)
+            meter.measure_latency(start + (sample_index + 1) * SERVERS.disk_sample_interval)
         };
         Vec::from_iter((0..sample_count).map(measure)).pop().unwrap()
     }
@@ -153,7 +152,7 @@ mod tests {
 
     #[test]
     fn only_a_pending_operation_or_a_silent_engine_is_a_stall() {
-        let hung = DiskTiming { pending_duration: 9 * SAMPLE_INTERVAL, ..IDLE };
+        let hung = DiskTiming { pending_duration: 9 * SERVERS.disk_sample_interval, ..IDLE };
         let stalls = [
             measure_latency(10, |_| vec![(0, [build_timing(1), IDLE])]),
             measure_latency(10, |_| vec![(0, [hung, IDLE])]),
@@ -161,7 +160,7 @@ mod tests {
         ];
         assert_eq!(
             stalls.map(|latency| latency.stall),
-            [1, 10, 10].map(|count| count * SAMPLE_INTERVAL)
+            [1, 10, 10].map(|count| count * SERVERS.disk_sample_interval)
         );
     }
 
@@ -172,7 +171,7 @@ mod tests {
         meter.record_report(EngineId { kind: ShardKind::Tuple, number: 0 }, 0, [IDLE; 2]);
         assert_eq!(
             meter.measure_latency(start + Duration::from_secs(100)).stall,
-            2 * SAMPLE_INTERVAL
+            2 * SERVERS.disk_sample_interval
         );
     }
 }

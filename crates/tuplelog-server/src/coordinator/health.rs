@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder};
 use tuplelog_protocol::health::{EvictionCause, HealthReport, LinkReport, Load, Reporter};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_router::Router;
 
 use super::disk_latency::DiskLatencyMeter;
@@ -12,15 +13,9 @@ use crate::engine::EngineReport;
 
 /// Further reports are dropped until the next heartbeat; their senders repeat them.
 const MAX_REPORT_COUNT: usize = 1 << 12;
-/// The repeated probes that a server invites in a `RATE_WINDOW`. Otherwise every machine would end up
+/// The repeated probes that a server invites in a `SERVERS.report_period`. Otherwise every machine would end up
 /// probing a slow server.
 const MAX_RETRY_COUNT: u32 = 50;
-/// An eviction outlasts an election of the control shard, but not its outage.
-const EVICTION_LIFETIME: Duration = Duration::from_secs(10);
-/// Outlasts the election that follows a restart of all servers.
-const START_DURATION: Duration = Duration::from_secs(3);
-/// The least time over which the load is measured.
-const RATE_WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct LocalHealth {
@@ -55,7 +50,7 @@ impl LocalHealth {
             penalty_duration: Duration::ZERO,
             lease_usage: Vec::new(),
             replied_at: None,
-            start_ends_at: now + START_DURATION,
+            start_ends_at: now + SERVERS.failover_time,
             is_isolated: false,
             is_refusing: false,
             disk_meter: DiskLatencyMeter::new(now),
@@ -71,7 +66,7 @@ impl LocalHealth {
 
     pub fn set_eviction(&mut self, now: Instant, reply: &HeartbeatReply) {
         (self.eviction, self.penalty_duration) = (reply.eviction, reply.penalty_duration);
-        self.eviction_expires_at = now + EVICTION_LIFETIME;
+        self.eviction_expires_at = now + SERVERS.control_outage_timeout;
     }
 
     pub fn set_lease_usage(&mut self, now: Instant, usage: Option<Vec<(LeaseHolder, Duration)>>) {
@@ -110,7 +105,7 @@ impl LocalHealth {
 
     pub fn take_report(&mut self, now: Instant, router: &Router) -> HealthReport {
         let elapsed = now - self.rate_window_start;
-        if elapsed >= RATE_WINDOW {
+        if elapsed >= SERVERS.report_period {
             let take_rate =
                 |count| (std::mem::take::<u64>(count) as f64 / elapsed.as_secs_f64()).ceil() as u64;
             self.load = Load {

@@ -9,11 +9,10 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{ClusterMap, LeaseHolder};
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::heartbeat::{
-    HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, ListedServer, LivenessReport, ServerList,
-};
+use tuplelog_protocol::heartbeat::{ListedServer, LivenessReport, ServerList};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::message::RequestId;
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_router::Router;
 use tuplelog_service::control::Clock;
 
@@ -21,9 +20,6 @@ use tuplelog_service::control::Clock;
 const MAX_SENDER_COUNT: usize = 1 << 17;
 /// A sender is listed for this many leases after its last heartbeat, so also to a later leader.
 const LISTING_LEASE_COUNT: u32 = 2;
-/// Most senders that have been silent for this long have moved to another home. They are listed only once
-/// in a heartbeat timeout.
-const LONG_SILENCE: Duration = HEARTBEAT_TIMEOUT.saturating_mul(3);
 /// A change is reported early, but at most this many times in an interval, and never to a late leader.
 const MAX_REPORTS_PER_INTERVAL: u32 = 4;
 
@@ -59,7 +55,7 @@ impl LivenessReporter {
         if self.senders.len() < MAX_SENDER_COUNT || self.senders.contains_key(&sender) {
             let uptime = self.clock.advance_to(now);
             let previous = self.senders.insert(sender, uptime);
-            if previous.is_none_or(|time| uptime - time >= HEARTBEAT_TIMEOUT / 2) {
+            if previous.is_none_or(|time| uptime - time >= SUPERVISION.heartbeat_timeout / 2) {
                 self.change_at = Some(now);
             }
         }
@@ -79,8 +75,8 @@ impl LivenessReporter {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let earliest = self.reported_at + HEARTBEAT_INTERVAL / MAX_REPORTS_PER_INTERVAL;
-        let latest = self.reported_at + HEARTBEAT_INTERVAL;
+        let earliest = self.reported_at + SUPERVISION.heartbeat_interval / MAX_REPORTS_PER_INTERVAL;
+        let latest = self.reported_at + SUPERVISION.heartbeat_interval;
         let change_at = self.change_at.filter(|_| self.pending_report.is_none());
         (!self.senders.is_empty())
             .then(|| change_at.map_or(latest, |time| time.clamp(earliest, latest)))
@@ -103,12 +99,16 @@ impl LivenessReporter {
         let mut ages =
             Vec::from_iter(self.senders.iter().map(|(&sender, &time)| (sender, uptime - time)));
         if now < self.full_report_at {
-            ages.retain(|(_, age)| *age < LONG_SILENCE);
+            ages.retain(|(_, age)| *age < SUPERVISION.long_silence);
         } else {
-            self.full_report_at = now + HEARTBEAT_TIMEOUT;
+            self.full_report_at = now + SUPERVISION.heartbeat_timeout;
         }
-        let max_age = ages.iter().map(|(_, age)| *age).filter(|age| *age < HEARTBEAT_TIMEOUT).max();
-        self.change_at = max_age.map(|age| now + (HEARTBEAT_TIMEOUT - age));
+        let max_age = ages
+            .iter()
+            .map(|(_, age)| *age)
+            .filter(|age| *age < SUPERVISION.heartbeat_timeout)
+            .max();
+        self.change_at = max_age.map(|age| now + (SUPERVISION.heartbeat_timeout - age));
         self.reported_at = now;
         LivenessReport(ages)
     }
@@ -161,9 +161,9 @@ mod tests {
         let mut reporter = LivenessReporter::new(start, LEASE);
         reporter.record_heartbeat(start, SENDER);
         let reports = collect_reports(&mut reporter, start);
-        assert!(reports[0].0 < HEARTBEAT_INTERVAL / 2);
-        assert!(reports.contains(&(HEARTBEAT_TIMEOUT, HEARTBEAT_TIMEOUT)));
-        assert!(reports.last().unwrap().1 + HEARTBEAT_TIMEOUT >= 2 * LEASE);
+        assert!(reports[0].0 < SUPERVISION.heartbeat_interval / 2);
+        assert!(reports.contains(&(SUPERVISION.heartbeat_timeout, SUPERVISION.heartbeat_timeout)));
+        assert!(reports.last().unwrap().1 + SUPERVISION.heartbeat_timeout >= 2 * LEASE);
         assert_eq!(reporter.poll_timeout(), None);
     }
 
@@ -173,7 +173,7 @@ mod tests {
         let mut reporter = LivenessReporter::new(start, LEASE);
         reporter.record_heartbeat(start, SENDER);
         let reports = collect_reports(&mut reporter, start + Duration::from_secs(60));
-        assert!(reports[0].1 < HEARTBEAT_TIMEOUT / 2);
+        assert!(reports[0].1 < SUPERVISION.heartbeat_timeout / 2);
     }
 
     #[test]

@@ -29,6 +29,7 @@ use tuplelog_protocol::heartbeat::{Heartbeat, HeartbeatKind, HomeStatus, ServerL
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::limits::MAX_NAME_BYTES;
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_router::{Completion, Endpoint, Router, Transmit};
 use tuplelog_service::Backlog;
@@ -41,19 +42,9 @@ use self::liveness::{LivenessReporter, build_server_list};
 use self::releases::ReleaseRelay;
 use crate::engine::{EngineId, EngineReport};
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// The shortest interval while the cluster is changing, so that each step of a change is not delayed.
-const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// The most heartbeats a second that all servers together send for that reason. The loss of one rack
 /// changes a shard of most servers.
 const MAX_FAST_HEARTBEAT_RATE: u32 = 2000;
-const FAST_HEARTBEAT_DURATION: Duration = Duration::from_secs(1);
-/// An unanswered heartbeat is replaced by a fresh one after this long.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
-const RELAY_INTERVAL: Duration = Duration::from_millis(500);
-/// A refused server that has had a map exits after this long. The others were restored while it ran,
-/// perhaps by mistake, which only its replicas can show them.
-const REFUSAL_EXIT_DELAY: Duration = Duration::from_secs(10);
 /// Further renewals are dropped until the next heartbeat; their holders renew again.
 const MAX_RENEWAL_COUNT: usize = 1 << 17;
 
@@ -173,7 +164,7 @@ impl Coordinator {
             is_update_lost: false,
             last_heartbeat_at: None,
             unanswered_since: None,
-            fast_heartbeats_until: now + FAST_HEARTBEAT_DURATION,
+            fast_heartbeats_until: now + SERVERS.report_period,
             next_relay_at: now,
             feed: FeedRelay::default(),
             health: LocalHealth::new(now),
@@ -286,7 +277,7 @@ impl Coordinator {
     /// An election alone does not end that.
     fn is_forwarding(&self, now: Instant) -> bool {
         self.refusal.is_none()
-            && self.unanswered_since.is_none_or(|time| now - time < HEARTBEAT_TIMEOUT)
+            && self.unanswered_since.is_none_or(|time| now - time < SERVERS.report_period)
     }
 
     fn handle_machine_heartbeat(
@@ -329,7 +320,7 @@ impl Coordinator {
         self.health.disk_meter.record_report(report.engine, report.drive, report.disk_timings);
         let previous = self.reports.remove(&report.engine);
         if previous.as_ref().is_none_or(|previous| !previous.has_same_roles_as(&report)) {
-            self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
+            self.fast_heartbeats_until = now + SERVERS.report_period;
             let routes = report.replicas.iter().map(|replica| replica.route.clone()).collect();
             self.router.handle_routes(now, self.server.store, routes);
         }
@@ -419,17 +410,17 @@ impl Coordinator {
         let Some(sent_at) = self.last_heartbeat_at else { return self.next_relay_at };
         sent_at
             + match self.pending_heartbeat {
-                Some(_) => HEARTBEAT_TIMEOUT,
-                None if self.is_update_lost => MIN_HEARTBEAT_INTERVAL,
+                Some(_) => SERVERS.report_period,
+                None if self.is_update_lost => SERVERS.min_heartbeat_interval,
                 None if sent_at < self.fast_heartbeats_until => self.get_fast_heartbeat_interval(),
-                None => HEARTBEAT_INTERVAL,
+                None => SERVERS.heartbeat_interval,
             }
     }
 
     fn get_fast_heartbeat_interval(&self) -> Duration {
         let server_count = self.settings.initial_server_count.max(self.map.racks.len() as u32);
         (Duration::from_secs(server_count.into()) / MAX_FAST_HEARTBEAT_RATE)
-            .clamp(MIN_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL)
+            .clamp(SERVERS.min_heartbeat_interval, SERVERS.heartbeat_interval)
     }
 
     fn send_heartbeat(&mut self, now: Instant) {
@@ -489,8 +480,13 @@ impl Coordinator {
             tracing::error!(
                 "a restore has separated this server from the control shard; it stops serving"
             );
-            let delay =
-                if self.map.placements.is_empty() { Duration::ZERO } else { REFUSAL_EXIT_DELAY };
+            let delay = if self.map.placements.is_empty() {
+                Duration::ZERO
+            } else {
+                // If it has had a map, the others were restored while it ran, perhaps by mistake,
+                // which only its replicas can show them.
+                SERVERS.control_outage_timeout
+            };
             self.refusal = Some((refusal, now + delay));
             self.events.push_back(CoordinatorEvent::Refused);
         }
@@ -510,7 +506,7 @@ impl Coordinator {
     }
 
     /// Applies the update in the reply to any heartbeat, even to one that has been replaced. Otherwise a
-    /// server would never get an update that takes longer than `HEARTBEAT_TIMEOUT`.
+    /// server would never get an update that takes longer than `SERVERS.report_period`.
     fn handle_directory_update(&mut self, now: Instant, update: DirectoryUpdate) {
         let old_versions = (self.map.version, self.directory.contacts.get_digest());
         if let Some(map) = update.map.and_then(|update| self.map_copy.apply_update(update)) {
@@ -542,7 +538,7 @@ impl Coordinator {
         self.history.newest.clone_from(&map.history);
         self.map = Arc::new(map);
         self.directory.set_map(Arc::clone(&self.map));
-        self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
+        self.fast_heartbeats_until = now + SERVERS.report_period;
         self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));
     }
 
@@ -616,7 +612,7 @@ impl Endpoint for Coordinator {
             self.unanswered_since.get_or_insert(now);
         }
         if self.next_relay_at <= now {
-            self.next_relay_at = now + RELAY_INTERVAL;
+            self.next_relay_at = now + SERVERS.heartbeat_interval;
             let backlogs = self.collect_backlogs();
             self.feed.history.clone_from(&self.history.newest);
             self.feed.handle_backlogs(now, &mut self.router, &backlogs);
@@ -703,10 +699,10 @@ mod tests {
         let start = Instant::now();
         let mut coordinator = start_coordinator(start, 3);
         let first = poll_heartbeat(&mut coordinator, start).unwrap();
-        let now = start + HEARTBEAT_TIMEOUT;
+        let now = start + SERVERS.report_period;
         assert_eq!(poll_heartbeat(&mut coordinator, now).unwrap().1.directory, None);
         answer_heartbeat(&mut coordinator, now, first, 7);
-        let (_, third) = poll_heartbeat(&mut coordinator, now + HEARTBEAT_TIMEOUT).unwrap();
+        let (_, third) = poll_heartbeat(&mut coordinator, now + SERVERS.report_period).unwrap();
         assert_eq!((third.map_version, third.directory.is_some()), (MapVersion(7), true));
     }
 
@@ -715,10 +711,11 @@ mod tests {
         let start = Instant::now();
         let mut coordinator = start_coordinator(start, 3);
         poll_heartbeat(&mut coordinator, start).unwrap();
-        let now = start + HEARTBEAT_TIMEOUT;
+        let now = start + SERVERS.report_period;
         let second = poll_heartbeat(&mut coordinator, now).unwrap();
         answer_heartbeat(&mut coordinator, now, second, 7);
-        let (_, third) = poll_heartbeat(&mut coordinator, now + MIN_HEARTBEAT_INTERVAL).unwrap();
+        let (_, third) =
+            poll_heartbeat(&mut coordinator, now + SERVERS.min_heartbeat_interval).unwrap();
         assert!(third.directory.is_some());
     }
 
@@ -766,7 +763,7 @@ mod tests {
             coordinator.handle_heartbeat_reply(now, HeartbeatReply::default());
             assert!(matches!(coordinator.poll_event(), Some(CoordinatorEvent::Refused)));
             assert_eq!(coordinator.get_refusal(now), expected);
-            assert!(coordinator.get_refusal(now + REFUSAL_EXIT_DELAY).is_some());
+            assert!(coordinator.get_refusal(now + SERVERS.control_outage_timeout).is_some());
         }
     }
 

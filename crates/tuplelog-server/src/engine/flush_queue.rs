@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 
 use tuplelog_bulk::{BulkScheduler, Grant, SchedulerConfig, Share};
 use tuplelog_protocol::chunk::StoreChunk;
-use tuplelog_protocol::flush::{MAX_FLUSH_DEADLINE, MIN_FLUSH_CHARGE_BYTES};
+use tuplelog_protocol::flush::MIN_FLUSH_CHARGE_BYTES;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{BusyCause, ServerMessage};
+use tuplelog_protocol::timing::CHECKPOINTS;
 use tuplelog_service::{ConnectionId, Origin};
 
 use super::EngineOutput;
@@ -54,7 +55,11 @@ impl FlushQueue {
             return Err(BusyCause::Overloaded);
         }
         let length = MIN_FLUSH_CHARGE_BYTES.max(store.payload.0.len() as u64);
-        self.scheduler.push_piece(now + deadline.min(MAX_FLUSH_DEADLINE), length, chunk);
+        self.scheduler.push_piece(
+            now + deadline.min(CHECKPOINTS.max_flush_deadline),
+            length,
+            chunk,
+        );
         Ok(())
     }
 

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ShardId, ShardKind};
 use tuplelog_protocol::message::{FetchMode, Refusal, Request, Response};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_protocol::verification::VerificationReport;
 use tuplelog_replication::{Event, HostConfig, ReplicaHost, StoreFailure};
 use tuplelog_service::{Origin, Service};
@@ -22,8 +23,6 @@ use super::{
     ControlConfig, DriveIndex, Engine, EngineConfig, EngineId, EngineInput, EngineLayout,
     EngineOutput, EngineReport,
 };
-
-const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct ShardEngine<S: Service> {
     id: EngineId,
@@ -318,7 +317,8 @@ impl<S: Service> Engine for ShardEngine<S> {
 
     fn process(&mut self, now: Instant, outputs: &mut Vec<EngineOutput>) {
         // The timers run a pass in each interval, so a longer gap is a pause of the thread, not of the disk.
-        let elapsed = (now - std::mem::replace(&mut self.processed_at, now)).min(REPORT_INTERVAL);
+        let elapsed =
+            (now - std::mem::replace(&mut self.processed_at, now)).min(SERVERS.tick_interval);
         let is_due = |service: &S| service.poll_timeout().is_some_and(|timeout| timeout <= now);
         let due_services = self.services.iter().filter(|(_, service)| is_due(service));
         for shard in due_services.map(|(&shard, _)| shard).collect::<Vec<_>>() {
@@ -351,7 +351,7 @@ impl<S: Service> Engine for ShardEngine<S> {
         let disk_bytes = self.replicas.host.get_disk_needed_bytes();
         if self.next_report_at <= now || disk_bytes > self.reported_disk_bytes {
             self.reported_disk_bytes = disk_bytes;
-            self.next_report_at = now + REPORT_INTERVAL;
+            self.next_report_at = now + SERVERS.tick_interval;
             outputs.push(EngineOutput::Report(self.create_report()));
         }
     }

@@ -7,26 +7,20 @@
 //! A restored store that meets such a store in its first run stops, until an operator has chosen a history.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tuplelog_protocol::cluster::find_abandoned_replica;
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, StoreId};
 use tuplelog_protocol::message::{Response, ServerRequest};
+use tuplelog_protocol::timing::{NETWORK, POLLING, SERVERS};
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, read_short_record};
 
-use super::copies::{RETRY_INTERVAL, run_future, wait_for_status};
+use super::copies::{run_future, wait_for_status};
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
 use super::options::ServerConfig;
 use super::record_file::write_record_file;
 
-/// While the control shard is down, a silent machine delays a start by this much, and a silent seed or
-/// name service by twice as much.
-const SERVER_TIMEOUT: Duration = Duration::from_secs(1);
-/// A store that no running control replica knows waits this long for the control shard. Those replicas
-/// may only lag, and need this store for a majority.
-const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
 const FORK_FILE_NAME: &str = "forked";
 const REMEDY: &str = "stop all servers, and put the matching directories back, or run `tuplelog restore` \
                       on those of the history to keep";
@@ -47,7 +41,8 @@ pub(super) fn refuse_abandoned_store(
         let client = ClusterClient::new(dialer.clone());
         tokio::select! {
             status = wait_for_status(&client) => Some(status),
-            _ = timeout(CONTROL_TIMEOUT, wait_while_unknown(&dialer, store)) => None,
+            // The running control replicas may only lag, and need this store for a majority.
+            _ = timeout(SERVERS.control_outage_timeout, wait_while_unknown(&dialer, store)) => None,
         }
     })?;
     let placements = status.iter().flat_map(|status| &status.shards).map(|own| &own.placement);
@@ -98,8 +93,9 @@ pub(super) fn refuse_forked_store(
 /// Returns once a running control replica lists `store`, or none answers.
 async fn wait_while_unknown(dialer: &Dialer, store: StoreId) {
     loop {
-        let request = dialer.request_each_server(ServerRequest::GetVerification, SERVER_TIMEOUT);
-        let Ok(Ok(responses)) = timeout(2 * SERVER_TIMEOUT, request).await else { return };
+        let request =
+            dialer.request_each_server(ServerRequest::GetVerification, NETWORK.ping_timeout);
+        let Ok(Ok(responses)) = timeout(2 * NETWORK.ping_timeout, request).await else { return };
         let servers =
             Vec::from_iter(responses.into_iter().flat_map(|(_, response)| match response {
                 Response::Verification(report) => report.known_servers,
@@ -108,6 +104,6 @@ async fn wait_while_unknown(dialer: &Dialer, store: StoreId) {
         if servers.is_empty() || servers.iter().any(|server| server.store == store) {
             return;
         }
-        sleep(RETRY_INTERVAL).await;
+        sleep(POLLING.retry_interval).await;
     }
 }

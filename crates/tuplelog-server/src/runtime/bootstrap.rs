@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::message::{Response, ServerRequest};
+use tuplelog_protocol::timing::{NETWORK, POLLING, SERVERS};
 use tuplelog_storage::fs::ignore_not_found;
 use tuplelog_transport::{ClusterFile, Dialer};
 
@@ -19,11 +19,6 @@ use super::record_file::write_record_file;
 
 /// The claim in the directory of a store.
 pub(super) const CLAIM_FILE_NAME: &str = "founder";
-const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
-const QUERY_INTERVAL: Duration = Duration::from_millis(50);
-/// Each query opens a connection to every server, and one founder is enough. So before each, a server that
-/// sees the token waits this long for every known store with a lower id.
-const RANK_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns whether `store`, whose directory is `store_path`, holds the claim. Renaming is atomic, so
 /// exactly one store gets the token, and keeps the claim across its own crashes.
@@ -105,7 +100,7 @@ async fn is_founded_by_others(dialer: &Dialer, own_store: StoreId, has_claim: bo
         if !has_claim {
             let stores = dialer.discover_stores().await.unwrap_or_default();
             let rank = stores.iter().filter(|store| **store < own_store).count();
-            tokio::time::sleep(RANK_DELAY * rank as u32).await;
+            tokio::time::sleep(SERVERS.founder_stagger * rank as u32).await;
             if matches!(cluster.get_bootstrap_token_path().try_exists(), Ok(false)) {
                 return true;
             }
@@ -124,7 +119,7 @@ async fn is_founded_by_others(dialer: &Dialer, own_store: StoreId, has_claim: bo
                 answers.len()
             );
         }
-        tokio::time::sleep(QUERY_INTERVAL).await;
+        tokio::time::sleep(POLLING.query_interval).await;
     }
 }
 
@@ -136,7 +131,7 @@ async fn query_servers(
     has_claim: bool,
 ) -> BTreeMap<StoreId, bool> {
     let send = async |request| {
-        let responses = dialer.request_each_server(request, QUERY_TIMEOUT).await;
+        let responses = dialer.request_each_server(request, NETWORK.request_timeout).await;
         BTreeMap::from_iter(responses.unwrap_or_default())
     };
     let joins = send(ServerRequest::HasJoined).await;

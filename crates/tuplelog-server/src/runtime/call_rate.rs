@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-const WINDOW_DURATION: Duration = Duration::from_millis(250);
+use tuplelog_protocol::timing::SERVERS;
 
 /// Each thread has a clone, and reads the rate of all of them.
 #[derive(Clone)]
@@ -25,7 +25,7 @@ impl CallRateMeter {
             self.total_count.fetch_add(call_count as u64, Ordering::Relaxed);
         }
         let elapsed = now - self.window_start;
-        if elapsed >= WINDOW_DURATION {
+        if elapsed >= SERVERS.call_rate_window {
             let count = self.total_count.load(Ordering::Relaxed);
             self.rate = ((count - self.window_start_count) as f64 / elapsed.as_secs_f64()) as u32;
             (self.window_start, self.window_start_count) = (now, count);
@@ -47,9 +47,9 @@ mod tests {
         let start = Instant::now();
         let mut meter = CallRateMeter::new(start);
         meter.clone().record_calls(start, 700);
-        meter.record_calls(start + WINDOW_DURATION, 300);
+        meter.record_calls(start + SERVERS.call_rate_window, 300);
         assert_eq!(meter.get_rate(), 4000);
-        meter.record_calls(start + 2 * WINDOW_DURATION, 0);
+        meter.record_calls(start + 2 * SERVERS.call_rate_window, 0);
         assert_eq!(meter.get_rate(), 0);
     }
 }

@@ -8,13 +8,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::{PlacementVersion, ShardId};
 use tuplelog_protocol::message::Channel;
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
@@ -31,8 +32,6 @@ use crate::coordinator::{Coordinator, StoreRefusal};
 use crate::dispatch::{Delivery, Dispatcher};
 use crate::engine::{EngineInput, create_bootstrap_map};
 
-/// How often a server without a control leader looks for the others.
-const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 /// The handshakes of this many new connections in that interval can form a queue, as when a job starts.
 const MIN_BUSY_CONNECTION_COUNT: u32 = 100;
 
@@ -102,7 +101,7 @@ impl Coordination<'_> {
             let last_count = std::mem::replace(&mut refusal_count, refusal_counter.load(Relaxed));
             driver.endpoint_mut().set_refusing(refusal_count > last_count);
             let discovery = async {
-                tokio::time::sleep(DISCOVERY_INTERVAL).await;
+                tokio::time::sleep(POLLING.max_backoff).await;
                 match self.dialer.has_leader() {
                     true => Ok(self.dialer.list_known_stores()),
                     false => self.dialer.discover_stores().await,

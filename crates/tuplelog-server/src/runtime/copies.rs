@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::future::join_all;
 use tokio::signal::unix::{SignalKind, signal};
@@ -14,19 +14,12 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{ClusterStatus, ShardSummary};
 use tuplelog_protocol::message::Channel;
+use tuplelog_protocol::timing::{COMMANDS, NETWORK, POLLING, SERVERS};
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, Listener, Purpose};
 
 use super::data_directory::{DataDirectory, generate_store_id};
 use super::error::ServerError;
 use super::options::ServerConfig;
-
-/// A dead machine or a stalled name service delays a start by this much.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
-pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// Within this time, a predecessor in the same directory exits, or goes silent if its disk hangs.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
-/// A moved seed waits this long for elections, and for the status.
-const MOVED_SEED_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Fails if `directory` is a copy of a running store, or may be a copy of a seed that its cluster needs.
 ///
@@ -69,17 +62,17 @@ pub(super) fn refuse_copy(
     Ok(())
 }
 
-/// Returns whether every shard of `store` has a leader without it, within [`MOVED_SEED_TIMEOUT`].
+/// Returns whether every shard of `store` has a leader without it, within `COMMANDS.unavailable_timeout`.
 async fn is_served_without(cluster: &ClusterFile, own_address: SocketAddr, store: StoreId) -> bool {
     let client = ClusterClient::new(Dialer::new(cluster.clone(), Some(own_address.ip())));
-    timeout(MOVED_SEED_TIMEOUT, wait_for_other_leaders(client, store)).await.is_ok()
+    timeout(COMMANDS.unavailable_timeout, wait_for_other_leaders(client, store)).await.is_ok()
 }
 
 /// Returns whether each seed resolves to `address`, or `None` if it does not resolve.
 async fn compare_seeds(cluster: &ClusterFile, address: SocketAddr) -> Vec<(&str, Option<bool>)> {
     let compare_seed = async |seed: &String| {
         let mut addresses =
-            timeout(QUERY_TIMEOUT, tokio::net::lookup_host(seed)).await.ok()?.ok()?;
+            timeout(NETWORK.reply_timeout, tokio::net::lookup_host(seed)).await.ok()?.ok()?;
         Some(addresses.any(|resolved| resolved == address))
     };
     let results = join_all(cluster.seeds().iter().map(compare_seed)).await;
@@ -89,10 +82,10 @@ async fn compare_seeds(cluster: &ClusterFile, address: SocketAddr) -> Vec<(&str,
 /// Returns the address at which `store` keeps answering.
 async fn find_running_copy(dialer: &Dialer, store: StoreId) -> Option<SocketAddr> {
     let started_at = Instant::now();
-    while started_at.elapsed() < PREDECESSOR_TIMEOUT {
+    while started_at.elapsed() < SERVERS.lock_holder_timeout {
         let connect = dialer.connect(store, Purpose::Requests(Channel::Interactive));
-        timeout(QUERY_TIMEOUT, connect).await.ok()?.ok()?;
-        sleep(RETRY_INTERVAL).await;
+        timeout(NETWORK.reply_timeout, connect).await.ok()?.ok()?;
+        sleep(POLLING.retry_interval).await;
     }
     dialer.get_address(store)
 }
@@ -144,7 +137,7 @@ async fn wait_for_other_leaders(client: ClusterClient, store: StoreId) {
         if reported_shard.replace(shard) != Some(shard) {
             tracing::warn!(%store, "keeping this store while shard {shard} has no leader without it");
         }
-        sleep(RETRY_INTERVAL).await;
+        sleep(POLLING.retry_interval).await;
     }
 }
 
@@ -154,7 +147,7 @@ pub(super) async fn wait_for_status(client: &ClusterClient) -> ClusterStatus {
         if let Ok(Some(ControlResponse::Status(status))) = response {
             return status;
         }
-        sleep(RETRY_INTERVAL).await;
+        sleep(POLLING.retry_interval).await;
     }
 }
 

@@ -23,15 +23,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_storage::fs::{FenceDirectory, MarkerMedium, RealFileSystem, ignore_not_found};
 use tuplelog_storage::marker_directory::{
     CleanupScope, MEMORY_PARENT, PERSISTENT_PARENT, link_marker_directory, open_marker_directory,
     remove_markers, remove_replaced_segments, remove_unused_segments,
 };
 use tuplelog_storage::{OwnershipEpoch, is_log_file_name};
-use tuplelog_transport::{
-    ClusterFile, DirectoryLock, check_restore_completion, create_trusted_directory,
-};
+use tuplelog_transport::{ClusterFile, check_restore_completion, create_trusted_directory};
 
 use super::drives::{Drive, Drives};
 use super::error::ServerError;
@@ -71,7 +70,7 @@ impl DataDirectory {
         // A server of format 1 has no epoch, and would not notice a takeover.
         let is_fenced = identity.is_none_or(|identity| identity.format_version > 1);
         let data_drive =
-            Drive::take_over(path.clone(), is_fenced.then_some(DirectoryLock::PROBE_TIMEOUT))?;
+            Drive::take_over(path.clone(), is_fenced.then_some(SERVERS.lock_holder_timeout))?;
         let epoch = Arc::clone(&data_drive.epoch);
         let drives = Drives::take_over(data_drive, &config.drives, &cluster_id)?;
         let marker_medium = match config.settings.replica_count {

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tuplelog_protocol::ids::{ShardKind, StoreId};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_storage::OwnershipEpoch;
 use tuplelog_storage::fs::{FenceDirectory, ignore_not_found};
 use tuplelog_transport::{DirectoryLock, create_trusted_directory};
@@ -141,7 +142,7 @@ impl Drives {
         for path in &config.further_paths {
             let describe_io = || ServerError::from_io(format!("write to {path:?}"));
             create_trusted_directory(path, 0o700).map_err(describe_io())?;
-            let drive = Drive::take_over(path.clone(), Some(DirectoryLock::PROBE_TIMEOUT))?;
+            let drive = Drive::take_over(path.clone(), Some(SERVERS.lock_holder_timeout))?;
             let id_path = path.join(CLUSTER_ID_FILE_NAME);
             if !id_path.exists() {
                 (drive.epoch.replace_file(&id_path, cluster_id.as_bytes()))

@@ -4,18 +4,17 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 use std::{fs, io};
 
 use tokio::sync::watch;
 use tuplelog_protocol::cluster::ClusterHistory;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::Digest;
+use tuplelog_protocol::timing::POLLING;
 
 use super::data_directory::DataDirectory;
 
 pub(super) const HISTORY_FILE_NAME: &str = "history";
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct HistoryFile {
     /// Whether the file existed at the start, but had no history. A restore that accepts data loss leaves it empty.
@@ -78,7 +77,7 @@ impl HistoryFile {
                         if !has_failed {
                             tracing::warn!(%cause, "cannot write {path:?}; retrying");
                         }
-                        tokio::time::sleep(RETRY_INTERVAL).await;
+                        tokio::time::sleep(POLLING.max_backoff).await;
                         receiver.mark_changed();
                     }
                 }

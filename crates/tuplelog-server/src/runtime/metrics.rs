@@ -6,7 +6,6 @@ use std::convert::Infallible;
 use std::fmt::{self, Display};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use hyper::header::CONTENT_TYPE;
@@ -25,6 +24,7 @@ use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpStream};
 use tuplelog_protocol::cluster::{ReplicaStatus, ServerDescriptor};
 use tuplelog_protocol::inspect::ShardStatistics;
+use tuplelog_protocol::timing::{NETWORK, POLLING};
 
 use super::error::ServerError;
 use crate::engine::{EngineId, EngineReport};
@@ -32,8 +32,6 @@ use crate::engine::{EngineId, EngineReport};
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Scrapers are not authenticated, so their connections are limited in number and duration.
 const MAX_SCRAPE_COUNT: usize = 16;
-const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The name of a gauge, its help text, and the function that reads its value from a `T`.
 type GaugeDefinition<T> = (&'static str, &'static str, fn(&T) -> u64);
@@ -176,7 +174,7 @@ async fn accept_connection(listener: &TcpListener) -> TcpStream {
             Ok((socket, _)) => return socket,
             Err(cause) => tracing::debug!(%cause, "cannot accept a metrics connection"),
         }
-        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        tokio::time::sleep(POLLING.min_backoff).await;
     }
 }
 
@@ -186,7 +184,7 @@ async fn serve_scrape(socket: TcpStream, registry: &Registry) {
     });
     let connection =
         http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service);
-    let result = tokio::time::timeout(SCRAPE_TIMEOUT, connection).await;
+    let result = tokio::time::timeout(NETWORK.request_timeout, connection).await;
     tracing::trace!(?result, "a metrics connection ended");
 }
 

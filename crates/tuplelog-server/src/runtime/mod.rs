@@ -50,6 +50,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{Channel, Role};
+use tuplelog_protocol::timing::{COMMANDS, POLLING};
 use tuplelog_replication::{HostConfig, RecoveryAction, StoreFailure};
 use tuplelog_storage::fs::{Ballast, BulkQueue, LogTraffic, RealFileSystem};
 use tuplelog_storage::{OpenError, read_trusted_mark};
@@ -79,10 +80,6 @@ use self::token_files::TokenFiles;
 use crate::engine::{
     ControlConfig, DriveIndex, Engine, EngineConfig, EngineId, TupleLimits, open_engine,
 };
-
-const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval between the log messages of a slow start.
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Runs a server until it receives SIGTERM or SIGINT.
 ///
@@ -293,7 +290,7 @@ async fn keep_rollback_markers(
 ) -> Result<(), ServerError> {
     let (mut has_failed, mut is_announced) = (false, false);
     loop {
-        tokio::time::sleep(MARKER_CHECK_INTERVAL).await;
+        tokio::time::sleep(POLLING.background_interval).await;
         is_announced = is_announced || stop_record.announce_separate_data().is_ok();
         if let Err(cause) = stop_record.remove_missed_record() {
             tracing::debug!(%cause, "cannot remove the stop record");
@@ -386,7 +383,7 @@ fn open_engines(
 fn report_progress(mut loading_engines: Vec<EngineId>, opened_engines: &mpsc::Receiver<EngineId>) {
     let (started_at, total_count) = (Instant::now(), loading_engines.len());
     loop {
-        match opened_engines.recv_timeout(PROGRESS_INTERVAL) {
+        match opened_engines.recv_timeout(COMMANDS.start_progress_interval) {
             Ok(opened) => loading_engines.retain(|engine| *engine != opened),
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
             Err(mpsc::RecvTimeoutError::Timeout) => {

@@ -10,6 +10,7 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::ids::{ShardKind, StoreId};
 use tuplelog_protocol::limits::CHUNK_BYTES;
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
 use tuplelog_replication::HostConfig;
 use tuplelog_transport::ClusterFile;
@@ -32,8 +33,6 @@ const MIN_SEGMENT_COUNT: u64 = 32;
 const CONTROL_SEGMENT_DIVISOR: u64 = 256;
 /// With fewer cores, a polling thread would occupy one that another thread of the call needs.
 const MIN_BUSY_POLL_CORE_COUNT: u32 = 4;
-/// Limits the options that delay a thread to half of the heartbeat interval of Raft.
-const MAX_THREAD_DELAY: Duration = Duration::from_millis(50);
 
 /// The options of `tuplelog server`.
 #[derive(Clone, Debug, clap::Args)]
@@ -154,9 +153,11 @@ impl ServerConfig {
             ("--max-round", options.max_round_duration),
             ("--busy-poll", options.busy_poll_duration),
         ] {
-            if duration > MAX_THREAD_DELAY {
-                let message =
-                    format!("{option} is {duration:?}; the maximum is {MAX_THREAD_DELAY:?}");
+            if duration > SERVERS.max_thread_delay {
+                let message = format!(
+                    "{option} is {duration:?}; the maximum is {:?}",
+                    SERVERS.max_thread_delay
+                );
                 return Err(ArgumentError::Other(message).into());
             }
         }

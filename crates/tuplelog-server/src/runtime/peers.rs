@@ -7,12 +7,13 @@
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
+use tuplelog_protocol::timing::{NETWORK, SERVERS};
 use tuplelog_replication::PeerMessage;
 use tuplelog_transport::{ConnectError, Connection, ConnectionError, Dialer, Purpose};
 
@@ -22,10 +23,6 @@ use crate::engine::EngineId;
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// The messages that are kept while a connection is being opened.
 const MAX_WAITING_MESSAGE_COUNT: usize = 1024;
-/// Well below the election timeout, so that a restarted peer hears from its leaders in time.
-const RECONNECT_DELAY: Duration = Duration::from_millis(100);
-/// A connection that is accepted later than this after an own dial did not race with it.
-const MAX_DIAL_RACE_DURATION: Duration = Duration::from_secs(2);
 /// The bytes that one connection may deliver before the engine processes them.
 const RECEIVE_BATCH_BYTES: usize = 1 << 20;
 
@@ -119,7 +116,8 @@ impl Peers {
         let has_dialed = match self.links.get(&(from, is_bulk)) {
             Some(Link::Connecting { .. }) => true,
             Some(Link::Connected { dialer, opened_at, .. }) => {
-                *dialer == self.store && opened_at.elapsed() < MAX_DIAL_RACE_DURATION
+                // A connection that is accepted later after an own dial did not race with it.
+                *dialer == self.store && opened_at.elapsed() < NETWORK.connect_timeout
             }
             _ => false,
         };
@@ -159,7 +157,7 @@ impl Peers {
         self.links.retain(|&(store, _), link| {
             if let Err(cause) = link.flush(context, self.store) {
                 tracing::debug!(%store, %cause, "replication connection failed");
-                *link = Link::Failed { retry_at: now + RECONNECT_DELAY };
+                *link = Link::Failed { retry_at: now + SERVERS.raft_heartbeat_interval };
                 unreachable_stores.push(store);
             }
             !matches!(link, Link::Failed { retry_at } if *retry_at <= now)

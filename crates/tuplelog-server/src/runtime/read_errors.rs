@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::inspect::{ClusterStatus, ShardSummary};
+use tuplelog_protocol::timing::{NETWORK, SERVERS};
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer};
 
 use super::copies::{run_future, wait_for_status};
@@ -28,9 +29,6 @@ const RETRY_DELAYS: [Duration; 4] = [
     Duration::from_secs(4),
     Duration::from_secs(8),
 ];
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-/// The delay before each later retry. An open reads every log.
-const BLOCKED_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// Returns true if the store of `directory` should be retired. Otherwise it waits until the next open is due.
 /// `retry_count` earlier opens of it have failed with a read error.
@@ -51,18 +49,18 @@ pub(super) fn handle_read_error(
             "keeping this store, because the disk has no room for a second one; repair the file \
              system or, while every shard serves, start this server with an empty directory"
         );
-        thread::sleep(BLOCKED_RETRY_DELAY);
+        thread::sleep(SERVERS.housekeeping_interval);
         return Ok(false);
     }
     let status = run_future(async {
         let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
-        timeout(STATUS_TIMEOUT, wait_for_status(&ClusterClient::new(dialer))).await
+        timeout(NETWORK.reply_timeout, wait_for_status(&ClusterClient::new(dialer))).await
     })?;
     if status.is_ok_and(|status| is_only_missing_store(&status, store)) {
         return Ok(true);
     }
     tracing::warn!(%store, "keeping this store while one of its shards lacks a leader or another server");
-    thread::sleep(BLOCKED_RETRY_DELAY);
+    thread::sleep(SERVERS.housekeeping_interval);
     Ok(false)
 }
 

@@ -5,15 +5,13 @@
 //! it blocks its event loops, like a paused process. An exit would let one stall of a shared file
 //! system end every server.
 
-use std::time::Duration;
-
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::Notify;
 use tokio::time::sleep;
+use tuplelog_protocol::timing::POLLING;
 
 use super::error::ServerError;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A check that lasts this many intervals is a stall. That is half of the time after which a
 /// successor takes over. A pause of the whole process counts as one interval.
 const STALL_INTERVAL_COUNT: u32 = 5;
@@ -38,7 +36,7 @@ impl StallGate {
         check_ownership: impl Fn() -> Result<(), ServerError>,
     ) -> Result<(), ServerError> {
         loop {
-            sleep(CHECK_INTERVAL).await;
+            sleep(POLLING.background_interval).await;
             *self.interval_count.lock() = Some(0);
             let result = check_ownership();
             if is_stalled(&mut self.interval_count.lock().take()) {
@@ -52,7 +50,7 @@ impl StallGate {
     /// Measures the checks. It needs a thread that does not use the data directory, and never returns.
     pub async fn detect_stalls(&self) -> Result<(), ServerError> {
         loop {
-            sleep(CHECK_INTERVAL).await;
+            sleep(POLLING.background_interval).await;
             let mut interval_count = self.interval_count.lock();
             *interval_count = interval_count.map(|count| count + 1);
             if is_stalled(&mut interval_count) {
@@ -106,14 +104,15 @@ mod tests {
             spawn_async_thread(scope, &mailboxes, "stalls".into(), || gate.detect_stalls());
             spawn_async_thread(scope, &mailboxes, "loop".into(), || async move {
                 while tick_sender.send(()).is_ok() {
-                    sleep(CHECK_INTERVAL / 10).await;
+                    sleep(POLLING.background_interval / 10).await;
                 }
                 Ok(())
             });
             while !is_stalled(&mut gate.interval_count.lock()) {
-                thread::sleep(CHECK_INTERVAL / 10);
+                thread::sleep(POLLING.background_interval / 10);
             }
-            let is_blocked = (0..500).any(|_| ticks.recv_timeout(CHECK_INTERVAL).is_err());
+            let is_blocked =
+                (0..500).any(|_| ticks.recv_timeout(POLLING.background_interval).is_err());
             drop(release_sender);
             ticks.recv().unwrap();
             mailboxes.stop(Ok(()));

@@ -4,19 +4,16 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Sleep;
+use tuplelog_protocol::timing::CALLS;
 use tuplelog_transport::{Connection, ConnectionError};
 
 use super::intake::acquire_budget;
-
-/// After this long an incomplete frame returns its upload budget, so a paused sender blocks no other.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The state of the next frame of a bulk connection.
 #[derive(Default)]
@@ -50,7 +47,10 @@ impl Upload {
         }
         if let Self::Waiting(permit) = self {
             let permit = ready!(permit.poll_unpin(context));
-            *self = Self::Granted { permit, timeout: Box::pin(tokio::time::sleep(UPLOAD_TIMEOUT)) };
+            *self = Self::Granted {
+                permit,
+                timeout: Box::pin(tokio::time::sleep(CALLS.grant_timeout)),
+            };
         }
         if let Self::Granted { timeout, .. } = self
             && timeout.poll_unpin(context).is_ready()

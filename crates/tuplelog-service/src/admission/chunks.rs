@@ -8,13 +8,14 @@ use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::admission::{
-    CapacityRequest, Claim, PerResource, Priority, Resource, STALL_TIMEOUT, Shortfall, Subject,
+    CapacityRequest, Claim, PerResource, Priority, Resource, Shortfall, Subject,
 };
 use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, StoreChunk};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{ProcessId, ShardKind};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
+use tuplelog_protocol::timing::CALLS;
 use tuplelog_state::chunk::ChunkStatus;
 
 use super::queue::{AdmissionQueue, Assessment, Need, Size};
@@ -135,7 +136,7 @@ fn assess(
         }
         Subject::Upload => {
             uploads.retain(|&process, (_, since)| {
-                process != header.process && now < *since + STALL_TIMEOUT
+                process != header.process && now < *since + CALLS.stall_timeout
             });
             let max_bytes = leader.get_capacity_plan().max_put_bytes;
             if length > max_bytes {

@@ -3,18 +3,17 @@
 //! The live tuples of each tag may grow to a share of what is left for such puts. In a pipeline of any
 //! depth, the stage after the last long queue therefore has both input and capacity for its output.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::admission::{Available, CapacityRequest, Priority, TUPLE_MEMORY_BYTES};
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
+use tuplelog_protocol::timing::CALLS;
 use tuplelog_state::tuple::{QueueId, TemplateMap, TupleState};
 
 /// A share is this fraction of what is left, so that any number of long queues leave some for a new one.
 const SHARE_DIVISOR: i64 = 32;
 const MIN_SHARE_BYTES: i64 = 128 << 10;
-/// How long a poll without a match counts as a blocked call, and an upload toward its queue.
-const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// With this many uploading tuples, every queue counts as long.
 const MAX_UPLOAD_COUNT: usize = 256;
 
@@ -80,7 +79,7 @@ impl DemandEstimator {
 
     /// Learns that a process has polled for `template` without a match.
     pub fn record_missed_poll(&mut self, now: Instant, space: SpaceId, template: &TemplateKey) {
-        *self.polls.get_or_insert_with(space, template, || now) = now + DEMAND_TIMEOUT;
+        *self.polls.get_or_insert_with(space, template, || now) = now + CALLS.demand_timeout;
     }
 
     pub fn remove_expired_polls(&mut self, now: Instant) {
@@ -99,7 +98,7 @@ impl DemandEstimator {
         self.finish_upload(process);
         let mut queues = Vec::from_iter(keys.iter().map(|key| QueueId::new(space, key.fields())));
         queues.dedup();
-        let (length, expires_at) = (request.length, now + DEMAND_TIMEOUT);
+        let (length, expires_at) = (request.length, now + CALLS.demand_timeout);
         let uploads =
             queues.into_iter().map(|queue| Upload { process, queue, length, priority, expires_at });
         self.uploads.extend(uploads);

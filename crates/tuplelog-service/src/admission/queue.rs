@@ -1,25 +1,20 @@
 //! The requests that wait for the capacity of one shard, oldest first.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::admission::{
-    CapacityRequest, PerResource, Priority, Resource, STALL_TIMEOUT, Shortfall, Subject,
+    CapacityRequest, PerResource, Priority, Resource, Shortfall, Subject,
 };
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
+use tuplelog_protocol::timing::CALLS;
 
 use crate::{ConnectionId, Leader, Origin, Proposer};
 
 /// No replica reports the requests in flight, and other leaders write to the same servers. So each byte
 /// in flight needs this many available ones.
 const IN_FLIGHT_FACTOR: u64 = 32;
-/// How often the capacity is examined while requests wait, unless a command is applied sooner.
-const SCAN_INTERVAL: Duration = Duration::from_millis(20);
-/// The pause after a scan, for each request and key that it has visited. It is ten times their cost.
-const PAUSE_PER_VISIT: Duration = Duration::from_micros(2);
-/// A grant that is unused for this long no longer counts as in flight, because its client may be paused.
-const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WAITER_COUNT: usize = 1 << 16;
 
 /// Bytes of each resource.
@@ -116,7 +111,7 @@ impl AdmissionQueue {
         self.remove_grant(origin);
         add_size(&mut self.granted, need.size);
         self.grants.insert(origin, Grant { need, in_flight: need.size, granted_at: now });
-        self.scan_times.get_or_insert((now, now + SCAN_INTERVAL));
+        self.scan_times.get_or_insert((now, now + CALLS.capacity_scan_interval));
     }
 
     /// Answers `request` if its `assessment` allows that, and otherwise queues it. A repeated request
@@ -143,7 +138,7 @@ impl AdmissionQueue {
             self.waiting = if previous.is_some() { self.waiting } else { waiting };
             self.wait_starts.insert(origin, start);
             self.waiters.insert((start, origin), waiter);
-            self.scan_times.get_or_insert((now, now + SCAN_INTERVAL));
+            self.scan_times.get_or_insert((now, now + CALLS.capacity_scan_interval));
         }
     }
 
@@ -195,10 +190,10 @@ impl AdmissionQueue {
         if self.poll_timeout().is_none_or(|scheduled| now < scheduled) {
             return;
         }
-        self.grants.retain(|_, grant| now < grant.granted_at + STALL_TIMEOUT);
+        self.grants.retain(|_, grant| now < grant.granted_at + CALLS.stall_timeout);
         self.granted = Size::default();
         for grant in self.grants.values_mut() {
-            if now >= grant.granted_at + GRANT_TIMEOUT {
+            if now >= grant.granted_at + CALLS.grant_timeout {
                 grant.in_flight = Size::default();
             }
             add_size(&mut self.granted, grant.in_flight);
@@ -217,9 +212,9 @@ impl AdmissionQueue {
             is_waiting
         });
         (self.waiters, self.waiting) = (waiters, older);
-        let earliest = now + PAUSE_PER_VISIT.mul_f64(visit_count as f64);
+        let earliest = now + CALLS.pause_per_visit.mul_f64(visit_count as f64);
         let is_idle = self.waiters.is_empty() && self.grants.is_empty();
-        self.scan_times = (!is_idle).then_some((earliest, earliest + SCAN_INTERVAL));
+        self.scan_times = (!is_idle).then_some((earliest, earliest + CALLS.capacity_scan_interval));
     }
 
     /// Answers `waiter`, or else returns `true` and adds its need to `older`.
@@ -253,7 +248,7 @@ impl AdmissionQueue {
                 if shortfall.missing_bytes < waiter.progress.0.max(1) {
                     waiter.progress = (shortfall.missing_bytes, now);
                 }
-                if now < waiter.progress.1 + STALL_TIMEOUT {
+                if now < waiter.progress.1 + CALLS.stall_timeout {
                     return true;
                 }
                 Ok(Response::Stalled(shortfall))

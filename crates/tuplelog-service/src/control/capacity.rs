@@ -4,28 +4,21 @@
 //! the servers have what it waited for. A stalled external process gets an error instead.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tuplelog_protocol::admission::{
-    Available, CapacityPlan, PROGRESS_REPORT_INTERVAL, Priority, Reservation, STALL_TIMEOUT,
-    Shortfall, StallReport,
+    Available, CapacityPlan, Priority, Reservation, Shortfall, StallReport,
 };
 use tuplelog_protocol::cluster::ServerHeartbeat;
 use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::ids::{ProcessId, StoreId};
 use tuplelog_protocol::message::{Refusal, Response};
+use tuplelog_protocol::timing::CALLS;
 use tuplelog_state::control::{ControlCommand, ControlState};
 
 use super::ControlService;
 use super::clock::Uptime;
 use super::flush::ChunkShares;
 use crate::{Leader, Origin};
-
-/// A process that has made progress within this time may yet free capacity.
-const IDLE_TIMEOUT: Duration = STALL_TIMEOUT.checked_div(2).unwrap();
-/// The same for a stream that makes no call while another of its worker is blocked. It may be waiting for
-/// that one, as an MPI rank does.
-const SIBLING_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(10);
 
 #[derive(Default)]
 pub(super) struct CapacityMonitor {
@@ -100,7 +93,7 @@ impl ControlService {
         let process = state.get_process(report.process).filter(|_| is_current);
         // A new leader has yet to hear from the others.
         let Some(process) = process.filter(|_| {
-            self.clock.now() >= IDLE_TIMEOUT && !self.has_active_process(state, &report)
+            self.clock.now() >= CALLS.idle_timeout && !self.has_active_process(state, &report)
         }) else {
             return leader.reply(origin, Ok(Response::Done));
         };
@@ -110,8 +103,9 @@ impl ControlService {
             return leader.propose(command, Some(origin));
         }
         let message = format!(
-            "nothing was freed for {STALL_TIMEOUT:?}, and {shortfall}; then open the process again, with \
-             a deadline if it should wait longer"
+            "nothing was freed for {:?}, and {shortfall}; then open the process again, with \
+             a deadline if it should wait longer",
+            CALLS.stall_timeout
         );
         leader.reply(origin, Err(Refusal::Invalid(message)));
     }
@@ -124,7 +118,8 @@ impl ControlService {
             !report.exceeds_reservation || report.shortfall.priority == Priority::Backlog;
         let get_activity = |id| self.progress.get_activity(state, id).map(|(activity, _)| activity);
         let is_idle = |id| {
-            get_activity(id).is_some_and(|activity| activity.time_without_progress >= IDLE_TIMEOUT)
+            get_activity(id)
+                .is_some_and(|activity| activity.time_without_progress >= CALLS.idle_timeout)
         };
         let space = state.get_process(report.process).map(|process| process.space());
         let mut processes =
@@ -133,14 +128,15 @@ impl ControlService {
             if process.agent().is_none() {
                 let reported_at = self.capacity.consumers.get(&id).filter(|_| id != report.process);
                 return awaits_consumers
-                    && reported_at.is_some_and(|&time| now - time < IDLE_TIMEOUT);
+                    && reported_at.is_some_and(|&time| now - time < CALLS.idle_timeout);
             }
             let stream = process.get_stream();
             if !process.is_open() {
                 return process.is_finishing() || (process.is_starting() && stream.count > 0);
             }
             let awaits_sibling = || {
-                get_activity(id).is_some_and(|activity| activity.time_since_call >= SIBLING_TIMEOUT)
+                get_activity(id)
+                    .is_some_and(|activity| activity.time_since_call >= CALLS.sibling_idle_timeout)
                     && state.list_streams(stream.worker).into_iter().any(is_idle)
             };
             id != report.process && !is_idle(id) && !awaits_sibling()
@@ -149,9 +145,9 @@ impl ControlService {
 
     pub(super) fn resume_stalled_jobs(&mut self, leader: &mut impl Leader<Self>) {
         let now = self.clock.now();
-        self.capacity.consumers.retain(|_, time| now - *time < IDLE_TIMEOUT);
+        self.capacity.consumers.retain(|_, time| now - *time < CALLS.idle_timeout);
         // A new leader has yet to hear from every server.
-        if now < PROGRESS_REPORT_INTERVAL {
+        if now < CALLS.progress_report_interval {
             return;
         }
         let is_met = |Shortfall { resource, priority, needed_bytes, .. }| match priority {

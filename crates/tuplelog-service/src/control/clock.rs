@@ -2,11 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::timing::SERVERS;
+
 /// How long the leader has been running in this term, not counting its own stalls.
 pub(super) type Uptime = Duration;
-
-/// The most that the clock advances between two readings. Its owner reads it more often while it runs.
-const MAX_STEP: Duration = Duration::from_millis(300);
 
 /// A clock that stops while its owner does. A server that was paused or starved has not read the
 /// renewals in its sockets, so that time is no evidence against anyone.
@@ -24,7 +23,7 @@ impl Clock {
 
     /// Returns the reading at `now`.
     pub fn advance_to(&mut self, now: Instant) -> Uptime {
-        self.uptime += now.saturating_duration_since(self.last_reading).min(MAX_STEP);
+        self.uptime += now.saturating_duration_since(self.last_reading).min(SERVERS.max_clock_step);
         self.last_reading = now;
         self.uptime
     }

@@ -9,17 +9,13 @@ use std::time::Duration;
 
 use tuplelog_protocol::health::{DiskFault, DiskLatency, EvictionCause, HealthReport};
 use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_state::control::Cluster;
 
 use super::clock::Uptime;
 use super::health::HealthConfig;
 use super::penalty::Penalty;
 use super::placement_index::PlacementIndex;
-
-/// A loaded disk can take seconds for one sync. This is also when a server whose reads hang goes silent.
-const MIN_STALL: Duration = Duration::from_secs(5);
-/// A disk with a lower latency is never slow.
-const MIN_SLOW_LATENCY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 struct DiskRecord {
@@ -34,7 +30,9 @@ struct DiskRecord {
 
 impl DiskRecord {
     fn get_stall(&self) -> Option<Duration> {
-        self.latency.map(|latency| latency.stall).filter(|stall| *stall >= MIN_STALL)
+        self.latency
+            .map(|latency| latency.stall)
+            .filter(|stall| *stall >= SERVERS.disk_stall_timeout)
     }
 }
 
@@ -80,7 +78,7 @@ impl DiskFaults {
         let stall =
             stall.filter(|stall| self.shared_stall_at.is_none_or(|time| *stall <= now - time));
         let latency = report.disk_latency.lasting.max(stall.unwrap_or_default());
-        if latency < MIN_SLOW_LATENCY {
+        if latency < SERVERS.min_slow_disk_latency {
             return;
         }
         let limit = latency / config.slowness_ratio;
@@ -113,7 +111,7 @@ impl DiskFaults {
         let get_peak = |other: StoreId| {
             let latency = self.disks.get(&other)?.latency?;
             // The stall of a healthy server is up to one heartbeat interval.
-            Some(if is_stalled && latency.stall >= MIN_STALL / 2 {
+            Some(if is_stalled && latency.stall >= SERVERS.disk_stall_timeout / 2 {
                 Duration::MAX
             } else {
                 latency.peak

@@ -12,16 +12,13 @@ use tuplelog_protocol::group::Formation;
 use tuplelog_protocol::ids::{Digest, ProcessId, SpaceId};
 use tuplelog_protocol::join::{Join, JoinResult};
 use tuplelog_protocol::message::{Refusal, Response};
+use tuplelog_protocol::timing::{CALLS, COMMANDS};
 use tuplelog_state::control::{ControlCommand, ControlState, GroupLookup};
 
 use super::ControlService;
 use super::clock::Uptime;
 use crate::{ConnectionId, Leader, Origin};
 
-/// A conflict is reported this long after the last request, so that all members get the error.
-const CONFLICT_DELAY: Duration = Duration::from_millis(500);
-/// The absent ranks are reported after this time, which then doubles.
-const FIRST_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_LISTED_RANK_COUNT: usize = 8;
 
 const RETRY: JoinResult = JoinResult::Retry { absence: None };
@@ -76,11 +73,11 @@ impl Formations {
             processes: BTreeMap::new(),
             is_confirming: false,
             check_at: None,
-            report_at: now + FIRST_REPORT_INTERVAL,
-            report_interval: FIRST_REPORT_INTERVAL,
+            report_at: now + COMMANDS.blocked_notice_delay,
+            report_interval: COMMANDS.blocked_notice_delay,
         });
         candidates.processes.insert(join.group.rank, join.process);
-        candidates.check_at = Some(now + CONFLICT_DELAY);
+        candidates.check_at = Some(now + CALLS.conflict_delay);
         let is_complete = candidates.processes.len() == join.group.size as usize;
         self.requests.insert(join.process, (origin, join, key.clone()));
         if is_complete {

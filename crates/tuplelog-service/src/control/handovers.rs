@@ -12,17 +12,13 @@ use tuplelog_protocol::handover::{HandoverOffer, HandoverStep, HandoverSteps};
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::{BusyCause, Refusal};
+use tuplelog_protocol::timing::{CHECKPOINTS, SUPERVISION};
 use tuplelog_state::control::{ControlState, Process, ProcessPlacement};
 
 use super::ControlService;
 use super::clock::Uptime;
 use super::leases::get_lease;
 use crate::{Leader, Origin};
-
-/// How long each step waits for the checkpoint of a worker that computes or completes calls.
-const STEP_TIMEOUT: Duration = Duration::from_secs(30);
-/// A worker leaves a slow machine at most once in this time, since its own load may be the cause of the blame.
-const MIN_EVACUATION_INTERVAL: Duration = Duration::from_hours(1);
 
 struct Handover {
     job: JobId,
@@ -53,7 +49,7 @@ impl Handover {
 #[derive(Default)]
 pub(super) struct Handovers {
     entries: BTreeMap<ProcessId, Handover>,
-    /// When each worker left a slow machine, within [`MIN_EVACUATION_INTERVAL`].
+    /// When each worker left a slow machine, within `SUPERVISION.min_evacuation_interval`.
     evacuation_times: BTreeMap<ProcessId, Uptime>,
     updated_at: Uptime,
 }
@@ -92,7 +88,7 @@ impl Handovers {
     /// that it stays paused until its agent kills it.
     fn start_update(&mut self, state: &ControlState, now: Uptime) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        self.evacuation_times.retain(|_, time| now - *time < MIN_EVACUATION_INTERVAL);
+        self.evacuation_times.retain(|_, time| now - *time < SUPERVISION.min_evacuation_interval);
         self.entries.retain(|&id, handover| {
             if std::mem::take(&mut handover.is_active) {
                 handover.active_time += elapsed;
@@ -220,7 +216,7 @@ impl ControlService {
     fn is_handover_overdue(&self, state: &ControlState, id: ProcessId) -> bool {
         let handover = &self.handovers.entries[&id];
         let is_prepared = handover.step == HandoverStep::Prepare && handover.offer.is_some();
-        (handover.active_time >= STEP_TIMEOUT && !is_prepared)
+        (handover.active_time >= CHECKPOINTS.handover_step_timeout && !is_prepared)
             || Some(self.progress.get_blocked_time(state, id)) >= get_lease(state)
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::health::HealthReport;
+use tuplelog_protocol::timing::SERVERS;
 
 use super::clock::Uptime;
 
@@ -18,7 +19,6 @@ const MIN_OBSERVATION_DIVISOR: u32 = 5;
 const OVERDUE_LEASE_COUNT: u32 = 2;
 /// A shorter silence than this fraction of the lease, or than the duration, may be the gap between heartbeats.
 const MIN_SILENCE_DIVISOR: u32 = 10;
-const MIN_SILENCE_LIMIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct LeaseUsage {
@@ -60,7 +60,7 @@ pub(super) fn get_remaining_lease(lease: Duration, inherited: Duration) -> Durat
 
 /// Returns the shortest significant silence. The servers learn of no shorter one.
 pub(super) fn get_min_silence(lease: Duration) -> Duration {
-    MIN_SILENCE_LIMIT.min(lease / MIN_SILENCE_DIVISOR)
+    SERVERS.heartbeat_interval.min(lease / MIN_SILENCE_DIVISOR)
 }
 
 /// Returns the usage after `silence` in this term. A leader that has listened for half the lease has had the

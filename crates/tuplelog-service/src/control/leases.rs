@@ -10,6 +10,7 @@ use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
 use tuplelog_protocol::inspect::{JobSummary, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_state::control::{ControlCommand, ControlState, LeaseExpiry, SlotKind};
 
 use super::ControlService;
@@ -21,9 +22,6 @@ use crate::Leader;
 /// After this many leases, an agent is lost even if most others are silent too: the agents of an
 /// earlier allocation never return.
 const MAX_LEASE_COUNT: u32 = 2;
-
-/// How long a lost agent without processes stays in the status.
-const LOST_AGENT_RETENTION: Duration = Duration::from_mins(15);
 
 /// Returns the lease of the cluster, or `None` before it has settings.
 pub(super) fn get_lease(state: &ControlState) -> Option<Duration> {
@@ -177,7 +175,7 @@ impl Leases<'_> {
             }
             if !agent.is_lost {
                 expiry.lost_agents.push(id);
-            } else if silence >= LOST_AGENT_RETENTION
+            } else if silence >= SUPERVISION.lost_agent_retention
                 && agent.count_processes() == 0
                 && !agent.is_draining
             {

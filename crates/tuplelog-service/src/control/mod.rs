@@ -41,16 +41,16 @@ mod suspensions;
 mod tests;
 mod validation;
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::flush::FlushRequest;
-use tuplelog_protocol::health::REPORT_INTERVAL;
 use tuplelog_protocol::ids::{LogIndex, ProcessId};
 use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::job::AgentDescriptor;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
+use tuplelog_protocol::timing::{SERVERS, SUPERVISION};
 use tuplelog_state::control::{
     ClusterCommand, ControlCommand, ControlEvent, ControlOutput, ControlState,
 };
@@ -82,12 +82,6 @@ use self::spares::SpareReports;
 use self::standbys::Standbys;
 use self::suspensions::Suspensions;
 use crate::{ConnectionId, Leader, Origin};
-
-/// How often leases and timeouts are checked.
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// How often the placement is planned when no event asks for it.
-const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Further events wait for the next tick when plans have covered this many servers and shards. Each takes
 /// about a microsecond, and in a large cluster hundreds of shards converge at once.
@@ -140,7 +134,7 @@ impl ControlService {
     fn new(now: Instant, _seed: u64) -> Self {
         Self {
             clock: Clock::new(now),
-            next_tick: now + TICK_INTERVAL,
+            next_tick: now + SERVERS.tick_interval,
             next_planning: Uptime::ZERO,
             planned_row_count: 0,
             next_verdict: Uptime::ZERO,
@@ -259,7 +253,7 @@ impl ControlService {
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
         let now = self.clock.advance_to(leader.now());
-        self.next_tick = leader.now() + TICK_INTERVAL;
+        self.next_tick = leader.now() + SERVERS.tick_interval;
         self.polls.answer_expired(leader, now);
         self.program_lists.handle_tick(now);
         self.refresh_contacts(leader.state());
@@ -279,7 +273,7 @@ impl ControlService {
             leader.propose(self.classify_exit(leader.state(), report), None);
         }
         if now >= self.next_verdict {
-            self.next_verdict = now + REPORT_INTERVAL;
+            self.next_verdict = now + SUPERVISION.link_report_interval;
             self.health.update_verdicts(leader.state(), leader.store_id(), now);
             self.holders.mark_faulty_agents(|agent| self.health.is_holder_faulty(agent, now));
         }
@@ -363,7 +357,7 @@ impl ControlService {
             return;
         }
         self.planned_row_count += cluster.servers().len() + cluster.placements().len();
-        self.next_planning = now + PLANNING_INTERVAL;
+        self.next_planning = now + SERVERS.heartbeat_interval;
         if let Some(command) =
             self.servers.plan_command(leader.state().cluster(), &self.health, now)
         {

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
-use std::time::Duration;
 
 use tuplelog_protocol::control::ControlResponse;
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
@@ -14,14 +13,12 @@ use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::parts::{
     DirectivePoll, PartDirective, PartReport, ReportPoll, WorkerProgress,
 };
+use tuplelog_protocol::timing::COMMANDS;
 use tuplelog_state::control::{ControlState, Process};
 
 use super::ControlService;
 use super::clock::Uptime;
 use crate::{Leader, Origin};
-
-/// `status` names a stream that has been awaited for this long.
-const WARNING_DELAY: Duration = Duration::from_secs(3);
 
 /// A poll that has not been answered, with what its sender knows.
 struct WaitingPoll<V> {
@@ -211,7 +208,7 @@ impl PartRelay {
             let is_open = |id: ProcessId| state.get_process(id).is_some_and(Process::is_open);
             let cause = match (exchange.progress.finished_stream, exchange.directive.awaited_stream)
             {
-                _ if now - exchange.awaited_since < WARNING_DELAY => return None,
+                _ if now - exchange.awaited_since < COMMANDS.notice_delay => return None,
                 (Some(index), _) => {
                     format!("stream {index} has finished, so none can become complete")
                 }

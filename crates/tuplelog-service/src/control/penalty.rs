@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use super::clock::Uptime;
+use tuplelog_protocol::timing::SUPERVISION;
 
-/// A penalty is forgotten this long after its end.
-const RESET_DELAY: Duration = Duration::from_mins(5);
+use super::clock::Uptime;
 
 /// The limits of the duration of a penalty.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +42,11 @@ impl Penalty {
 
     /// Returns the duration of the current or last penalty, or zero once that is forgotten.
     pub fn get_duration(&self, now: Uptime) -> Duration {
-        if now < self.ends_at + RESET_DELAY { self.duration } else { Duration::ZERO }
+        if now < self.ends_at + SUPERVISION.penalty_reset_delay {
+            self.duration
+        } else {
+            Duration::ZERO
+        }
     }
 }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tuplelog_protocol::control::ControlResponse;
 use tuplelog_protocol::ids::AgentId;
-use tuplelog_protocol::job::{AgentDescriptor, AgentEpoch, MAX_POLL_HOLD_TIME};
+use tuplelog_protocol::job::{AgentDescriptor, AgentEpoch};
 use tuplelog_protocol::message::{BusyCause, Refusal};
+use tuplelog_protocol::timing::SUPERVISION;
 
 use super::ControlService;
 use super::clock::Uptime;
@@ -42,7 +43,7 @@ impl Polls {
         if !origins.contains(&(origin, epoch)) {
             origins.push((origin, epoch));
             let lease = get_lease(leader.state()).unwrap_or(Duration::MAX);
-            let hold_time = MAX_POLL_HOLD_TIME.min(lease / MIN_POLLS_PER_LEASE);
+            let hold_time = SUPERVISION.max_poll_hold_time.min(lease / MIN_POLLS_PER_LEASE);
             self.deadlines.push_back((now + hold_time, agent, origin));
         }
     }

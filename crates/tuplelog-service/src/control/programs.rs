@@ -1,21 +1,18 @@
 //! Answers the program checks that need no change of the state, and asks one worker for each new list of files.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tuplelog_protocol::control::ControlResponse;
 use tuplelog_protocol::ids::Digest;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::program::{ProgramCheck, ProgramVerdict};
+use tuplelog_protocol::timing::CALLS;
 use tuplelog_state::control::{ControlCommand, ProgramComparison};
 
 use super::ControlService;
 use super::clock::Uptime;
 use crate::{Leader, Origin};
-
-/// After this time another worker is asked for a list, because the first may have died.
-const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A list has thousands of files, and all workers of a job open at once with the same one.
 #[derive(Default)]
@@ -67,7 +64,7 @@ impl ProgramLists {
         sender: (AssignmentId, u32),
         now: Uptime,
     ) -> Result<ProgramVerdict, Refusal> {
-        let request = ListRequest { sender, deadline: now + LIST_TIMEOUT };
+        let request = ListRequest { sender, deadline: now + CALLS.grant_timeout };
         if self.requests.entry(digest).or_insert(request).sender != sender {
             return Err(Refusal::Busy(BusyCause::AwaitingProgram));
         }
@@ -90,7 +87,9 @@ mod tests {
             lists.request_list(Digest([digest; 16]), (assignment, stream_index), now).is_ok()
         };
         assert!(is_asked(1, 0, Uptime::ZERO) && is_asked(2, 1, Uptime::ZERO));
-        assert!(is_asked(1, 0, LIST_TIMEOUT / 2) && !is_asked(1, 1, LIST_TIMEOUT / 2));
-        assert!(is_asked(1, 1, LIST_TIMEOUT));
+        assert!(
+            is_asked(1, 0, CALLS.grant_timeout / 2) && !is_asked(1, 1, CALLS.grant_timeout / 2)
+        );
+        assert!(is_asked(1, 1, CALLS.grant_timeout));
     }
 }

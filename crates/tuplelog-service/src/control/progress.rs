@@ -8,13 +8,12 @@ use tuplelog_protocol::cluster::{LeaseHolder, WorkerActivity};
 use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, ProcessId};
 use tuplelog_protocol::inspect::{ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_state::control::{ControlState, Process};
 
 use super::clock::Uptime;
 use super::health::HealthTable;
 use super::leases::get_lease;
-
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Changes whenever another worker starts or opens the process.
 type WorkerId = (AssignmentEpoch, Incarnation);
@@ -148,7 +147,7 @@ impl ProgressMonitor {
         let Some(lease) = get_lease(state).filter(|_| now >= self.next_check) else {
             return Vec::new();
         };
-        self.next_check = now + CHECK_INTERVAL;
+        self.next_check = now + POLLING.background_interval;
         self.observations.retain(|&id, row| get_worker(state, id) == Some(row.worker));
         // A stopped worker reports nothing. A shorter silence may be a few lost renewals.
         let measure_idle_time = |reported: Duration, reported_at: Uptime| {

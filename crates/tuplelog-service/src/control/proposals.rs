@@ -6,14 +6,12 @@ use bytes::Bytes;
 use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, StoreId};
 use tuplelog_protocol::message::{Refusal, Request, Response};
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_state::control::{ControlCommand, ControlMachine, ControlState, EntryOutcome};
 
 use super::decisions::{Decisions, Proposal};
 use super::{ControlConfig, ControlService};
 use crate::{ConnectionId, Leader, Origin, Proposer, Service};
-
-/// How often the thread of [`Decisions`] is polled while it runs.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The service of the control shard. It logs the changes of each proposed command, and passes the output
 /// to the [`ControlService`] when the entry has been applied. All of this ends with the leadership.
@@ -91,7 +89,8 @@ impl Service for ControlLeader {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let next_poll = self.decisions.is_running().then(|| self.polled_at + POLL_INTERVAL);
+        let next_poll =
+            self.decisions.is_running().then(|| self.polled_at + POLLING.thread_interval);
         self.service.poll_timeout().into_iter().chain(next_poll).min()
     }
 

@@ -11,6 +11,7 @@ use tuplelog_protocol::directory::SourceTable;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PlacementVersion, ReplicaId, ShardId, StoreId};
 use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
 use super::clock::Uptime;
@@ -21,9 +22,6 @@ use super::health::{HealthConfig, HealthTable};
 use super::placement_index::PlacementIndex;
 use super::planner::{self, Health, LoadMonitor, MovementConfig, ServerView, ShardView};
 use super::replacements::ReplacementLimiter;
-
-/// The report of a shard's leader is current for this long.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the reply to `heartbeat` if a restore has separated its sender from `cluster`. Only the
 /// result of a confirmed leader is valid.
@@ -214,7 +212,7 @@ impl ServerMonitor {
     }
 
     fn get_current_report(&self, shard: ShardId, now: Uptime) -> Option<&ShardReport> {
-        self.shards.get(&shard).filter(|report| now - report.received_at < HEARTBEAT_TIMEOUT)
+        self.shards.get(&shard).filter(|report| now - report.received_at < SERVERS.report_lifetime)
     }
 
     /// Returns the highest pressure that a shard of `store` would have with a majority of its other
@@ -449,7 +447,8 @@ impl ServerMonitor {
         let bytes: u64 = shards.map(|&shard| self.get_shard_bytes(shard)).sum();
         let target_count = cluster.servers().len().saturating_sub(1).max(1);
         let rate = self.config.repair_bytes_per_second * target_count as f64;
-        settings.repair_delay.max(HEARTBEAT_TIMEOUT) + Duration::from_secs_f64(bytes as f64 / rate)
+        settings.repair_delay.max(SERVERS.report_lifetime)
+            + Duration::from_secs_f64(bytes as f64 / rate)
     }
 
     pub fn summarize_servers(
@@ -548,7 +547,7 @@ fn is_replaced(
     let is_successor = |other: &Server| {
         other.descriptor.name == server.name && health.is_up(other.descriptor.store, now)
     };
-    now >= HEARTBEAT_TIMEOUT
+    now >= SERVERS.report_lifetime
         && !health.is_up(server.store, now)
         && cluster.servers().values().any(is_successor)
 }

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::control::Promotion;
-use tuplelog_protocol::heartbeat::HOT_RENEWAL_INTERVAL;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport, StandbyMode};
 use tuplelog_protocol::message::{BusyCause, Refusal};
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_state::control::{ControlCommand, ControlState, LeaseExpiry};
 
 use super::ControlService;
@@ -24,18 +24,6 @@ const BACKOFF: PenaltyConfig = PenaltyConfig {
     max_duration: Duration::from_secs(16),
 };
 
-/// A deposed leader answers liveness reports for up to two election timeouts, and until then the servers
-/// in its partition confirm heartbeats. Their senders reach a new leader within this time of its election.
-const MIN_PROMOTION_UPTIME: Duration = Duration::from_millis(1500);
-
-/// The longest time between the arrivals of two renewals of a running worker: its interval with the jitter, the
-/// lateness of its timer, and the wait for the heartbeat of a server.
-const MAX_RENEWAL_GAP: Duration =
-    HOT_RENEWAL_INTERVAL.saturating_add(Duration::from_millis(125 + 200 + 500));
-
-/// An agent that has returned without a worker reports its exit within this time.
-const EXIT_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-
 /// A cold standby needs only the time of a download, so it starts after this fraction of the lease. A shorter
 /// outage then costs no transfer.
 const COLD_SILENCE_DIVISOR: u32 = 4;
@@ -50,7 +38,7 @@ pub(super) struct Standbys {
     heard_since: BTreeMap<AssignmentId, Uptime>,
     /// The standbys whose original has been killed, by the report of its agent.
     without_original: BTreeSet<AssignmentId>,
-    /// The promotions that wait only for [`MIN_PROMOTION_UPTIME`]. Retries would add their backoff to that.
+    /// The promotions that wait only for `SUPERVISION.min_promotion_uptime`. Retries would add their backoff to that.
     early_promotions: Vec<(Origin, Promotion)>,
     pub is_change_unapplied: bool,
 }
@@ -126,7 +114,7 @@ impl ControlService {
             let standby = AssignmentId { process: id, epoch };
             let is_original_alive = !standbys.without_original.contains(&standby)
                 && standbys.heard_since.get(&standby).is_some_and(|since| {
-                    now - *since >= EXIT_REPORT_TIMEOUT
+                    now - *since >= SUPERVISION.exit_report_timeout
                         || health.evidence.is_worker_heard(&health.config, id, now)
                 });
             let has_host_failed = standbys.is_suspected(host)
@@ -201,7 +189,7 @@ impl ControlService {
             if !self.is_original_silent(state, standby, agent) {
                 return leader.reply(origin, Err(Refusal::Busy(BusyCause::OriginalAlive)));
             }
-            if self.clock.now() < MIN_PROMOTION_UPTIME {
+            if self.clock.now() < SUPERVISION.min_promotion_uptime {
                 return self.standbys.early_promotions.push((origin, promotion));
             }
         }
@@ -230,7 +218,7 @@ impl ControlService {
             && !evidence.agents.is_heard_within(agent, timeout, now)
             && !(state.agents()[&agent].local_processes()).any(|id| {
                 evidence.is_worker_heard(&self.health.config, id, now)
-                    || evidence.processes.is_heard_within(id, MAX_RENEWAL_GAP, now)
+                    || evidence.processes.is_heard_within(id, SUPERVISION.max_renewal_gap, now)
             })
     }
 

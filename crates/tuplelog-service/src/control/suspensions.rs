@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::ids::{CheckpointId, JobId, ProcessId};
+use tuplelog_protocol::timing::{CHECKPOINTS, SUPERVISION};
 use tuplelog_state::control::{ControlState, Process};
 
 use super::clock::Uptime;
@@ -11,13 +12,6 @@ use super::flush::FlushAdmission;
 use super::holders::Holders;
 use super::leases::get_lease;
 use super::progress::ProgressMonitor;
-
-/// After its timeout, a suspension ends once its flushes have made no progress for this long, or
-/// for its timeout if that is shorter.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
-/// A suspension also ends once every awaited worker has been idle for this long, after its last
-/// progress. A process that has stopped may just have unblocked them.
-const IDLE_TIME: Duration = Duration::from_secs(2);
 
 struct Progress {
     /// When this leader first saw the suspension.
@@ -123,14 +117,21 @@ impl Suspensions {
                 progress.last_progress_at = progress.last_progress_at.max(flushes.last_stored_at());
             }
             let has_timed_out = now >= progress.timeout_at
-                && now - progress.last_progress_at >= timeout.min(PROGRESS_TIMEOUT);
+                && now - progress.last_progress_at >= timeout.min(CHECKPOINTS.flush_timeout);
             let is_idle = |&id: &ProcessId| {
                 let Some(process) = state.get_process(id) else { return true };
                 // The scheduler would have used a free slot by now.
-                let lacks_slot = is_pending(&id) && now - progress.pending_changed_at >= IDLE_TIME;
+                // A process that has stopped may just have unblocked the awaited workers.
+                let lacks_slot = is_pending(&id)
+                    && now - progress.pending_changed_at >= SUPERVISION.max_renewal_interval;
                 lacks_slot
                     || (!process.is_cooperative()
-                        && workers.is_idle_after(state, id, progress.last_progress_at, IDLE_TIME))
+                        && workers.is_idle_after(
+                            state,
+                            id,
+                            progress.last_progress_at,
+                            SUPERVISION.max_renewal_interval,
+                        ))
             };
             let is_stoppable = awaited.iter().all(is_idle)
                 || holders.has_flushed_survivors(state, job, progress.started_at, now);

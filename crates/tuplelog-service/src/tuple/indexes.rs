@@ -4,13 +4,14 @@
 //! leader also drops indexes by its clock.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::admission::Priority;
 use tuplelog_protocol::call::{Call, Operation, Selector};
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request};
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_state::session::Delivery;
 use tuplelog_state::tuple::{IndexSelection, TupleCommand, TupleState};
 
@@ -24,7 +25,6 @@ const MAX_DEFERRED_COUNT: usize = 1 << 14;
 const MAX_PREPARED_SELECTOR_COUNT: usize = 32;
 /// One command may scan the records of this many build steps. A longer queue is indexed instead.
 const MAX_SCANNED_STEP_COUNT: usize = 128;
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// An index that has been unused for this many intervals is dropped if its queue is short, or if puts
 /// wait for memory.
 const SHORT_IDLE_INTERVAL_COUNT: usize = 2;
@@ -45,7 +45,7 @@ pub(super) struct IndexManager {
     deferred_since: Option<u64>,
     /// The calls of which a prefix is proposed, in that order. `None` once the connection has closed.
     split_calls: VecDeque<Option<(Origin, Request)>>,
-    /// The command count at each `SAMPLE_INTERVAL`, newest first.
+    /// The command count at each `POLLING.background_interval`, newest first.
     command_counts: VecDeque<u64>,
     next_sample_at: Instant,
 }
@@ -168,7 +168,7 @@ impl IndexManager {
         if leader.now() < self.next_sample_at {
             return;
         }
-        self.next_sample_at = leader.now() + SAMPLE_INTERVAL;
+        self.next_sample_at = leader.now() + POLLING.background_interval;
         self.command_counts.push_front(leader.state().command_count() + 1);
         self.command_counts.truncate(LONG_IDLE_INTERVAL_COUNT + 1);
         self.drop_indexes(leader, self.get_used_before(SHORT_IDLE_INTERVAL_COUNT), usize::MAX);

@@ -3,19 +3,14 @@
 //! Such a caller may have exited during the outage, so its take must get no tuple. It may also be about
 //! to return, so no other take must get that tuple. The put therefore waits until that is decided.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
+use tuplelog_protocol::timing::{CALLS, NETWORK};
 use tuplelog_state::tuple::{TemplateMap, TupleState};
-
-/// How long a taker has to repeat its call. A long call finds the successor of a frozen leader in about
-/// 3 s. A taker that has exited delays the matching puts by the whole timeout.
-const TAKER_TIMEOUT: Duration = Duration::from_secs(4);
-/// A read removes no tuple and so delays no put. It stays as long as that of a silent connection.
-const READER_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(super) struct InheritedWaiters {
@@ -64,13 +59,19 @@ impl InheritedWaiters {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let timeout = if self.total_take_count > 0 { TAKER_TIMEOUT } else { READER_TIMEOUT };
+        let timeout = if self.total_take_count > 0 {
+            // A taker that has exited delays the matching puts by the whole timeout. A read delays
+            // none.
+            CALLS.failover_timeout
+        } else {
+            NETWORK.silent_client_timeout
+        };
         (!self.takes_by_process.is_empty()).then(|| self.term_start + timeout)
     }
 
     /// Removes and returns the processes that have not repeated their calls in time.
     pub fn remove_expired(&mut self, now: Instant) -> Vec<ProcessId> {
-        let have_readers_expired = now >= self.term_start + READER_TIMEOUT;
+        let have_readers_expired = now >= self.term_start + NETWORK.silent_client_timeout;
         let is_due = self.poll_timeout().is_some_and(|expires_at| expires_at <= now);
         let expired: Vec<_> = (self.takes_by_process.iter().take_while(|_| is_due))
             .filter(|(_, takes)| have_readers_expired || !takes.is_empty())

@@ -13,13 +13,14 @@ mod waits;
 mod watches;
 mod withdrawals;
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::call::{Call, DeterminantPosition, Operation, ProbeResult, Selector};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::limits::{MAX_INLINE_BYTES, MAX_PAGE_LENGTH};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_state::session::Delivery;
 use tuplelog_state::tuple::{TupleCommand, TupleOutput, TupleState};
 
@@ -36,9 +37,6 @@ use crate::validation::{
     refuse_wrong_shard, validate_call, validate_revocation, validate_watch_slot,
 };
 use crate::{Backlog, ConnectionId, Leader, Origin, Service};
-
-/// How often idle probe trackers, finished watches and old samples are dropped.
-const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Serves the requests to a tuple shard.
 #[derive(Debug)]
@@ -392,7 +390,7 @@ impl Service for TupleService {
         self.admission.handle_timeout(leader, &self.watches);
         let now = leader.now();
         if now >= self.next_housekeeping {
-            self.next_housekeeping = now + HOUSEKEEPING_INTERVAL;
+            self.next_housekeeping = now + SERVERS.housekeeping_interval;
             self.watches.remove_finished(leader);
             self.withdrawals.remove_finished(leader.state());
             self.probes.remove_idle();

@@ -3,21 +3,19 @@
 //!
 //! Unparking is always safe: it is logged, and the client learns of it as a miss.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tuplelog_protocol::ids::{AttemptNumber, ProcessId};
+use tuplelog_protocol::timing::CALLS;
 use tuplelog_state::tuple::TupleCommand;
 
 use super::TupleService;
 use crate::Leader;
 
-/// After this long a parked attempt is a miss. The hint that it would save is cheap by comparison.
-const LEASE_DURATION: Duration = Duration::from_secs(1);
 /// The lease of an invited taker doubles with each attempt of its call, up to this many times. Behind
 /// many keyed takes it would otherwise never reach the front of a slow queue.
 const MAX_DOUBLING_COUNT: u64 = 16;
-const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(super) struct ParkingLeases {
@@ -33,15 +31,17 @@ impl ParkingLeases {
     pub fn grant_lease(&mut self, now: Instant, process: ProcessId, attempt: AttemptNumber) {
         let is_invited = self.invited_processes.remove(&process);
         let doubling_count = if is_invited { attempt.0.saturating_sub(1) } else { 0 };
+        // After its lease a parked attempt is a miss. The hint that it would save is cheap by
+        // comparison.
         let mut lease =
-            (attempt, now + LEASE_DURATION * (1 << doubling_count.min(MAX_DOUBLING_COUNT)));
+            (attempt, now + CALLS.grant_timeout * (1 << doubling_count.min(MAX_DOUBLING_COUNT)));
         // A retransmission must not shorten it.
         if let Some(&previous) = self.leases.get(&process).filter(|previous| previous.0 == attempt)
         {
             lease = lease.max(previous);
         }
         self.leases.insert(process, lease);
-        self.next_sweep_at.get_or_insert(now + SWEEP_INTERVAL);
+        self.next_sweep_at.get_or_insert(now + CALLS.parking_sweep_interval);
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -63,6 +63,7 @@ impl ParkingLeases {
         if !expired.is_empty() {
             leader.propose(TupleCommand::Unpark(expired), None);
         }
-        self.next_sweep_at = (!self.leases.is_empty()).then_some(now + SWEEP_INTERVAL);
+        self.next_sweep_at =
+            (!self.leases.is_empty()).then_some(now + CALLS.parking_sweep_interval);
     }
 }

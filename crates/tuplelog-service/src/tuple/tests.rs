@@ -1,6 +1,7 @@
 //! The indexes and the sweeps of a leader, one command at a time.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::admission::{Available, Priority};

@@ -13,18 +13,14 @@ use tuplelog_protocol::inspect::BlockedCall;
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::limits::WATCH_SLOT_COUNT;
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
+use tuplelog_protocol::timing::CALLS;
 use tuplelog_state::tuple::{TemplateMap, TupleState};
 
 use super::TupleService;
 use crate::{ConnectionId, Leader, Origin};
 
-/// How long a match may stay before more takers are woken, beyond [`ESCALATION_COMMIT_COUNT`] commits.
-const MIN_ESCALATION_INTERVAL: Duration = Duration::from_millis(10);
 /// A woken taker needs a round trip and a commit, and may have another attempt to finish first.
 const ESCALATION_COMMIT_COUNT: u32 = 4;
-const MAX_ESCALATION_INTERVAL: Duration = Duration::from_millis(250);
-/// A template that has had no hint for this long gets one for a tuple that goes to a waiter.
-const CONTENTION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_FAN_OUT: usize = 256;
 const MAX_WATCH_COUNT: usize = 1 << 19;
 
@@ -97,7 +93,7 @@ impl Watches {
             groups: TemplateMap::default(),
             by_connection: BTreeSet::new(),
             escalations: VecDeque::new(),
-            escalation_interval: MIN_ESCALATION_INTERVAL,
+            escalation_interval: CALLS.min_hint_delay,
             random,
         }
     }
@@ -161,9 +157,9 @@ impl Watches {
     /// Moves the escalation interval toward what suits `commit_latency`. Escalating before a woken
     /// taker can arrive would add attempts to a shard that is already slow.
     pub fn record_commit_latency(&mut self, commit_latency: Duration) {
-        let interval = MIN_ESCALATION_INTERVAL + ESCALATION_COMMIT_COUNT * commit_latency;
+        let interval = CALLS.min_hint_delay + ESCALATION_COMMIT_COUNT * commit_latency;
         self.escalation_interval =
-            (3 * self.escalation_interval + interval.min(MAX_ESCALATION_INTERVAL)) / 4;
+            (3 * self.escalation_interval + interval.min(CALLS.max_escalation_interval)) / 4;
     }
 
     /// Wakes every reader and one taker of each template that a new live tuple matches.
@@ -202,7 +198,7 @@ impl Watches {
     ) -> Vec<ProcessId> {
         let mut invited = Vec::new();
         for (_, group) in self.groups.iter_matching(space, key) {
-            if leader.now() >= group.served_at + CONTENTION_INTERVAL
+            if leader.now() >= group.served_at + CALLS.contention_interval
                 && leader.state().has_taking_waiter(space, key)
             {
                 group.served_at = leader.now();

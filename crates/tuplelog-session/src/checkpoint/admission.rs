@@ -3,16 +3,15 @@
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::flush::{FLUSH_RENEWAL_INTERVAL, FlushRequest};
+use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::BusyCause;
+use tuplelog_protocol::timing::CHECKPOINTS;
 
 use crate::context::{CheckpointRequest, Context, Purpose};
 
 /// A small checkpoint needs no admission unless it stores this much more than its commit frees.
 const MAX_UNADMITTED_GROWTH_BYTES: u64 = 8 << 10;
-/// A request that waits is repeated if its deadline moves forward by more than this.
-const DEADLINE_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// What should be flushed, and why. The fields are those of [`FlushRequest`].
 #[derive(Clone, Copy)]
@@ -67,7 +66,7 @@ impl Admission {
     /// started, and now has an earlier deadline.
     pub fn update_goal(&mut self, context: &mut Context, goal: FlushGoal) -> bool {
         let due_at = context.now + goal.deadline;
-        let is_sooner = due_at + DEADLINE_TOLERANCE < self.due_at;
+        let is_sooner = due_at + CHECKPOINTS.flush_renewal_interval < self.due_at;
         if self.is_granted {
             let is_expedited = is_sooner && self.renew_at.is_some();
             self.due_at = if is_expedited { due_at } else { self.due_at };
@@ -90,14 +89,15 @@ impl Admission {
     /// Learns that the upload of `length` bytes starts.
     pub fn record_grant(&mut self, now: Instant, length: u64) {
         (self.is_granted, self.goal.length) = (true, length);
-        self.renew_at = (length > SMALL_CHECKPOINT_BYTES).then(|| now + FLUSH_RENEWAL_INTERVAL);
+        self.renew_at =
+            (length > SMALL_CHECKPOINT_BYTES).then(|| now + CHECKPOINTS.flush_renewal_interval);
     }
 
     /// Tells the control leader of the progress of the upload, if that is due.
     pub fn renew_if_due(&mut self, context: &mut Context, get_stored_bytes: impl FnOnce() -> u64) {
         if self.renew_at.is_some_and(|renew_at| renew_at <= context.now) {
             self.stop_renewing(context);
-            self.renew_at = Some(context.now + FLUSH_RENEWAL_INTERVAL);
+            self.renew_at = Some(context.now + CHECKPOINTS.flush_renewal_interval);
             self.send_request(context, Some(get_stored_bytes()), Purpose::RenewFlush);
         }
     }

@@ -7,11 +7,11 @@
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::flush::MAX_FLUSH_DEADLINE;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::parts::{
     CommitKind, FlushOrder, FlushUrgency, PartDirective, PartReport, PartSummary, StreamPhase,
 };
+use tuplelog_protocol::timing::CHECKPOINTS;
 
 use crate::checkpoint::admission::{Admission, FlushGoal};
 use crate::context::{CheckpointRequest, Context, Purpose};
@@ -175,7 +175,7 @@ impl Coordinator {
         let urgency = self.reports.iter().filter(is_current).map(|report| report.urgency).max()?;
         let (deadline, blocked_bytes) = match urgency {
             FlushUrgency::None => return None,
-            FlushUrgency::Idle => (MAX_FLUSH_DEADLINE, None),
+            FlushUrgency::Idle => (CHECKPOINTS.max_flush_deadline, None),
             FlushUrgency::Due => (due_deadline, None),
             FlushUrgency::Awaited => (Duration::ZERO, None),
             FlushUrgency::Blocked(bytes) => (Duration::ZERO, Some(bytes)),

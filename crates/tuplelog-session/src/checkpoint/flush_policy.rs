@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::flush::MAX_FLUSH_DEADLINE;
+use tuplelog_protocol::timing::CHECKPOINTS;
 
 use crate::checkpoint::Checkpointer;
 use crate::checkpoint::admission::is_flush_refused;
@@ -64,7 +64,7 @@ impl Checkpointer {
         } else if frees_space {
             Some(schedule.get_replay_limit())
         } else {
-            (schedule.get_idle_flush_time(usage) <= now).then_some(MAX_FLUSH_DEADLINE)
+            (schedule.get_idle_flush_time(usage) <= now).then_some(CHECKPOINTS.max_flush_deadline)
         }
     }
 

@@ -2,18 +2,15 @@
 //!
 //! The move itself is that of a crash, so nothing here affects correctness.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::handover::{HandoverOffer, HandoverStep};
 use tuplelog_protocol::ids::CheckpointId;
+use tuplelog_protocol::timing::CHECKPOINTS;
 
 use crate::checkpoint::Checkpointer;
 use crate::context::{Context, Purpose};
-
-/// A prepared worker that has been in one call for this long presumably waits for a paused one. It offers
-/// its prepared checkpoint, so that both restart together.
-const BLOCKED_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The current step, on stream 0.
 pub(super) struct Handover {
@@ -54,7 +51,7 @@ impl Checkpointer {
         self.handover = step.map(|step| Handover {
             step,
             counter: self.last_counter.max(solicited_counter) + 1,
-            check_at: is_prepared.then(|| context.now + BLOCKED_CALL_TIMEOUT),
+            check_at: is_prepared.then(|| context.now + CHECKPOINTS.handover_blocked_timeout),
             is_offered: false,
         });
         if let Some(parts) = &mut self.parts {
@@ -107,7 +104,7 @@ impl Checkpointer {
         let mut is_blocked = false;
         if handover.check_at.is_some_and(|check_at| check_at <= now) {
             let wait_duration = self.schedule.get_wait_duration(now).unwrap_or_default();
-            let remaining_time = BLOCKED_CALL_TIMEOUT.saturating_sub(wait_duration);
+            let remaining_time = CHECKPOINTS.handover_blocked_timeout.saturating_sub(wait_duration);
             is_blocked = remaining_time.is_zero();
             handover.check_at = (!is_blocked).then(|| now + remaining_time);
         }

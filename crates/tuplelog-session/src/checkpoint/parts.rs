@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::chunk::CheckpointShards;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
-use tuplelog_protocol::flush::{FLUSH_RENEWAL_INTERVAL, MAX_FLUSH_DEADLINE};
 use tuplelog_protocol::ids::{CheckpointId, ShardId};
 use tuplelog_protocol::parts::{
     DirectivePoll, FlushOrder, FlushUrgency, PartDirective, PartReport, PartSummary, ReportPoll,
     StreamPhase, WorkerProgress,
 };
+use tuplelog_protocol::timing::CHECKPOINTS;
 use tuplelog_protocol::tuple::ArgumentError;
 
 use crate::checkpoint::admission::is_flush_refused;
@@ -298,7 +298,7 @@ impl Checkpointer {
         };
         let parts = self.parts.as_mut().expect("the worker has several streams");
         if let Some(PartUpload { chunks, reported, .. }) = &mut parts.upload
-            && context.now - reported.1 >= FLUSH_RENEWAL_INTERVAL
+            && context.now - reported.1 >= CHECKPOINTS.flush_renewal_interval
         {
             *reported = (chunks.stored_bytes, context.now);
         }
@@ -353,7 +353,7 @@ impl Checkpointer {
                 FlushUrgency::Blocked(self.schedule.measure_pinned_bytes())
             }
             Some(Duration::ZERO) => FlushUrgency::Awaited,
-            Some(MAX_FLUSH_DEADLINE) => FlushUrgency::Idle,
+            Some(deadline) if deadline == CHECKPOINTS.max_flush_deadline => FlushUrgency::Idle,
             Some(_) => FlushUrgency::Due,
         }
     }

@@ -2,19 +2,18 @@
 //! miss the deadline, and always if no period bounds its replay.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::CheckpointId;
-use tuplelog_protocol::recovery_time::{SLOW_RECOVERY_INTERVAL, SlowRecovery};
+use tuplelog_protocol::recovery_time::SlowRecovery;
+use tuplelog_protocol::timing::CHECKPOINTS;
 
 use crate::checkpoint::schedule::{CheckpointSchedule, Usage};
 use crate::context::{Context, Purpose};
 
 /// Beyond this many, a checkpoint replaces the one before it, which can only raise the estimate.
 const MAX_UNREPLICATED_COUNT: usize = 16;
-/// The check comes this long after the headroom could have been used up.
-const CHECK_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct RecoveryMonitor {
     /// What the newest checkpoint on a holder or on the servers covers.
@@ -32,7 +31,7 @@ impl RecoveryMonitor {
         Self {
             replicated_usage: Usage::default(),
             unreplicated: VecDeque::new(),
-            check_at: now + headroom.unwrap_or_default() + CHECK_DELAY,
+            check_at: now + headroom.unwrap_or_default() + CHECKPOINTS.flush_renewal_interval,
             is_reporting: headroom.is_none(),
         }
     }
@@ -70,7 +69,10 @@ impl RecoveryMonitor {
         let estimate = schedule.estimate_recovery(now, self.replicated_usage);
         let is_always_shown = schedule.is_estimate_shown();
         let headroom = estimate.get_headroom().filter(|_| !is_always_shown);
-        self.check_at = now + headroom.map_or(SLOW_RECOVERY_INTERVAL, |time| time + CHECK_DELAY);
+        self.check_at = now
+            + headroom.map_or(CHECKPOINTS.slow_recovery_interval, |time| {
+                time + CHECKPOINTS.flush_renewal_interval
+            });
         let was_reporting = std::mem::replace(&mut self.is_reporting, headroom.is_none());
         if self.is_reporting || was_reporting {
             context.cancel(|purpose| matches!(purpose, Purpose::ReportSlowRecovery));

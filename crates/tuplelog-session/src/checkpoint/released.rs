@@ -9,13 +9,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyHeader, CopyQuery};
+use tuplelog_protocol::timing::CHECKPOINTS;
 
 use crate::agent::AgentRequest;
 use crate::checkpoint::{Checkpointer, SavedCheckpoint};
 use crate::context::Context;
 
-/// The program has this long, and the time for a copy at this rate, to save the next checkpoint.
-const FETCH_DELAY: Duration = Duration::from_secs(10);
 const MIN_COPY_BYTES_PER_SECOND: u64 = 20_000_000;
 
 pub(super) struct ReleasedCheckpoint {
@@ -31,7 +30,7 @@ impl Checkpointer {
             Duration::from_secs(checkpoint.data.get_length() / MIN_COPY_BYTES_PER_SECOND);
         self.released = (!self.is_flushed()).then(|| ReleasedCheckpoint {
             checkpoint: SavedCheckpoint { data: Bytes::new().into(), ..checkpoint },
-            fetch_at: now + FETCH_DELAY + copy_time,
+            fetch_at: now + CHECKPOINTS.released_fetch_delay + copy_time,
             has_discarded_copy: false,
         });
     }
@@ -50,7 +49,7 @@ impl Checkpointer {
             let end_id = CheckpointId { counter: min_id.counter + 1, ..min_id };
             let query = CopyQuery { space, process, min_id, end_id };
             context.agent_requests.push_back(AgentRequest::Restore(query));
-            released.fetch_at = context.now + FETCH_DELAY;
+            released.fetch_at = context.now + CHECKPOINTS.released_fetch_delay;
             self.is_fetching = true;
         }
     }

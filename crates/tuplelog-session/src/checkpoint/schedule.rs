@@ -8,10 +8,9 @@ use tuplelog_protocol::admission::Reservation;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::job::StandbyMode;
 use tuplelog_protocol::peer::{CopyHeader, LogSize, TransferCost};
-use tuplelog_protocol::recovery_time::{
-    EarlyStart, RECOVERY_DEADLINE, RecoveryEstimate, RecoveryForecast,
-};
+use tuplelog_protocol::recovery_time::{EarlyStart, RecoveryEstimate, RecoveryForecast};
 use tuplelog_protocol::space::SpaceLimits;
+use tuplelog_protocol::timing::CHECKPOINTS;
 
 use crate::agent::PeerCheckpointConfig;
 use crate::checkpoint::period::{CheckpointPeriod, PeriodGoal};
@@ -34,8 +33,6 @@ const MAX_FULL_WRITE_RATIO: u64 = 16;
 /// A checkpoint is due at a random fraction of each limit, so that processes drift apart.
 const MIN_DUE_FRACTION: f64 = 0.7;
 const MAX_DUE_FRACTION: f64 = 0.95;
-/// However little the deadline leaves, a replay may take this long.
-const MIN_REPLAY_LIMIT: Duration = Duration::from_secs(4);
 /// A transfer yields to calls for at most this fraction of the period,
 const MAX_YIELD_PER_PERIOD: f64 = 0.25;
 /// and for at most this fraction of what the period leaves of the replay limit.
@@ -535,7 +532,7 @@ impl CheckpointSchedule {
 
     /// A budget that the deadline cannot hold twice extends the deadline.
     fn get_deadline(&self) -> Duration {
-        RECOVERY_DEADLINE.max(2 * self.limits.replay_budget)
+        CHECKPOINTS.recovery_deadline.max(2 * self.limits.replay_budget)
     }
 
     fn estimate_recovery_without_replay(&self) -> RecoveryEstimate {
@@ -564,7 +561,9 @@ impl CheckpointSchedule {
         });
         let deadline = self.get_deadline();
         estimate.get_max_replay_time(deadline, max_unreplicated_time).map_or(budget, |time| {
-            time.max(MIN_REPLAY_LIMIT).saturating_add(estimate.download_time).min(budget)
+            time.max(CHECKPOINTS.min_replay_limit)
+                .saturating_add(estimate.download_time)
+                .min(budget)
         })
     }
 

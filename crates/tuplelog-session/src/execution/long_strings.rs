@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
+use tuplelog_protocol::timing::COMMANDS;
 use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
 use tuplelog_protocol::value::Value;
 
@@ -13,9 +14,6 @@ use crate::call::Call;
 use crate::context::{Context, Purpose};
 use crate::transfer::Transfer;
 
-const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// Reports are not logged, so they repeat for the next control leader.
-const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(30);
 /// `status` shows only the default routing key of a tuple.
 const SHOWN_TUPLE_FIELD_COUNT: usize = 2;
 
@@ -75,7 +73,9 @@ impl LongStringReporter {
         if self.report_at.is_none_or(|report_at| report_at > context.now) {
             return;
         }
-        self.interval = (self.interval * 2).clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL);
+        // Reports are not logged, so they repeat for the next control leader.
+        self.interval =
+            (self.interval * 2).clamp(COMMANDS.min_warning_interval, COMMANDS.warning_interval);
         self.report_at = Some(context.now + self.interval);
         context.cancel(|purpose| matches!(purpose, Purpose::ReportStrings));
         let request = ControlRequest::ReportStrings(self.strings.iter().cloned().collect());

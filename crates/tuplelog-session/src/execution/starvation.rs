@@ -4,25 +4,20 @@
 //! Only a waiter comes before it. So the scatter stays on one shard, and leaves it only for a tuple that
 //! is still there some time after its hint.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::call::Probe;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::message::Request;
+use tuplelog_protocol::timing::{CALLS, POLLING};
 
 use crate::context::{Context, Purpose, StepRequest};
 use crate::execution::watches::Watches;
 
 /// A call is starved when it has followed this many hints without a match.
 const MAX_MISS_COUNT: u32 = 8;
-/// How long a starved call parks again whenever its lease ends. It doubles with each further hint that
-/// the call follows, so that it outlasts the interval between the puts of a shard.
-const MIN_PARK_DURATION: Duration = Duration::from_secs(1);
 const MAX_DOUBLING_COUNT: u32 = 16;
-/// The time between a hint and its probe. It doubles likewise, so that it outlasts a slow rival.
-const MIN_PROBE_DELAY: Duration = Duration::from_millis(10);
-const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Starvation {
@@ -40,7 +35,8 @@ impl Starvation {
     pub fn follow_hint(&mut self, now: Instant, shard: ShardId) {
         self.followed_hint_count = self.followed_hint_count.saturating_add(1);
         if self.followed_hint_count > MAX_MISS_COUNT {
-            self.parking = Some((shard, now + MIN_PARK_DURATION * self.get_backoff_factor()));
+            // The backoff lets the parking outlast the interval between the puts of a shard.
+            self.parking = Some((shard, now + CALLS.grant_timeout * self.get_backoff_factor()));
         }
     }
 
@@ -92,7 +88,8 @@ impl Starvation {
             }
             watches.watch_unhinted_shards(context);
         } else if watches.has_hint() {
-            let delay = MAX_PROBE_DELAY.min(MIN_PROBE_DELAY * self.get_backoff_factor());
+            // The backoff lets the delay between a hint and its probe outlast a slow rival.
+            let delay = POLLING.max_backoff.min(CALLS.min_hint_delay * self.get_backoff_factor());
             self.probe_at.get_or_insert(context.now + delay);
         }
     }

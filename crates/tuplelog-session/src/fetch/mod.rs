@@ -8,7 +8,7 @@ pub(crate) mod assembly;
 pub(crate) mod fetch_rate;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tuplelog_protocol::call::{Determinant, DeterminantPosition, Match, MatchBody, TupleBody};
@@ -17,6 +17,7 @@ use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{Digest, ShardId, ShardKind, TupleId};
 use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH};
 use tuplelog_protocol::message::{FetchMode, Request, Response};
+use tuplelog_protocol::timing::{CALLS, POLLING};
 
 use crate::context::{Context, Purpose, reject_response};
 use crate::error::Error;
@@ -37,8 +38,6 @@ const IMMEDIATE_RETRY_COUNT: u32 = 2;
 const MANDATORY_MISS_COUNT: u32 = 5;
 /// After this many misses, a lagging follower is no longer the likely cause.
 const TRIM_CHECK_MISS_COUNT: u32 = 6;
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Something that waits for room in the window.
 enum Source {
@@ -432,7 +431,7 @@ impl Fetcher {
             context.send_describe(Purpose::TrimCheck);
         }
         let exponent = (fetch.miss_count - IMMEDIATE_RETRY_COUNT - 1).min(16);
-        let delay = (MIN_RETRY_DELAY * (1 << exponent)).min(MAX_RETRY_DELAY);
+        let delay = (CALLS.min_fetch_retry_delay * (1 << exponent)).min(POLLING.max_backoff);
         self.retries.push((context.now + delay, shard, fetch));
     }
 

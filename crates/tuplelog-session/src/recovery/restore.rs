@@ -4,7 +4,7 @@
 //! copy that is lost, stale or corrupt costs only time (R19). One of several streams has no choice: it
 //! restores its part of the newest complete checkpoint, or has the worker restarted without that (R34).
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tuplelog_protocol::chunk::CheckpointManifest;
@@ -12,6 +12,7 @@ use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, ShardId};
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery};
+use tuplelog_protocol::timing::{CHECKPOINTS, POLLING};
 
 use crate::agent::{AgentEvent, AgentRequest};
 use crate::context::{Context, Purpose};
@@ -21,14 +22,6 @@ use crate::fetch::Fetcher;
 use crate::options::OpenMode;
 use crate::recovery::download::Download;
 use crate::recovery::gather::{Gather, GatheredLog};
-
-/// How long the agent may be silent or not running before the durable checkpoint is used.
-const AGENT_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long it may be down if the worker has closed the process itself. Such a worker is a survivor,
-/// and may reopen a name at every step.
-const REOPEN_AGENT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The delay before an agent that was not running is asked again.
-const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
 /// The checkpoint that is being restored.
 pub(crate) enum Source {
@@ -87,7 +80,7 @@ impl Restore {
             return self.start_download(context, fetcher);
         }
         context.agent_requests.push_back(AgentRequest::Restore(self.query));
-        let timeout_at = context.now + AGENT_TIMEOUT;
+        let timeout_at = context.now + CHECKPOINTS.agent_timeout;
         self.step = Some(Step::AwaitingCopy { timeout_at, repeat_at: None });
     }
 
@@ -134,11 +127,11 @@ impl Restore {
             AgentEvent::Restored(copy) => self.handle_copy(context, fetcher, copy),
             AgentEvent::Disconnected => {
                 if context.options.is_reopened {
-                    *timeout_at = (*timeout_at).min(context.now + REOPEN_AGENT_TIMEOUT);
+                    *timeout_at = (*timeout_at).min(context.now + CHECKPOINTS.reopen_agent_timeout);
                 }
-                *repeat_at = Some(context.now + RECONNECT_DELAY);
+                *repeat_at = Some(context.now + POLLING.reconnect_delay);
             }
-            AgentEvent::Searching => *timeout_at = context.now + AGENT_TIMEOUT,
+            AgentEvent::Searching => *timeout_at = context.now + CHECKPOINTS.agent_timeout,
             _ => {}
         }
     }

@@ -13,7 +13,7 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::call::DeterminantPosition;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, RecoveryProgress};
@@ -22,17 +22,13 @@ use tuplelog_protocol::message::{
     Channel, ClientMessageBody, ForwardableRequest, Request, RequestId, Response, ServerMessage,
     ServerRequest,
 };
+use tuplelog_protocol::timing::CALLS;
 use tuplelog_router::{Endpoint, Transmit};
 
 use crate::context::{CheckpointRequest, Context, Purpose, expect_control, reject_response};
 use crate::error::Error;
 use crate::recovery::gather::GatheredLog;
 
-/// How long a check waits for one server before it asks all others, and the shards of the last call.
-const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(50);
-
-/// A check that takes longer is repeated: the program may have been paused through a restore before it read the answer.
-const MAX_CHECK_DURATION: Duration = Duration::from_secs(2);
 /// Bounds those repetitions, because every check is long on a slow link.
 const MAX_CHECK_REPETITION_COUNT: u32 = 2;
 
@@ -197,7 +193,7 @@ impl Context {
         };
         self.rollback_detector.check = Some(Check {
             ping_ids: vec![self.send_ping(store)],
-            timeout_at: Some(self.now + FIRST_PING_TIMEOUT),
+            timeout_at: Some(self.now + CALLS.first_ping_timeout),
             ..Check::new(self.now)
         });
     }
@@ -328,7 +324,7 @@ impl Context {
         self.cancel_rollback_check();
         let detector = &mut self.rollback_detector;
         let started_at = detector.check.take().map(|check| check.started_at);
-        if started_at.is_some_and(|time| self.now - time > MAX_CHECK_DURATION)
+        if started_at.is_some_and(|time| self.now - time > CALLS.max_rollback_check_duration)
             && detector.repetition_count < MAX_CHECK_REPETITION_COUNT
         {
             detector.repetition_count += 1;

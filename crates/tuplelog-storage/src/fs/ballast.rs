@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fs, io};
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
+use tuplelog_protocol::timing::SERVERS;
 
 use super::real::allocate_range;
 use super::{LogUsage, is_not_found};
@@ -24,10 +25,6 @@ const MAX_GROWTH_BYTES: u64 = 256 << 20;
 const PROPORTIONAL_LIMIT_BYTES: u64 = 512 << 20;
 /// Without `fallocate`, the length of a log includes up to two segments that have no blocks yet.
 const MAX_SPARSE_BYTES_PER_LOG: u64 = 64 << 20;
-/// A quota may be raised, or other files of the user removed, so a limit is forgotten after this long.
-const LIMIT_LIFETIME: Duration = Duration::from_secs(120);
-/// The other logs report the same exhaustion of the quota within this time.
-const REPORT_DELAY: Duration = Duration::from_secs(3);
 
 /// The ballast of the logs in one directory.
 pub struct Ballast {
@@ -69,7 +66,7 @@ impl Ballast {
     ) -> io::Result<u64> {
         let mut state = self.state.lock();
         state.used_bytes_by_log.insert(log.to_owned(), usage.used_bytes);
-        state.limit.take_if(|(_, learned_at)| learned_at.elapsed() >= LIMIT_LIFETIME);
+        state.limit.take_if(|(_, learned_at)| learned_at.elapsed() >= SERVERS.quota_limit_lifetime);
         if usage.has_exceeded_quota {
             self.learn_limit(&mut state)?;
         }
@@ -89,7 +86,10 @@ impl Ballast {
     }
 
     fn learn_limit(&self, state: &mut State) -> io::Result<()> {
-        if state.limit.is_none_or(|(_, learned_at)| learned_at.elapsed() >= REPORT_DELAY) {
+        if state
+            .limit
+            .is_none_or(|(_, learned_at)| learned_at.elapsed() >= SERVERS.quota_report_delay)
+        {
             let limit_bytes = sum_allocated_bytes(&self.directory)?;
             tracing::warn!(
                 limit_bytes,

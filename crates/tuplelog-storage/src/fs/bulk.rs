@@ -14,12 +14,12 @@ use parking_lot::{Condvar, Mutex};
 use tuplelog_bulk::{
     BulkScheduler, ControllerConfig, Grant, LatencyController, SchedulerConfig, Share,
 };
+use tuplelog_protocol::timing::SERVERS;
 
 use super::{BLOCK_BYTES, File};
 
 /// A transfer up to this size delays others little, and does not wait.
 const MAX_UNQUEUED_BYTES: usize = 128 << 10;
-const TARGET_COMMIT_DURATION: Duration = Duration::from_micros(2500);
 /// A commit may take its target once more for each this many bytes that it writes.
 const COMMIT_BYTES_PER_TARGET: f64 = (512 << 10) as f64;
 
@@ -61,7 +61,7 @@ impl BulkQueue {
     /// Creates a queue that has at most `limit_bytes` in flight, or 256 KiB if that is more.
     pub fn new(limit_bytes: u64) -> Self {
         let limit_bytes = limit_bytes.max(2 * MAX_UNQUEUED_BYTES as u64);
-        let config = ControllerConfig::new(TARGET_COMMIT_DURATION);
+        let config = ControllerConfig::new(SERVERS.target_commit_duration);
         let state = State {
             controller: LatencyController::new(config, Instant::now()),
             scheduler: BulkScheduler::new(SchedulerConfig::new(limit_bytes)),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{PayloadId, ShardId};
+use tuplelog_protocol::timing::SERVERS;
 
 use super::LogStore;
 use crate::entry_log::EntryLog;
@@ -21,9 +22,6 @@ use crate::job::JobQueue;
 use crate::snapshot_chain::SnapshotChain;
 use crate::table::{PayloadSlot, PayloadTable};
 use crate::types::{Event, HardState, PayloadInfo, SnapshotSource, WriteTicket};
-
-/// For how long the write of a pack yields to commits and flushes, while its sender pins nothing.
-const PREFETCH_DEADLINE: Duration = Duration::from_millis(100);
 
 pub(super) struct Import {
     id: u64,
@@ -132,7 +130,7 @@ impl LogStore {
         import.pending_pack_count += 1;
         let id = import.id;
         let is_prefetch = matches!(import.phase, Phase::Prefetching);
-        let deadline = if is_prefetch { PREFETCH_DEADLINE } else { Duration::ZERO };
+        let deadline = if is_prefetch { SERVERS.prefetch_deadline } else { Duration::ZERO };
         let payload_bytes = payloads.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         let file = self.files.allocate_id(FileKind::Pack, get_pack_length(payload_bytes));
         self.update_pressure();

@@ -23,9 +23,10 @@ mod unreadable;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::ids::{ReplicaId, ShardId};
+use tuplelog_protocol::timing::POLLING;
 
 use self::cleaner::Cleaner;
 use self::commit::Commit;
@@ -53,8 +54,6 @@ use crate::job::{DiskCompletion, DiskJob, JobQueue};
 use crate::options::Options;
 use crate::ownership::Ownership;
 use crate::types::{Event, TransferId};
-
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One log, shared by the replicas of many shards.
 ///
@@ -120,7 +119,7 @@ impl LogStore {
     /// Drives periodic work and retries. Call it a few times a second or more often.
     pub fn handle_tick(&mut self, now: Instant) {
         let last_maintenance = *self.last_maintenance.get_or_insert(now);
-        if now.saturating_duration_since(last_maintenance) < MAINTENANCE_INTERVAL {
+        if now.saturating_duration_since(last_maintenance) < POLLING.background_interval {
             return;
         }
         self.last_maintenance = Some(now);

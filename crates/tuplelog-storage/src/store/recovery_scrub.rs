@@ -8,9 +8,10 @@ use std::io;
 use std::time::Duration;
 
 use crc_fast::{CrcAlgorithm, Digest};
+use tuplelog_protocol::timing::POLLING;
 
+use super::LogStore;
 use super::replicas::Replica;
-use super::{LogStore, MAINTENANCE_INTERVAL};
 use crate::disk::read_range;
 use crate::format::FileId;
 use crate::format::frame::SegmentReader;
@@ -66,7 +67,7 @@ impl LogStore {
     pub(super) fn advance_recovery_scrub(&mut self) {
         let Some(period) = self.options.scrub_period else { return };
         let scrub = &mut self.recovery_scrub;
-        scrub.elapsed += MAINTENANCE_INTERVAL;
+        scrub.elapsed += POLLING.background_interval;
         if scrub.is_reading {
             return;
         }

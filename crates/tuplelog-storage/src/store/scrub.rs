@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use tuplelog_protocol::ids::{PayloadId, ShardId};
+use tuplelog_protocol::timing::POLLING;
 
+use super::LogStore;
 use super::replicas::Replica;
-use super::{LogStore, MAINTENANCE_INTERVAL};
 use crate::disk::read_slots;
 use crate::format::FileKind;
 use crate::fs::FileSystem;
@@ -38,7 +39,7 @@ impl LogStore {
         let Some(period) = self.options.scrub_period.filter(|_| !self.scrub.is_reading) else {
             return;
         };
-        let share = MAINTENANCE_INTERVAL.div_duration_f64(period).min(1.0);
+        let share = POLLING.background_interval.div_duration_f64(period).min(1.0);
         let allowance_bytes = share * self.get_usage().live_bytes as f64;
         self.scrub.credit_bytes = self.scrub.credit_bytes.min(0.0) + allowance_bytes;
         let (shards, slots): (Vec<ShardId>, Vec<PayloadSlot>) =

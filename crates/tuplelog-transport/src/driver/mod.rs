@@ -21,6 +21,7 @@ use tuplelog_datagram::read_path_id;
 use tuplelog_protocol::datagram::PathId;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::Channel;
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_router::{Endpoint, Transmit};
 
 use self::datagrams::DatagramSockets;
@@ -33,8 +34,6 @@ use crate::datagram::ReceivedDatagram;
 use crate::dialer::Dialer;
 use crate::error::ConnectError;
 
-/// The pause before discovery is tried again after a permanent error.
-const DISCOVERY_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The datagrams that one poll reads from a socket, so that a flood cannot starve the connections.
 const POLL_DATAGRAM_COUNT: usize = 256;
 /// The one reply of a call is then a short batch, which needs no second read.
@@ -294,7 +293,7 @@ impl<E: Endpoint> Driver<E> {
             }
             Poll::Ready(Err(cause)) => {
                 *discovery =
-                    wait_for_servers(self.dialer.clone(), Some(DISCOVERY_RETRY_DELAY)).boxed();
+                    wait_for_servers(self.dialer.clone(), Some(POLLING.max_backoff)).boxed();
                 self.permanent_error = Some(cause);
                 waker.wake();
             }

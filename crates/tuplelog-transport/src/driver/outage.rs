@@ -5,16 +5,15 @@
 
 use std::io;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use tuplelog_protocol::timing::NETWORK;
 
 use crate::connection::Connection;
 use crate::socket;
 
-/// How long a connection stays unanswered before its retransmissions are counted.
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// One retransmission is an ordinary loss or delay.
 const MIN_RETRANSMISSION_COUNT: u8 = 2;
 
@@ -31,7 +30,7 @@ pub(super) enum OutageMonitor {
 impl OutageMonitor {
     pub fn record_write(&mut self, now: Instant) {
         if let Self::Idle = self {
-            *self = Self::Waiting { check_at: now + CHECK_INTERVAL };
+            *self = Self::Waiting { check_at: now + NETWORK.syn_timeout };
         }
     }
 
@@ -65,10 +64,10 @@ impl OutageMonitor {
         Ok(if info.tcpi_retransmits >= MIN_RETRANSMISSION_COUNT {
             let source_ip = Some(stream.local_addr()?.ip());
             let probe =
-                socket::connect(stream.peer_addr()?, source_ip, socket::DIALER_USER_TIMEOUT);
+                socket::connect(stream.peer_addr()?, source_ip, NETWORK.dialer_user_timeout);
             Self::Probing(probe.map(|result| result.map(drop)).boxed())
         } else if info.tcpi_unacked > 0 {
-            Self::Waiting { check_at: now + CHECK_INTERVAL }
+            Self::Waiting { check_at: now + NETWORK.syn_timeout }
         } else {
             Self::Idle
         })

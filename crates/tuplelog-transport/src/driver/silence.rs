@@ -3,13 +3,10 @@
 //! The kernel of a frozen server still acknowledges data. If another process has taken over its
 //! store at another address, no failed connection would make the client look for that address.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::message::{ClientMessage, ClientMessageBody};
-
-/// The time between checks of the address equals the length of the silence, within these limits.
-const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(3);
-const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(15);
+use tuplelog_protocol::timing::NETWORK;
 
 #[derive(Default)]
 pub(super) struct SilenceTimer {
@@ -19,7 +16,7 @@ pub(super) struct SilenceTimer {
 
 impl SilenceTimer {
     pub fn start(now: Instant) -> Self {
-        Self { silence: Some((now, now + MIN_CHECK_INTERVAL)) }
+        Self { silence: Some((now, now + NETWORK.reply_timeout)) }
     }
 
     /// Only a request that a server answers by itself counts. One to a shard may wait for a tuple.
@@ -42,7 +39,8 @@ impl SilenceTimer {
         let Some((since, _)) = self.silence.filter(|&(_, check_at)| check_at <= now) else {
             return false;
         };
-        let interval = (now - since).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+        let interval =
+            (now - since).clamp(NETWORK.reply_timeout, NETWORK.max_address_check_interval);
         self.silence = Some((since, now + interval));
         true
     }

@@ -12,13 +12,11 @@ use std::{env, thread};
 use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{Digest, DigestBuilder};
+use tuplelog_protocol::timing::{POLLING, SERVERS};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// A smaller file is hashed in under a millisecond.
 const MIN_CACHED_BYTES: u64 = 1 << 20;
-/// How long a process waits for another that hashes the same file, which may be paused.
-const CACHE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
-const CACHE_LOCK_INTERVAL: Duration = Duration::from_millis(5);
 /// The index of `starttime` among the fields of `/proc/self/stat` that follow the command name.
 const START_TIME_INDEX: usize = 19;
 /// The start time is rounded up to 10 ms, and the times of files are rounded down to as much.
@@ -187,9 +185,9 @@ fn hash_with_cache(file: &File, metadata: &Metadata, directory: &Path) -> io::Re
     let Ok(entry) = options.read(true).write(true).create(true).truncate(false).open(path) else {
         return hash_contents(file, metadata);
     };
-    let deadline = Instant::now() + CACHE_LOCK_TIMEOUT;
+    let deadline = Instant::now() + SERVERS.lock_holder_timeout;
     while matches!(entry.try_lock(), Err(TryLockError::WouldBlock)) && Instant::now() < deadline {
-        thread::sleep(CACHE_LOCK_INTERVAL);
+        thread::sleep(POLLING.local_interval);
     }
     // The key follows the digest, so that an entry that a power loss has damaged is not used.
     let mut words = [[0; 16]; 2];

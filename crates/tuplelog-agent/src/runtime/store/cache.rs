@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tuplelog_protocol::ids::DigestBuilder;
 use tuplelog_protocol::peer::CopyHeader;
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_transport::{BufferPool, SharedBuffer, SharedBytes};
 
 use super::{SharedStore, TransferError};
@@ -14,8 +15,6 @@ use crate::free_memory::MemoryFiles;
 
 /// Free memory is sampled again before workers could have used it up at this rate.
 const MAX_ALLOCATION_BYTES_PER_SECOND: f64 = 8e9;
-const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct BufferCache {
     pool: Mutex<BufferPool>,
@@ -48,8 +47,8 @@ impl BufferCache {
     /// Updates the quota of `store`, frees the buffers beyond it, and returns when to do so again.
     pub fn check_memory(&self, store: &SharedStore) -> Duration {
         let mut sampled_at = self.sampled_at.lock();
-        if sampled_at.is_some_and(|time| time.elapsed() < MIN_SAMPLE_INTERVAL) {
-            return MIN_SAMPLE_INTERVAL;
+        if sampled_at.is_some_and(|time| time.elapsed() < POLLING.local_interval) {
+            return POLLING.local_interval;
         }
         let memory = self.memory_files.read_memory();
         let cache_bytes = {
@@ -71,8 +70,9 @@ impl BufferCache {
         *sampled_at = Some(Instant::now());
         let safe_time = available_bytes as f64 / MAX_ALLOCATION_BYTES_PER_SECOND;
         match cache_bytes {
-            0 => MAX_SAMPLE_INTERVAL,
-            _ => Duration::from_secs_f64(safe_time).clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL),
+            0 => POLLING.background_interval,
+            _ => Duration::from_secs_f64(safe_time)
+                .clamp(POLLING.local_interval, POLLING.background_interval),
         }
     }
 }

@@ -13,11 +13,12 @@ use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::peer::{
     CheckpointCopy, CopyHeader, CopyQuery, Holder, HolderRequest, HolderResponse,
 };
+use tuplelog_protocol::timing::NETWORK;
 use tuplelog_transport::{Connection, Dialer, SharedBytes};
 
 use super::cache::BufferCache;
 use super::link::{Link, Transfer};
-use super::{PIECE_BYTES, PROGRESS_TIMEOUT, TransferError, WINDOW_PIECE_COUNT, is_small};
+use super::{PIECE_BYTES, TransferError, WINDOW_PIECE_COUNT, is_small};
 
 /// The most connections that are kept open between transfers.
 const MAX_IDLE_CONNECTION_COUNT: usize = 64;
@@ -168,7 +169,7 @@ impl HolderClient {
             }
         }
         let connect = self.dialer.connect_to_agent(holder.agent, holder.address);
-        exchange(timeout(PROGRESS_TIMEOUT, connect).await??).await
+        exchange(timeout(NETWORK.reply_timeout, connect).await??).await
     }
 
     fn take_idle_connection(&self, holder: Holder) -> Option<Connection> {
@@ -187,7 +188,7 @@ impl HolderClient {
 }
 
 async fn receive_response(connection: &mut Connection) -> Result<HolderResponse, TransferError> {
-    Ok(codec::decode(&timeout(PROGRESS_TIMEOUT, connection.receive()).await??)?)
+    Ok(codec::decode(&timeout(NETWORK.reply_timeout, connection.receive()).await??)?)
 }
 
 fn expect_done(response: HolderResponse) -> Result<(), TransferError> {

@@ -1,7 +1,6 @@
 //! Answers the requests of other agents, and of clients that export a copy.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
@@ -11,6 +10,7 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::peer::{CopyHeader, HolderRequest, HolderResponse};
+use tuplelog_protocol::timing::CHECKPOINTS;
 use tuplelog_transport::{
     Accepted, ClusterClient, Connection, ConnectionError, Dialer, Listener, Purpose, SharedBytes,
     measure_cpu_time,
@@ -18,9 +18,6 @@ use tuplelog_transport::{
 
 use super::cache::BufferCache;
 use super::{PIECE_BYTES, SharedStore, TransferError};
-
-/// How long a reservation outlasts the last message of its sender, which may be waiting for its link.
-const RECEPTION_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) async fn accept_agents(
     listener: Listener,
@@ -75,7 +72,7 @@ async fn determine_access(role: Role, space: Option<String>, dialer: Dialer) -> 
     };
     let client = ClusterClient::new(dialer);
     let response = client.request_control(ControlRequest::FindSpace(space));
-    match timeout(RECEPTION_TIMEOUT, response).await {
+    match timeout(CHECKPOINTS.reception_timeout, response).await {
         Ok(Ok(Some(ControlResponse::Spaces(spaces)))) => {
             Some(Access::ReadSpace(spaces.first()?.id))
         }
@@ -143,10 +140,10 @@ async fn serve_agent(
             _ => return Err(TransferError::UnexpectedMessage),
         };
         connection.queue(&response)?;
-        timeout(RECEPTION_TIMEOUT, connection.flush()).await??;
+        timeout(CHECKPOINTS.reception_timeout, connection.flush()).await??;
         // A `Find` that no `Read` follows must not keep its copy in memory.
         if !unread.is_empty()
-            && let Ok(frame) = timeout(RECEPTION_TIMEOUT, connection.receive()).await
+            && let Ok(frame) = timeout(CHECKPOINTS.reception_timeout, connection.receive()).await
         {
             request = codec::decode(&frame?)?;
         } else {
@@ -184,7 +181,8 @@ async fn receive_data(
     loop {
         // `receive` sends the responses to a batch of pieces together, before it reads the next.
         connection.queue(&HolderResponse::Done)?;
-        match codec::decode(&timeout(RECEPTION_TIMEOUT, connection.receive()).await??)? {
+        match codec::decode(&timeout(CHECKPOINTS.reception_timeout, connection.receive()).await??)?
+        {
             HolderRequest::Write(Payload(piece)) if !piece.is_empty() => {
                 writer.append_piece(&piece)?
             }

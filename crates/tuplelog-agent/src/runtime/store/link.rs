@@ -12,20 +12,12 @@ use tokio::time::timeout_at;
 use tuplelog_bulk::{
     BulkScheduler, ControllerConfig, Grant, LatencyController, SchedulerConfig, Share,
 };
+use tuplelog_protocol::timing::CHECKPOINTS;
 
-/// The window shrinks while packets queue for longer than this.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(2);
 /// A transfer that is due keeps 4 MiB in flight, which fills a link of 10 Gbit/s whose other end
 /// answers within 3 ms. With less, a holder that is slow to answer leaves the link idle.
 const SCHEDULER_CONFIG: SchedulerConfig =
     SchedulerConfig { min_due_share: Share(0.5), ..SchedulerConfig::new(8 << 20) };
-/// The unused `--checkpoint-rate` of this much time may be spent at once, which makes up for late
-/// timers.
-const BURST_TIME: Duration = Duration::from_millis(3);
-/// The time constant of the mean queueing delay. It is longer than most periods of checkpoints.
-const MEAN_DELAY_TIME_CONSTANT: Duration = Duration::from_secs(16);
-/// How far ahead the pieces of all pushes that are not due are scheduled.
-const PUSH_LEAD_TIME: Duration = Duration::from_secs(1);
 
 /// What a piece is a part of.
 #[derive(Clone, Copy)]
@@ -68,7 +60,10 @@ impl Link {
     pub fn start(max_bytes_per_second: Option<u64>) -> Arc<Self> {
         let now = Instant::now();
         let state = Mutex::new(State {
-            controller: LatencyController::new(ControllerConfig::new(TARGET_QUEUE_DELAY), now),
+            controller: LatencyController::new(
+                ControllerConfig::new(CHECKPOINTS.target_queue_delay),
+                now,
+            ),
             scheduler: BulkScheduler::new(SCHEDULER_CONFIG),
             next_grant_at: now,
             mean_delay: Duration::ZERO,
@@ -89,7 +84,7 @@ impl Link {
             let deadline = match transfer {
                 Transfer::Fetch => self.started_at,
                 Transfer::Push { deadline } if deadline <= now => now,
-                Transfer::Push { .. } => now + PUSH_LEAD_TIME,
+                Transfer::Push { .. } => now + CHECKPOINTS.push_lead_time,
             };
             state.scheduler.push_piece(deadline, length, (length, sender))
         });
@@ -104,7 +99,7 @@ impl Link {
         let now = Instant::now();
         state.controller.record_latency(now, queue_delay);
         let interval = now - std::mem::replace(&mut state.sampled_at, now);
-        let get_weight = |time: Duration| time.div_duration_f64(MEAN_DELAY_TIME_CONSTANT);
+        let get_weight = |time: Duration| time.div_duration_f64(CHECKPOINTS.queue_delay_window);
         state.mean_delay = state.mean_delay.mul_f64((-get_weight(interval)).exp())
             + queue_delay.mul_f64(get_weight(interval.min(now - sent_at)));
     }
@@ -132,7 +127,7 @@ impl Link {
             if let Err(grant) = sender.send(grant) {
                 state.scheduler.complete_grant(now, grant);
             } else if let Some(rate) = self.max_bytes_per_second {
-                state.next_grant_at = state.next_grant_at.max(now - BURST_TIME)
+                state.next_grant_at = state.next_grant_at.max(now - CHECKPOINTS.burst_time)
                     + Duration::from_secs_f64(length as f64 / rate as f64);
             }
         }
@@ -205,6 +200,6 @@ mod tests {
         for _ in 0..3 {
             link.acquire_permit(Transfer::Fetch, 50_000).await;
         }
-        assert!(started_at.elapsed() >= Duration::from_millis(100) - BURST_TIME);
+        assert!(started_at.elapsed() >= Duration::from_millis(100) - CHECKPOINTS.burst_time);
     }
 }

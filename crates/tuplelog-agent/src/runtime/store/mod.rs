@@ -12,7 +12,7 @@ mod workers;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
@@ -23,6 +23,7 @@ use tracing::{debug, info, warn};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::peer::{CopyHeader, CopyQuery, Holder};
+use tuplelog_protocol::timing::NETWORK;
 use tuplelog_transport::{
     Dialer, Listener, SharedBytes, measure_cpu_time, sync_machine_in_background,
 };
@@ -41,8 +42,6 @@ use crate::watchdog::Watchdog;
 const PIECE_BYTES: usize = 256 << 10;
 /// The unanswered pieces of one transfer.
 const WINDOW_PIECE_COUNT: usize = 8;
-/// A transfer fails after this long without a message.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The fields of a [`StoreAction::Control`].
 type StoreRequest = (StorePurpose, Option<ControlRequest>);
@@ -332,7 +331,7 @@ enum TransferError {
     Decode(#[from] tuplelog_protocol::codec::DecodeError),
     #[error("cannot allocate shared memory: {0}")]
     Memory(#[from] std::io::Error),
-    #[error("the other agent was silent for {PROGRESS_TIMEOUT:?}")]
+    #[error("the other agent was silent for {:?}", NETWORK.reply_timeout)]
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the holder has no free memory, or has reached its --checkpoint-memory")]
     Full,

@@ -4,21 +4,18 @@ use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, WorkerMessage};
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_transport::{LocalListener, LocalSocket, SharedBytes};
 
 use super::SharedStore;
 use crate::checkpoint_store::WorkerId;
 use crate::directory::DataDirectory;
 use crate::watchdog::Watchdog;
-
-/// The pause after a failed accept, which mostly means that no descriptor is free.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 type Reply = (AgentMessage, Option<SharedBytes>);
 
@@ -71,7 +68,7 @@ impl Workers {
                     store.report_problem(format!(
                         "cannot accept a worker: {cause}; check `ulimit -n`"
                     ));
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    tokio::time::sleep(POLLING.max_backoff).await;
                     continue;
                 }
             };

@@ -4,17 +4,14 @@
 //! the *floor*: the room of the largest checkpoint, and of the garbage that the cleaner may keep.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tuplelog_protocol::admission::{Priority, Resource, Shortfall};
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::limits::{CHUNK_BYTES, SMALL_CHECKPOINT_BYTES};
 use tuplelog_protocol::message::{BusyCause, Refusal};
+use tuplelog_protocol::timing::SERVERS;
 
 use crate::control::clock::Uptime;
-
-/// The servers report a flush of one chunk within this time after its admission.
-const GROWTH_REPORT_DELAY: Duration = Duration::from_secs(3);
 
 /// The bytes, before replication, that flushes may write until the first server is depleted.
 #[derive(Clone, Copy, Default)]
@@ -80,7 +77,7 @@ impl Budget {
 
     pub fn handle_tick(&mut self, now: Uptime) {
         while let Some((_, bytes)) =
-            self.growths.pop_front_if(|(time, _)| now - *time >= GROWTH_REPORT_DELAY)
+            self.growths.pop_front_if(|(time, _)| now - *time >= SERVERS.report_lifetime)
         {
             self.growth_bytes -= bytes;
         }

@@ -11,14 +11,12 @@ mod tests;
 mod throughput;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
-use tuplelog_protocol::flush::{
-    FlushRequest, MAX_FLUSH_DEADLINE, MIN_FLUSH_CHARGE_BYTES, get_flush_window,
-};
+use tuplelog_protocol::flush::{FlushRequest, MIN_FLUSH_CHARGE_BYTES, get_flush_window};
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{BusyCause, Refusal};
+use tuplelog_protocol::timing::{CHECKPOINTS, SERVERS};
 
 use self::budget::Budget;
 pub(super) use self::budget::Capacity;
@@ -31,10 +29,6 @@ use crate::{ConnectionId, Origin};
 /// The chunks that the admitted flushes may have in flight, for each server. A flush that is due
 /// gets twice as much, so that it need not wait for slow ones that are not.
 const WINDOW_BYTES: u64 = 8 * CHUNK_BYTES as u64;
-/// An admission ends when it has not been renewed for this long.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
-/// The room that the servers report lacks at most the writes of this much time.
-const ROOM_REPORT_DELAY: Duration = Duration::from_secs(1);
 
 struct WaitingFlush {
     origin: Origin,
@@ -75,7 +69,7 @@ pub(super) struct FlushAdmission {
     /// The sums over `admitted`.
     in_flight_bytes: u64,
     reserved_bytes: u64,
-    /// When each flush of the last `ROOM_REPORT_DELAY` was admitted, oldest first.
+    /// When each flush of the last `SERVERS.report_period` was admitted, oldest first.
     recent_admissions: VecDeque<Uptime>,
     throughput: BusyThroughput,
     replies: VecDeque<(Origin, Result<(), Refusal>)>,
@@ -85,7 +79,7 @@ impl FlushAdmission {
     /// Queues a flush, or renews one that has started. A repeated request keeps its position.
     pub fn handle_request(&mut self, origin: Origin, request: FlushRequest, now: Uptime) {
         let FlushRequest { process, stored_bytes, deadline, .. } = request;
-        let mut due_at = now + deadline.min(MAX_FLUSH_DEADLINE);
+        let mut due_at = now + deadline.min(CHECKPOINTS.max_flush_deadline);
         if let Some(replaced) = self.remove_waiting(process) {
             due_at = due_at.min(replaced.due_at);
             if replaced.origin != origin {
@@ -129,10 +123,12 @@ impl FlushAdmission {
     }
 
     pub fn handle_tick(&mut self, now: Uptime) {
-        while self.recent_admissions.pop_front_if(|time| now - *time >= ROOM_REPORT_DELAY).is_some()
-        {
-        }
-        self.end_flushes(|admission| now - admission.renewed_at >= ADMISSION_TIMEOUT);
+        while self
+            .recent_admissions
+            .pop_front_if(|time| now - *time >= SERVERS.report_period)
+            .is_some()
+        {}
+        self.end_flushes(|admission| now - admission.renewed_at >= CHECKPOINTS.flush_timeout);
         self.budget.handle_tick(now);
     }
 

@@ -8,17 +8,13 @@ use std::time::Duration;
 use tuplelog_protocol::flush::FlushStatus;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
-use tuplelog_protocol::recovery_time::{SLOW_RECOVERY_INTERVAL, SlowRecovery};
+use tuplelog_protocol::recovery_time::SlowRecovery;
+use tuplelog_protocol::timing::{CHECKPOINTS, SUPERVISION};
 use tuplelog_state::control::{ControlState, Process};
 
 use super::FlushAdmission;
 use crate::control::clock::Uptime;
 use crate::control::holders::Holders;
-
-/// How often all processes are examined.
-const SCAN_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a process may take to learn of a suspension: a heartbeat and a lease renewal.
-const SUSPENSION_DELAY: Duration = Duration::from_secs(3);
 
 /// The last commit or open of a process.
 struct LastCommit {
@@ -66,7 +62,7 @@ impl FlushMonitor {
         if now < self.next_scan_at {
             return;
         }
-        self.next_scan_at = now + SCAN_INTERVAL;
+        self.next_scan_at = now + CHECKPOINTS.flush_scan_interval;
         self.remove_outdated(state, now);
         // The parts of a checkpoint are flushed together.
         let mut lengths = BTreeMap::<_, u64>::new();
@@ -83,7 +79,7 @@ impl FlushMonitor {
         self.commits.retain(|&id, _| get_open(id).is_some());
         self.slow_recoveries.retain(|&id, (report, received_at)| {
             (report.is_always_shown || report.estimate.get_headroom().is_none())
-                && now - *received_at < 2 * SLOW_RECOVERY_INTERVAL
+                && now - *received_at < 2 * CHECKPOINTS.slow_recovery_interval
                 && get_open(id).map(Process::incarnation) == Some(report.incarnation)
         });
     }
@@ -121,7 +117,7 @@ impl FlushMonitor {
             round_time: Duration::try_from_secs_f64(round_bytes / bytes_per_second).ok(),
             busy_bytes_per_second: admission.throughput.get_bytes_per_second(),
             suspension_time: (admission.throughput.estimate_time(suspension_bytes))
-                .map(|time| time + SUSPENSION_DELAY),
+                .map(|time| time + SUPERVISION.notification_delay),
             slow_recoveries,
         }
     }

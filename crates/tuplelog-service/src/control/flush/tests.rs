@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use tuplelog_protocol::ids::Incarnation;
 use tuplelog_protocol::message::RequestId;
 

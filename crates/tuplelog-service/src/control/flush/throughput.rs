@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use crate::control::clock::Uptime;
+use tuplelog_protocol::timing::SERVERS;
 
-/// The busy time after which stored bytes have half of their weight.
-const HALF_LIFE: Duration = Duration::from_secs(30);
+use crate::control::clock::Uptime;
 
 #[derive(Default)]
 pub(super) struct BusyThroughput {
@@ -18,7 +17,7 @@ impl BusyThroughput {
     /// Counts `length` bytes that were stored between `started_at` and `now`.
     pub fn record_bytes(&mut self, length: u64, started_at: Uptime, now: Uptime) {
         let busy_time = now - started_at.max(self.last_stored_at);
-        let weight = 0.5_f64.powf(busy_time.div_duration_f64(HALF_LIFE));
+        let weight = 0.5_f64.powf(busy_time.div_duration_f64(SERVERS.load_average_window));
         self.byte_count = self.byte_count * weight + length as f64;
         self.busy_seconds = self.busy_seconds * weight + busy_time.as_secs_f64();
         self.last_stored_at = now;

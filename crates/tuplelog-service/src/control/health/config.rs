@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::health::Load;
-use tuplelog_protocol::heartbeat::HEARTBEAT_TIMEOUT;
+use tuplelog_protocol::timing::SUPERVISION;
 
 use crate::control::penalty::PenaltyConfig;
 
@@ -28,7 +28,7 @@ impl Default for HealthConfig {
     fn default() -> Self {
         Self {
             confirmation_time: Duration::from_secs(3),
-            heartbeat_timeout: HEARTBEAT_TIMEOUT,
+            heartbeat_timeout: SUPERVISION.heartbeat_timeout,
             slowness_ratio: 5,
             min_busy_load: Load::MIN_BUSY,
             penalty: PenaltyConfig {

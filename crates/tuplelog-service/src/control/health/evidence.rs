@@ -4,25 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::health::{
-    HealthReport, LinkQuality, LinkReport, Load, MIN_SLOW_DELAY, REPORT_INTERVAL, Reporter,
-};
-use tuplelog_protocol::heartbeat::{HEARTBEAT_TIMEOUT, LivenessReport};
+use tuplelog_protocol::health::{HealthReport, LinkQuality, LinkReport, Load, Reporter};
+use tuplelog_protocol::heartbeat::LivenessReport;
 use tuplelog_protocol::ids::{AgentId, ProcessId, ShardKind, StoreId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::peer::CopyReport;
+use tuplelog_protocol::timing::{SERVERS, SUPERVISION};
 use tuplelog_state::control::{ControlState, PlacementRecord};
 
 use super::cover::Machine;
 use super::machines::MachineTable;
 use super::{HealthConfig, SilenceTable};
 use crate::control::clock::Uptime;
-
-/// The usual load of a server is a mean over about this long, without its evictions.
-const USUAL_LOAD_DURATION: Duration = Duration::from_secs(30);
-
-/// A worker repeats the report of a stall several times within this.
-const STALL_LIFETIME: Duration = REPORT_INTERVAL.saturating_mul(3);
 
 /// What one server has last reported.
 #[derive(Default)]
@@ -97,7 +90,7 @@ impl Evidence {
         }
         // A queue forms when the load has risen to the capacity. A fault makes the load fall instead.
         let weight =
-            silence.map_or(1.0, |time| time.div_duration_f64(USUAL_LOAD_DURATION).min(1.0));
+            silence.map_or(1.0, |time| time.div_duration_f64(SERVERS.load_average_window).min(1.0));
         if report.eviction.is_none() {
             row.usual_load = row.usual_load.combine_rates(report.load, |usual, rate| {
                 (usual as f64 * (1.0 - weight) + rate as f64 * weight) as u64
@@ -168,7 +161,7 @@ impl Evidence {
     /// its age renews nothing.
     pub fn record_liveness(&mut self, state: &ControlState, report: &LivenessReport, now: Uptime) {
         for &(sender, age) in &report.0 {
-            let is_recent = age < HEARTBEAT_TIMEOUT;
+            let is_recent = age < SUPERVISION.heartbeat_timeout;
             match sender {
                 LeaseHolder::Agent(agent) => {
                     self.machines.record_report(agent, age, now);
@@ -301,7 +294,7 @@ impl Evidence {
         self.gang_shims.drop_silent_senders(3 * lease, |_| false, now);
         self.worker_reports.drop_silent_senders(3 * lease, |_| false, now);
         self.reports.retain(|_, (time, _)| now - *time < config.confirmation_time);
-        self.stalls.retain(|_, (_, time)| now - *time < STALL_LIFETIME);
+        self.stalls.retain(|_, (_, time)| now - *time < SUPERVISION.stall_report_lifetime);
         self.refused_at.take_if(|time| now - *time >= config.confirmation_time);
         self.holders.retain(|agent, _| is_registered(*agent));
         self.busy_machines.retain(|_, time| now - *time < config.confirmation_time);
@@ -358,7 +351,7 @@ impl Evidence {
         let peers = running_stores.iter().filter(|peer| **peer != observer);
         let links = peers.flat_map(|peer| &self.server_reports[peer].links);
         let (good, bad): (Vec<&(_, _)>, Vec<_>) = (links.filter(|(target, _)| *target == store))
-            .partition(|(_, quality)| matches!(quality, LinkQuality::Delay { median, stall_count: 0, .. } if *median < MIN_SLOW_DELAY));
+            .partition(|(_, quality)| matches!(quality, LinkQuality::Delay { median, stall_count: 0, .. } if *median < SUPERVISION.min_slow_link_delay));
         good.len() > bad.len()
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tuplelog_protocol::health::{LinkQuality, MIN_SLOW_DELAY, find_lower_median};
+use tuplelog_protocol::health::{LinkQuality, find_lower_median};
 use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_state::control::ControlState;
 
 use super::HealthConfig;
@@ -116,7 +117,8 @@ fn find_slow_links(
         delays.into_iter().map(|(store, all)| (store, find_lower_median(all.into_iter())));
     let medians = BTreeMap::from_iter(medians);
     // Among three servers, most of all links can begin or end at the slow one.
-    let limit = MIN_SLOW_DELAY
+    let limit = SUPERVISION
+        .min_slow_link_delay
         .max(find_lower_median(medians.values().copied()).saturating_mul(config.slowness_ratio));
     rows.retain(|row| medians[&row.link.1] < limit || !is_busy(Machine::Server(row.link.1)));
     let count_late =

@@ -6,18 +6,12 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tuplelog_protocol::heartbeat::HEARTBEAT_TIMEOUT;
 use tuplelog_protocol::ids::AgentId;
+use tuplelog_protocol::timing::SUPERVISION;
 use tuplelog_state::control::ControlState;
 
 use super::silence::is_widespread;
 use crate::control::clock::Uptime;
-
-/// The first report of a term may be that of a former home, so a new leader waits this long for the others.
-const MIN_UPTIME: Duration = HEARTBEAT_TIMEOUT.checked_div(4).unwrap();
-
-/// After a silence of most machines, the last healthy one is heard within this time of the majority.
-const MAX_RETURN_DELAY: Duration = HEARTBEAT_TIMEOUT.saturating_mul(4);
 
 #[derive(Clone, Copy)]
 struct Observation {
@@ -42,7 +36,7 @@ impl MachineTable {
     pub fn record_report(&mut self, agent: AgentId, age: Duration, now: Uptime) {
         let row = self.observations.entry(agent).or_insert(Observation { time: now, silence: age });
         let silence = row.silence + (now - row.time);
-        if age <= silence + HEARTBEAT_TIMEOUT {
+        if age <= silence + SUPERVISION.heartbeat_timeout {
             *row = Observation { time: now, silence: silence.min(age) };
         }
     }
@@ -53,11 +47,13 @@ impl MachineTable {
 
     /// See [`HealthTable::is_machine_heard`](super::HealthTable::is_machine_heard).
     pub fn is_heard(&self, agent: AgentId, timeout: Duration, now: Uptime) -> Option<bool> {
-        let row = self.get_observation(agent).filter(|_| now >= MIN_UPTIME)?;
+        let row =
+            self.get_observation(agent).filter(|_| now >= SUPERVISION.min_suspicion_uptime)?;
         if row.silence < timeout {
-            return (now - row.time < HEARTBEAT_TIMEOUT).then_some(true);
+            return (now - row.time < SUPERVISION.heartbeat_timeout).then_some(true);
         }
-        let is_own_silence = |time| row.silence.min(MAX_RETURN_DELAY + timeout) + time < row.time;
+        let is_own_silence =
+            |time| row.silence.min(SUPERVISION.max_return_delay + timeout) + time < row.time;
         self.mass_silence_at.is_none_or(is_own_silence).then_some(false)
     }
 
@@ -74,20 +70,22 @@ impl MachineTable {
     /// Notes whether most of the reported machines are silent, and forgets those that are not registered.
     pub fn take_census(&mut self, state: &ControlState, now: Uptime) {
         let is_known = |agent: &AgentId, time| {
-            now - time < HEARTBEAT_TIMEOUT || state.agents().contains_key(agent)
+            now - time < SUPERVISION.heartbeat_timeout || state.agents().contains_key(agent)
         };
         self.observations.retain(|agent, row| is_known(agent, row.time));
         self.requests.retain(|agent, time| is_known(agent, *time));
         let (mut total_count, mut silent_count) = (0, 0);
-        for (&id, agent) in state.agents().iter().filter(|_| now >= MIN_UPTIME) {
+        for (&id, agent) in
+            state.agents().iter().filter(|_| now >= SUPERVISION.min_suspicion_uptime)
+        {
             match self.get_observation(id) {
                 Some(row) if !agent.is_lost => {
                     total_count += 1;
-                    silent_count += usize::from(row.silence >= HEARTBEAT_TIMEOUT);
+                    silent_count += usize::from(row.silence >= SUPERVISION.heartbeat_timeout);
                 }
                 // An earlier leader has found it silent, and its homes no longer list it.
-                None if agent.is_lost && now >= HEARTBEAT_TIMEOUT => {
-                    self.record_report(id, HEARTBEAT_TIMEOUT, now);
+                None if agent.is_lost && now >= SUPERVISION.heartbeat_timeout => {
+                    self.record_report(id, SUPERVISION.heartbeat_timeout, now);
                 }
                 _ => {}
             }

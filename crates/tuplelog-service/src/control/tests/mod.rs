@@ -17,6 +17,7 @@ mod standbys;
 mod streams;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{
@@ -36,6 +37,7 @@ use tuplelog_protocol::job::{
 };
 use tuplelog_protocol::message::RequestId;
 use tuplelog_protocol::space::SpaceSettings;
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_state::control::PlacementRecord;
 
 use super::*;
@@ -402,7 +404,7 @@ impl Harness {
     }
 
     fn run_for_seconds(&mut self, seconds: f64) {
-        for _ in 0..(seconds / TICK_INTERVAL.as_secs_f64()).round() as u64 {
+        for _ in 0..(seconds / SERVERS.tick_interval.as_secs_f64()).round() as u64 {
             let tick_time = self.service.next_tick;
             while self.service.next_tick == tick_time {
                 self.leader.now = self.service.poll_timeout().unwrap().max(self.leader.now);

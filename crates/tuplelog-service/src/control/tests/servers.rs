@@ -2,6 +2,7 @@ use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::ServerChange;
 
 use tuplelog_protocol::directory::{DirectoryDigests, MapCopy, TableCopy};
+use tuplelog_protocol::timing::SERVERS;
 
 use super::*;
 
@@ -248,7 +249,7 @@ fn current_voter_is_not_replaced_for_the_failure_of_an_old_copy_of_its_store() {
             failed_replicas,
             ..heartbeat
         }));
-        harness.run_for_seconds(TICK_INTERVAL.as_secs_f64());
+        harness.run_for_seconds(SERVERS.tick_interval.as_secs_f64());
     }
     assert_eq!(list_members(&harness), old_members);
 }
