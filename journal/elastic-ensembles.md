@@ -51,6 +51,22 @@ A result needs the votes of all members, not only of the survivors. Otherwise a 
 | Which failures retire? | At first all but a failed launch. A client library of the wrong release then retired members before their `open`, down to `min_count`. Now a member must have opened. |
 | Which agents are blamed? | A member fails on up to 8 agents before it is retired, and each got a penalty. Only a failed job lifted those; now a retirement does too. |
 
+## Two retirements that were wrong
+
+**A `Divergence` looked like a crash**, so the member was retired, and its log was freed.
+
+| Option | Judgement |
+|---|---|
+| Retire only after a replay has reached its frontier | That report is asynchronous, so a blow-up directly after the frontier could fail the job. It also misses a mismatched collective and the retention limit. |
+| The session reports the divergence to the control shard | The error would wait for that shard, and the report needs a stored field: the frontier of the *next* incarnation often decides the retirement. |
+| The shim reports the error as the cause of the exit (built) | A stream already gives its fatal error to its shim before the program gets it, and the last cause is stored. A prefix of the text marks it, because release 0.8.0 cannot decode a new variant. |
+
+A replay that diverges and crashes before any comparison is still a crash.
+
+**Workers that waited for their admission counted toward `min_count`.** All members were retired, those workers got no ranks, and the job finished. An error in
+such a worker would come after the logs were freed. So the control shard must know who is admitted. A group of one process already is a stored fact that a replay
+does not repeat and a branch copies, so an admitted worker joins one.
+
 ## Measured
 
 Milliseconds for each call from Python: the range of three alternating runs, each a median of 40 calls, or of 5 with 1 MiB. Three servers and all members shared 4 cores of a

@@ -69,6 +69,33 @@ with tuplelog.open() as process:
             process.put(("members", str(members)))
 """
 
+# Member 1 is killed after its put, and its successors put another float.
+DIVERGING_PROGRAM = """
+import os, pathlib, signal, sys, tuplelog
+
+with tuplelog.open() as process:
+    marker = pathlib.Path(sys.argv[1], f"killed-{process.rank}")
+    process.put(("state", process.rank, float(marker.exists())))
+    if process.rank == 1 and not marker.exists():
+        marker.touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+# The two submitted members crash after they have admitted the given number of workers.
+REPLACED_PROGRAM = """
+import sys, tuplelog
+
+with tuplelog.open() as process:
+    member_count = 2 + int(sys.argv[1])
+    while member_count > 2 and len(process.update_members()) < member_count:
+        pass
+    if process.rank < 2:
+        process.read(("blow up",))
+        sys.exit(1)
+    process.put(("admitted",))
+    process.update_members()
+"""
+
 
 def wait_until(condition: Callable[[], bool]) -> None:
     deadline = time.monotonic() + 120
@@ -79,6 +106,12 @@ def wait_until(condition: Callable[[], bool]) -> None:
 
 def get_json(cluster: Path, *arguments: str) -> Any:
     return json.loads(run_command("--cluster", cluster, "--json", *arguments))
+
+
+def get_job_state(cluster: Path, space: str) -> str:
+    return str(
+        next(job for job in get_json(cluster, "job", "list") if job["space"] == space)["state"]
+    )
 
 
 def list_messages(cluster: Path, space: str) -> list[tuple[object, ...]]:
@@ -175,6 +208,39 @@ def test_scaling_takes_effect_in_one_update_and_a_branch_keeps_it(
     assert run_cycle(branch) == "[0, 1, 3]"
     for name in (space, branch):
         get_json(job_cluster, "job", "cancel", name)
+
+
+def test_divergence_of_a_member_fails_the_job_and_keeps_its_log(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    command = [sys.executable, str(write_program(tmp_path, DIVERGING_PROGRAM)), str(tmp_path)]
+
+    result = run_tuplelog(job_cluster, "run", "--space", space, "-n3", *ELASTIC, "--", *command)
+
+    assert result.returncode == 1
+    assert "retired:" not in result.stderr
+    assert "diverged from its log" in result.stderr
+    run_command("--cluster", job_cluster, "job", "resume", space, "--accept-divergence")
+    wait_until(lambda: get_job_state(job_cluster, space) == "finished")
+    assert list_tuples(job_cluster, space, "state", int, float) == [
+        ("state", rank, 0.0) for rank in range(3)
+    ]
+
+
+@pytest.mark.parametrize(("admitted_count", "state"), [(0, "failed"), (2, "finished")])
+def test_added_workers_replace_retired_members_only_once_they_are_admitted(
+    job_cluster: Path, space: str, tmp_path: Path, admitted_count: int, state: str
+) -> None:
+    command = [sys.executable, str(write_program(tmp_path, REPLACED_PROGRAM)), str(admitted_count)]
+    run_job(job_cluster, space, "-n2", *ELASTIC, "--detach", "--", *command)
+
+    get_json(job_cluster, "job", "scale", space, "4")
+    with tuplelog.open(job_cluster, space, "operator") as operator:
+        operator.take_each([("admitted",)] * admitted_count)
+        operator.put(("blow up",))
+
+    wait_until(lambda: get_job_state(job_cluster, space) in ("failed", "finished"))
+    assert get_job_state(job_cluster, space) == state
 
 
 def test_default_group_of_an_elastic_worker_is_refused(job_cluster: Path, space: str) -> None:

@@ -12,7 +12,7 @@ use std::path::Path;
 use rustix::process::{Signal, getpid, kill_process};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tuplelog_protocol::job::environment;
+use tuplelog_protocol::job::{ExitCause, environment};
 use tuplelog_protocol::shim::{MAX_REASON_BYTES, ShimReply, ShimRequest, WorkerIdentity};
 use tuplelog_session::{OpenMode, Session, SessionOptions};
 use tuplelog_transport::ShimSocket;
@@ -97,6 +97,14 @@ impl ShimConnection {
         let request = match session.failure() {
             _ if session.is_finished() => ShimRequest::Finish,
             Some(Error::Suspended { .. }) => ShimRequest::Suspend,
+            // A program interrupts its own calls, and publishes no file after its model has failed.
+            Some(error @ (Error::Interrupted | Error::Fenced { .. } | Error::Configuration(_))) => {
+                ShimRequest::Fail(format_reason(error))
+            }
+            Some(error) if session.get_ensemble_position().is_some() => {
+                let prefix = ExitCause::LIBRARY_ERROR_PREFIX;
+                ShimRequest::Fail(format_reason(&format_args!("{prefix}{error}")))
+            }
             Some(error) => ShimRequest::Fail(format_reason(error)),
             None => return,
         };
@@ -148,7 +156,7 @@ pub(crate) async fn await_start() -> Result<WorkerIdentity> {
     request_identity.await.map_err(|cause| describe_unreachable_shim(path.as_ref(), &cause))
 }
 
-fn format_reason(error: &Error) -> String {
+fn format_reason(error: &impl ToString) -> String {
     let reason = error.to_string();
     reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into()
 }

@@ -126,6 +126,10 @@ impl StreamServer {
         self.streams.get_end()
     }
 
+    pub fn get_library_error(&self) -> Option<&ExitCause> {
+        self.streams.get_library_error()
+    }
+
     /// Handles what has arrived, without waiting for more.
     pub fn serve_requests(&mut self) {
         let mut buffer = [MaybeUninit::uninit(); MAX_EVENT_COUNT];

@@ -316,6 +316,7 @@ fn wait_for_worker(
             ExitCause::Stopped
         }
         (None | Some(ExitCause::Code(_)), _) if server.programs.is_stopped() => ExitCause::Stopped,
+        _ if let Some(cause) = server.get_library_error() => cause.clone(),
         // Any other status of the worker says more, as for a kill from outside.
         (
             None | Some(ExitCause::Code(0) | ExitCause::EndedWithGang),

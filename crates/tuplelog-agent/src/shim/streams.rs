@@ -30,15 +30,21 @@ pub(super) struct StreamTable {
     stream_count: u32,
     holders: BTreeMap<u32, Holder>,
     end: Option<IncarnationEnd>,
+    library_error: Option<ExitCause>,
 }
 
 impl StreamTable {
     pub fn new(stream_count: u32) -> Self {
-        Self { stream_count, holders: BTreeMap::new(), end: None }
+        Self { stream_count, holders: BTreeMap::new(), end: None, library_error: None }
     }
 
     pub fn get_end(&self) -> Option<&IncarnationEnd> {
         self.end.as_ref()
+    }
+
+    /// Returns the first [library error](ExitCause::is_library_error) of a stream.
+    pub fn get_library_error(&self) -> Option<&ExitCause> {
+        self.library_error.as_ref()
     }
 
     pub fn get_holder(&self, stream_index: u32) -> Option<ConnectionId> {
@@ -93,6 +99,10 @@ impl StreamTable {
             return;
         };
         self.holders.remove(&stream_index);
+        let cause = ExitCause::StreamFailed { stream_index, reason: reason.clone() };
+        if cause.is_library_error() {
+            self.library_error.get_or_insert(cause);
+        }
         if self.stream_count > 1 {
             self.record_failure(stream_index, reason);
         }

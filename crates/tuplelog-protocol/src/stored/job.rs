@@ -259,6 +259,15 @@ pub enum ExitCause {
 }
 
 impl ExitCause {
+    /// Starts the reason of a [library error](Self::is_library_error). Release 0.8.0 cannot decode a new variant.
+    pub const LIBRARY_ERROR_PREFIX: &str = "library error: ";
+
+    /// Returns whether a member of an elastic group got an error that is no fault of its computation, such as a
+    /// divergence. An operator can correct that, so the member is not retired.
+    pub fn is_library_error(&self) -> bool {
+        matches!(self, Self::StreamFailed { reason, .. } if reason.starts_with(Self::LIBRARY_ERROR_PREFIX))
+    }
+
     /// Returns whether the worker was killed from outside, which says little about its program.
     pub fn is_external(&self) -> bool {
         /// SIGHUP, SIGINT, SIGKILL and SIGTERM.

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{GroupId, Incarnation, ProcessId};
 
+/// A worker that `job scale` has added joins a group of this name by itself once `update_members` has admitted
+/// it. The control shard thereby knows that it counts toward `min_count`.
+pub const ADMISSION_GROUP: &str = "tuplelog.admission";
+
 /// Returns the group and the rank of the worker `name`, if it has the form `GROUP-RANK`.
 pub fn split_member_name(name: &str) -> Option<(&str, u32)> {
     let (group, text) = name.rsplit_once('-')?;

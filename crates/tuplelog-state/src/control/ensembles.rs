@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ensemble::{
-    EnsemblePosition, EnsembleSummary, EnsembleVersion, EnsembleView, split_member_name,
+    ADMISSION_GROUP, EnsemblePosition, EnsembleSummary, EnsembleVersion, EnsembleView,
+    split_member_name,
 };
 use tuplelog_protocol::event::JobEventKind;
 use tuplelog_protocol::ids::{GroupId, Incarnation, JobId, ProcessId, SpaceId};
@@ -130,28 +131,34 @@ impl ControlState {
     /// Ends the assigned worker `id`, which has reached its failure limit, if its group allows that.
     /// Returns whether it did.
     ///
-    /// A retirement cannot be undone. So a command that does not start or open fails the job instead, and so
-    /// does any failure behind the barrier of a resume, where the old program must be able to continue (R26).
+    /// A retirement cannot be undone. So a command that does not start or open fails the job instead, as do an
+    /// error of the library and any failure behind the barrier of a resume, where the old program must be able to
+    /// continue (R26).
     pub(super) fn retire_member(&mut self, id: ProcessId) -> bool {
         let Some((job, index, rank)) = self.locate_member(id) else { return false };
         let record = &self.tables.jobs.records[&job];
         let (ensemble, elasticity) = (&record.ensembles[&index], record.groups[index].elasticity);
         let elasticity = elasticity.expect("the group of an ensemble is elastic");
+        let mut counted_ranks = ensemble.list_active_ranks();
+        // The workers that wait for their admission have no state, so they replace no member that has one.
+        if self.is_admitted(record, index, rank) {
+            counted_ranks.retain(|&other| self.is_admitted(record, index, other));
+        }
         let member_count =
-            ensemble.count_active() + ensemble.count_departures(Departure::Succeeded);
+            counted_ranks.len() as u32 + ensemble.count_departures(Departure::Succeeded);
         let has_opened = self.tables.logs[&id].incarnation > Incarnation(0);
-        let has_started = (has_opened || record.groups[index].stream_count == 0)
+        let has_crashed = (has_opened || record.groups[index].stream_count == 0)
             && self.get_failure_history(id).is_some_and(|history| {
                 !matches!(
                     history.last_cause,
                     ExitCause::LaunchFailed(_) | ExitCause::MachineFault(_)
-                )
+                ) && !history.last_cause.is_library_error()
             });
         if elasticity.on_failure != FailurePolicy::Retire
             || (member_count <= elasticity.min_count && !ensemble.departures.contains_key(&rank))
             || record.state != JobState::Running
             || record.barrier.is_closed()
-            || !has_started
+            || !has_crashed
         {
             return false;
         }
@@ -160,6 +167,14 @@ impl ControlState {
         self.get_ensemble_mut(job, index).record_departure(rank, Departure::Retired);
         self.complete_process(id);
         true
+    }
+
+    /// Returns whether the unfinished worker with `rank` was submitted with the job, or has been admitted since.
+    fn is_admitted(&self, job: &Job, index: usize, rank: u32) -> bool {
+        let group = &job.groups[index];
+        rank < group.count
+            || (self.find_log(job.space, &format!("{}-{rank}", group.name), 0))
+                .is_some_and(|id| self.tables.logs[&id].get_membership(ADMISSION_GROUP).is_some())
     }
 
     /// Returns whether the stream `id` has ended with the retirement of its worker.
@@ -192,7 +207,9 @@ impl ControlState {
         let refuse = |cause| Refusal::Invalid(format!("cannot scale job {id}: {cause}"));
         let index = self.check_scaling(job, group, count).map_err(refuse)?;
         let (space, ensemble) = (job.space, &job.ensembles[&index]);
-        let (first_rank, active_ranks) = (ensemble.rank_count, ensemble.list_active_ranks());
+        let (first_rank, mut active_ranks) = (ensemble.rank_count, ensemble.list_active_ranks());
+        // Otherwise only workers that wait for their admission might remain.
+        active_ranks.sort_by_cached_key(|&rank| !self.is_admitted(job, index, rank));
         let added_count = count.saturating_sub(active_ranks.len() as u32);
         self.get_job_mut(id).revision += 1;
         self.record_event(id, JobEventKind::Scaled { group: group.into(), count });

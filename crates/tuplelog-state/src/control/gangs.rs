@@ -58,7 +58,8 @@ impl AssignmentRecord {
         let is_failure =
             |(cause, _): &&Failure| !matches!(cause, ExitCause::Code(0) | ExitCause::EndedWithGang);
         let failures = exits.clone().filter(is_failure);
-        let failure = failures.min_by_key(|(cause, _)| !is_fault_of_machine(cause));
+        let failure = failures
+            .min_by_key(|(cause, _)| (!is_fault_of_machine(cause), !cause.is_library_error()));
         match failure {
             // A launcher collects the output of all ranks on the first machine.
             Some((cause, tail)) if tail.is_empty() => (cause.clone(), first_tail.clone()),

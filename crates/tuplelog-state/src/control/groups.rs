@@ -46,7 +46,7 @@ pub enum GroupLookup {
 }
 
 impl Log {
-    fn get_membership(&self, name: &str) -> Option<&Membership> {
+    pub(super) fn get_membership(&self, name: &str) -> Option<&Membership> {
         self.groups.memberships.as_ref()?.get(name)
     }
 

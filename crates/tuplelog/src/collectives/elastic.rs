@@ -6,11 +6,11 @@
 
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::codec;
-use tuplelog_protocol::ensemble::{EnsemblePosition, split_member_name};
+use tuplelog_protocol::ensemble::{ADMISSION_GROUP, EnsemblePosition, split_member_name};
 use tuplelog_protocol::ids::{Digest, GroupId};
 use tuplelog_protocol::limits::{MAX_CALL_PART_COUNT, MAX_ELASTIC_RANK_COUNT};
 use tuplelog_protocol::tuple::validate_name;
-use tuplelog_session::{Call, CallOutput, Senders};
+use tuplelog_session::{Call, CallOutput, Senders, Session};
 
 use super::agreement::{Channel, Kind, Role};
 use super::message::Envelope;
@@ -163,9 +163,23 @@ impl AsyncProcess {
         Ok(is_complete)
     }
 
-    /// Does an `update_members`. The list changes only in the call that publishes a decision.
+    /// Does an `update_members`.
     pub(crate) async fn agree_on_members(&mut self) -> Result<Vec<u32>> {
-        let EnsemblePosition { group, id, rank, initial_count } = self.check_updater()?;
+        let position = self.check_updater()?;
+        let (rank, is_added) = (position.rank, position.rank >= position.initial_count);
+        let ranks = self.decide_members(position).await?;
+        // A join is no call of the log, and a log of release 0.8.0 continues without it.
+        if is_added && ranks.contains(&rank) && !self.inspect_session(Session::is_replaying) {
+            let name = &self.identity.name;
+            let group = BoundGroup::new(ADMISSION_GROUP, std::slice::from_ref(name), name, 0)?;
+            self.run_session_call(Call::JoinGroup(group.spec, group.members), Some).await?;
+        }
+        Ok(ranks)
+    }
+
+    /// The list changes only in the call that publishes a decision.
+    async fn decide_members(&mut self, position: EnsemblePosition) -> Result<Vec<u32>> {
+        let EnsemblePosition { group, id, rank, initial_count } = position;
         self.begin_attempt().await?;
         let routing_key = format!("{group}/members/group-{id}");
         let channel = Channel { group, routing_key, own_rank: rank };

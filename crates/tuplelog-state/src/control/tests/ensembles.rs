@@ -1,6 +1,7 @@
 //! Retirements, `job scale`, and updates of running jobs.
 
-use tuplelog_protocol::ensemble::EnsembleView;
+use tuplelog_protocol::ensemble::{ADMISSION_GROUP, EnsembleView};
+use tuplelog_protocol::group::Formation;
 use tuplelog_protocol::job::{Elasticity, FailurePolicy, StandbyMode};
 
 use super::*;
@@ -29,6 +30,13 @@ impl ControlState {
         let (revision, mut spec) = (self.get_job().revision, self.get_job_spec(JOB).unwrap());
         change(&mut spec);
         self.run_command(ControlCommand::UpdateJob { job: JOB, revision, spec })
+    }
+
+    fn admit_worker(&mut self, worker: &Assignment) {
+        let opened = self.open_worker(worker).unwrap();
+        let (name, members) = (ADMISSION_GROUP.into(), vec![(opened.process, opened.incarnation)]);
+        let formation = Formation { name, members_digest: Digest::compute(b""), members };
+        self.run_command(ControlCommand::FormGroup(formation)).unwrap();
     }
 
     fn get_view(&self) -> EnsembleView {
@@ -71,6 +79,25 @@ fn failure_before_the_first_open_or_behind_the_barrier_of_a_resume_retires_nobod
 
     assert_eq!(state.get_job().state, JobState::Failed);
     assert_eq!(state.get_view().active_ranks, [0, 1, 2]);
+}
+
+#[test]
+fn added_worker_counts_toward_min_count_once_it_is_admitted() {
+    let mut state = start_ensemble(2, 2, 4);
+    state.scale_group(4).unwrap();
+    let workers = state.list_assignments(1);
+    state.admit_worker(&workers[3]);
+
+    for worker in &workers[..2] {
+        state.open_worker(worker).unwrap();
+        state.reach_failure_limit(worker, ExitCause::Code(1));
+    }
+
+    state.suspend_job_at_once();
+    assert_eq!(state.get_job().state, JobState::Failed);
+    assert_eq!(state.get_view().active_ranks, [1, 2, 3]);
+    state.scale_group(2).unwrap();
+    assert_eq!(state.get_view().active_ranks, [1, 3]);
 }
 
 #[test]
