@@ -129,7 +129,7 @@ pub unsafe extern "C" fn tuplelog_copy_array(
             return Ok(());
         }
         require_pointer((!destination.is_null()).then_some(()), "destination")?;
-        // SAFETY: it is not null, so by the contract it has room for `shape`, which `data` fills.
+        // SAFETY: it is not null, so by the contract it has capacity for `shape`, which `data` fills.
         let destination = unsafe { std::slice::from_raw_parts_mut(destination.cast(), data.len()) };
         if stored.order == expected.order || rank < 2 {
             <[MaybeUninit<u8>]>::write_copy_of_slice(destination, data);

@@ -87,7 +87,7 @@ pub unsafe extern "C" fn tuplelog_restore_bounds(
     let name = unsafe { borrow_text(name, "name") }.ok();
     let code = match process.and_then(|handle| handle.variables.as_ref()?.get_view(name?)) {
         Some(ArrayView::LowerBounds(bounds)) if bounds.len() == rank && !lower_bounds.is_null() => {
-            // SAFETY: it is not null, so by the contract it has room for `rank` bounds.
+            // SAFETY: it is not null, so by the contract it has capacity for `rank` bounds.
             unsafe { lower_bounds.copy_from_nonoverlapping(bounds.as_ptr(), rank) };
             BoundsCode::Known
         }

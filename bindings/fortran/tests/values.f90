@@ -97,7 +97,7 @@ contains
     if (.not. associated(view, cells)) error stop "an array with the stored bounds has moved"
   end subroutine
 
-  !> The address space has no room for a copy of the array.
+  !> The address space has no capacity for a copy of the array.
   subroutine exchange_oversize_array()
     real(real64), allocatable :: halo(:)
     integer :: stat

@@ -11,7 +11,7 @@ use tuplelog_protocol::ids::{AssignmentEpoch, Digest};
 /// The parent of the default output directories, beside the cluster file.
 pub const DEFAULT_PARENT: &str = "output";
 const ESCAPED_BYTES: &AsciiSet = &CONTROLS.add(b'/').add(b'%');
-/// Leaves room for the epoch, a random suffix and the extension within the 255 bytes of a file name.
+/// Leaves capacity for the epoch, a random suffix and the extension within the 255 bytes of a file name.
 const MAX_ESCAPED_LENGTH: usize = 220;
 pub(crate) const TAIL_BYTES: usize = 4096;
 

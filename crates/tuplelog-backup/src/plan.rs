@@ -193,10 +193,11 @@ fn find_older_copies(
     set: &CopySet<'_>,
     replica_count: u32,
 ) -> BTreeMap<StoreId, String> {
-    let describe_witness = |witness: &StoreCopy| format!("is an older copy than {}", witness.name);
-    let witnesses = set.find_old_stores().into_iter();
+    let describe_newer_copy =
+        |newer_copy: &StoreCopy| format!("is an older copy than {}", newer_copy.name);
+    let newer_copies = set.find_old_stores().into_iter();
     let mut old_copies = BTreeMap::from_iter(
-        witnesses.map(|(store, witness)| (store, describe_witness(copies[&witness].0))),
+        newer_copies.map(|(store, newer_copy)| (store, describe_newer_copy(copies[&newer_copy].0))),
     );
     let pairs =
         copies.values().flat_map(|&first| copies.values().map(move |&second| (first, second)));
@@ -214,7 +215,7 @@ fn find_older_copies(
         if !is_proven_current
             && matches!(lengths, [Some(length), Some(other_length)] if length < other_length)
         {
-            old_copies.entry(copy.summary.id).or_insert_with(|| describe_witness(other_copy));
+            old_copies.entry(copy.summary.id).or_insert_with(|| describe_newer_copy(other_copy));
         }
     }
     let has_shared_records = copies.values().all(|(_, part)| part.seeds.is_empty());

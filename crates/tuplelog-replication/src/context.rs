@@ -14,7 +14,7 @@ use crate::contacts::Contacts;
 use crate::event::{Event, StoreFailure};
 use crate::job::{Computation, Computed};
 use crate::message::{Body, PeerMessage};
-use crate::transfer::{ImportSlots, Supplier};
+use crate::transfer::{ImportSlots, TransferSource};
 
 /// The parts of the memory limit that the three priorities of puts may use. The limit is half of what
 /// the machine has by default, and takes may exceed it.
@@ -40,7 +40,7 @@ pub(crate) struct Resources {
     /// Why the replicas should not lead, if they should not.
     pub eviction: Option<EvictionCause>,
     pub contacts: Contacts,
-    pub supplier: Supplier,
+    pub transfer_source: TransferSource,
     pub import_slots: ImportSlots,
     /// The number of snapshots that the host holds for sending.
     pub export_count: usize,

@@ -46,7 +46,7 @@ impl LagLimit {
                 let acknowledged_bytes = sum_bytes(earlier_index + 1..=matched_index);
                 window_bytes.min(self.allowance_bytes + acknowledged_bytes * 3 / 4)
             }
-            room_bytes => room_bytes,
+            available_bytes => available_bytes,
         };
         if self.progress_tick.is_none_or(|last| tick - last >= PROGRESS_TIMEOUT_TICKS) {
             self.lift_limit();

@@ -160,12 +160,12 @@ impl<'a> CopySet<'a> {
         for (&shard, replicas) in &self.replicas {
             for (member, _) in self.iter_intact_replicas(shard) {
                 let (boots, _) = replicas[&member.store];
-                let witness = self.iter_intact_replicas(shard).find(|(_, peer)| {
+                let newer_peer = self.iter_intact_replicas(shard).find(|(_, peer)| {
                     peer.marks
                         .get_highest_mark(member)
                         .is_some_and(|mark| !boots.contains_mark(mark))
                 });
-                old_stores.extend(witness.map(|(peer, _)| (member.store, peer.store)));
+                old_stores.extend(newer_peer.map(|(peer, _)| (member.store, peer.store)));
             }
         }
         old_stores

@@ -87,7 +87,7 @@ impl StallMonitor {
         let Some(check_at) = self.check_at.take_if(|check_at| *check_at <= now) else {
             return Ok(());
         };
-        if now - check_at > CALLS.max_check_lateness {
+        if now - check_at > CALLS.max_check_delay {
             self.pauses.push(check_at - CALLS.stall_check_interval..now);
         }
         let deadline = context.options.deadline.map(|deadline| deadline.max(CALLS.min_deadline));

@@ -102,7 +102,7 @@ impl Supervision {
     /// renewal. That time does not count toward the progress timeout.
     fn discount_pause(&mut self, now: Instant) {
         if let Some(due_at) =
-            self.renew_at.filter(|due_at| now - *due_at > SUPERVISION.max_timer_lateness)
+            self.renew_at.filter(|due_at| now - *due_at > SUPERVISION.max_timer_delay)
             && let Some(ended_at) = &mut self.call_ended_at
         {
             *ended_at = now.min(*ended_at + (now - due_at) + self.renewal_interval * 3 / 2);

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::cluster::DiskRoom;
+use tuplelog_protocol::cluster::DiskCapacity;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ReplicaId, ShardId, Term};
 
 use crate::error::{IoError, ReadError};
@@ -121,7 +121,7 @@ pub enum Trust {
 /// What [`LogStore::open`](crate::LogStore::open) found.
 #[derive(Debug)]
 pub struct Recovered {
-    /// The verdict of the rollback marker.
+    /// The result of the check of the rollback marker.
     pub trust: Trust,
     /// The replicas that are neither retired nor unreadable, in shard order.
     pub replicas: Vec<RecoveredReplica>,
@@ -210,7 +210,7 @@ pub struct DiskUsage {
     /// What the quota and the file system still allow.
     pub available_bytes: u64,
     /// The parts of `available_bytes` that flushes may use.
-    pub room: DiskRoom,
+    pub disk_capacity: DiskCapacity,
     /// What it needs in order to free space. The other logs of its server leave that much.
     pub reserve_bytes: u64,
     /// The total length of the retained payloads.

@@ -82,7 +82,7 @@ impl FrameQueue {
     }
 
     /// Prepares for records of `length` bytes that must share a frame. Returns false if the head
-    /// segment has no room for them.
+    /// segment has no capacity for them.
     pub(crate) fn reserve(&mut self, length: usize) -> bool {
         if self.open.as_ref().is_some_and(|frame| frame.length + length > MAX_FRAME_BYTES) {
             self.seal_frame();

@@ -21,7 +21,7 @@ use crate::dialer::Dialer;
 use crate::driver::Driver;
 use crate::error::ConnectError;
 
-/// Leaves room in a frame for the request id.
+/// Leaves capacity in a frame for the request id.
 const MAX_REQUEST_BYTES: usize = MAX_FRAME_BYTES - 64;
 
 /// Why a request of a [`ClusterClient`] failed. None of these is transient.

@@ -141,7 +141,7 @@ impl Connection {
     }
 
     /// Reads until the next frame has begun, and returns how many of its bytes are still to come.
-    /// The owner can then find room for them before it calls [`poll_receive`](Self::poll_receive).
+    /// The owner can then find capacity for them before it calls [`poll_receive`](Self::poll_receive).
     pub fn poll_missing_bytes(
         &mut self,
         context: &mut Context<'_>,
@@ -235,7 +235,7 @@ impl Connection {
         Ok(())
     }
 
-    /// Tells the peer why TLS failed, if the socket has room: a rejected client needs to know.
+    /// Tells the peer why TLS failed, if the socket has capacity: a rejected client needs to know.
     fn send_alert(&mut self) {
         let ciphertext = mem::take(&mut self.ciphertext);
         let _ = self.socket.try_write(&ciphertext[mem::take(&mut self.ciphertext_offset)..]);

@@ -48,8 +48,8 @@ impl FrameQueue {
         &mut self,
         encode: impl FnOnce(&mut Vec<u8>) -> Vec<(usize, Bytes)>,
     ) -> Result<(), ConnectionError> {
-        let has_room = |last: &mut Segment| matches!(last, Segment::Owned(bytes) if bytes.len() < SEGMENT_BYTES);
-        let mut buffer = match self.segments.pop_back_if(has_room) {
+        let has_capacity = |last: &mut Segment| matches!(last, Segment::Owned(bytes) if bytes.len() < SEGMENT_BYTES);
+        let mut buffer = match self.segments.pop_back_if(has_capacity) {
             Some(Segment::Owned(buffer)) => buffer,
             _ => Vec::with_capacity(INITIAL_SEGMENT_BYTES),
         };

@@ -155,7 +155,7 @@ impl Incoming {
         let config = self.dialer.cluster().credentials.server_config.clone();
         let tls = UnbufferedServerConnection::new(config).map_err(ConnectionError::from)?;
         let mut connection = Connection::new(TcpStream::from_std(self.socket)?, Tls::Server(tls));
-        // Boxed so that the task that serves the connection does not keep room for the handshake.
+        // Boxed so that the task that serves the connection does not keep memory for the handshake.
         let answer =
             Box::pin(answer_hello(&mut connection, &self.dialer, self.node, &self.refusal_count));
         let wait_for_eviction = Box::pin(async {

@@ -130,7 +130,7 @@ fn append_record<Data>(mut record: EncodeTlsData<'_, Data>, ciphertext: &mut Vec
     }
 }
 
-/// The first attempt has no room, and so learns the exact size.
+/// The first attempt has no capacity, and so learns the exact size.
 fn append_encrypted<Data>(
     traffic: &mut WriteTraffic<'_, Data>,
     queue: &mut FrameQueue,

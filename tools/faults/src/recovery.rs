@@ -22,7 +22,7 @@ const CHECKPOINT_DURATION: Duration = Duration::from_secs(8);
 const TRANSFER_DURATION: Duration = Duration::from_millis(200);
 /// Longer than the lease, so that the processes recover on other machines.
 const OUTAGE_DURATION: Duration = Duration::from_secs(15);
-/// Room for a few of the smallest checkpoints of the workload, and for no other.
+/// Capacity for a few of the smallest checkpoints of the workload, and for no other.
 const FULL_HOLDER_ARGUMENTS: [&str; 2] = ["--checkpoint-memory", "400B"];
 
 impl Injector<'_> {

@@ -58,24 +58,24 @@ fn describe_rack(cluster: &ClusterStatus, rack: &str) -> RackRow {
     }
 }
 
-/// Gives each gang and each worker with resources on `lost_agents` the first of `other_agents` that has room.
+/// Gives each gang and each worker with resources on `lost_agents` the first of `other_agents` that has capacity.
 fn explain_unplaced_shapes(
     lost_agents: &[&AgentSummary],
     other_agents: &[&AgentSummary],
 ) -> Option<String> {
-    let measure_room = |agent: &&AgentSummary| {
+    let get_free_capacity = |agent: &&AgentSummary| {
         let resources = agent.descriptor.resources.saturating_sub(agent.used_resources);
         (count_free_slots(agent), resources, Vec::from_iter(agent.shapes.iter().map(|(id, _)| *id)))
     };
-    let mut rooms = Vec::from_iter(other_agents.iter().map(measure_room));
+    let mut capacities = Vec::from_iter(other_agents.iter().map(get_free_capacity));
     let is_unplaced = |&&(id, shape): &&(ProcessId, WorkerShape)| {
         let slot_count = u64::from(shape.slots_per_machine);
-        let room = rooms.iter_mut().find(|(free_count, resources, workers)| {
+        let capacity = capacities.iter_mut().find(|(free_count, resources, workers)| {
             *free_count >= slot_count
                 && resources.contains(shape.resources)
                 && !workers.contains(&id)
         });
-        let Some((free_count, resources, workers)) = room else { return true };
+        let Some((free_count, resources, workers)) = capacity else { return true };
         (*free_count, *resources) =
             (*free_count - slot_count, resources.saturating_sub(shape.resources));
         workers.push(id);
@@ -136,7 +136,7 @@ pub(super) fn describe_awaited_racks(cluster: &ClusterStatus) -> Option<String> 
     });
     (!racks.is_empty()).then(|| {
         format!(
-            "{} shards wait for a server with room in the racks {:?}, because no rack may have the \
+            "{} shards wait for a server with capacity in the racks {:?}, because no rack may have the \
              majority of a shard; start or add a server there{alternative}",
             waiting.count(),
             Vec::from_iter(&racks)

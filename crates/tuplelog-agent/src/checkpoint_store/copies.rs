@@ -89,7 +89,12 @@ impl<D> CopyTable<D> {
 
     /// Returns whether the copy of `header` fits. The one that it will replace stays until it has
     /// arrived, unless only one of them fits: a full holder must not be stuck with ever older copies.
-    pub fn reserve_room(&mut self, now: Instant, stale_age: Duration, header: &CopyHeader) -> bool {
+    pub fn reserve_bytes(
+        &mut self,
+        now: Instant,
+        stale_age: Duration,
+        header: &CopyHeader,
+    ) -> bool {
         let CopyHeader { label, length, .. } = *header;
         let Some(max_bytes) = self.quota_bytes.checked_sub(length) else { return false };
         self.evict_copies(max_bytes, |entry| now - entry.stored_at >= stale_age);
@@ -104,12 +109,12 @@ impl<D> CopyTable<D> {
         {
             self.remove_copy(label.process, entry.get_id());
         }
-        let has_room = self.sum_charged_bytes() <= max_bytes;
-        self.arriving_bytes += if has_room { length } else { 0 };
-        has_room
+        let has_capacity = self.sum_charged_bytes() <= max_bytes;
+        self.arriving_bytes += if has_capacity { length } else { 0 };
+        has_capacity
     }
 
-    pub fn release_room(&mut self, length: u64) {
+    pub fn release_bytes(&mut self, length: u64) {
         self.arriving_bytes -= length;
     }
 

@@ -12,7 +12,7 @@ use super::copies::{Entry, Origin};
 /// A worker may need this many further buffers at any moment: a transfer and a flush may each read
 /// an older checkpoint (R27).
 const EXTRA_BUFFER_COUNT: u64 = 2;
-/// Workers share again once there is room for their first buffer too, and for one to spare.
+/// Workers share again once there is capacity for their first buffer too, and for one to spare.
 const RESUME_BUFFER_COUNT: u64 = EXTRA_BUFFER_COUNT + 2;
 
 /// The memory of the machine, or of the cgroup that has the least free.
@@ -72,7 +72,7 @@ impl MemoryBudget {
         let missing_bytes = RESUME_BUFFER_COUNT * self.stopped_workers.values().sum::<u64>();
         (missing_bytes > 0).then(|| {
             format!(
-                "there is no room for copies, so recoveries use the servers; leave {} of memory free",
+                "there is no capacity for copies, so recoveries use the servers; leave {} of memory free",
                 ByteSize(missing_bytes)
             )
         })

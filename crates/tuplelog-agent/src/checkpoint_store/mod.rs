@@ -181,12 +181,12 @@ impl<D: Clone> CheckpointStore<D> {
     /// Reserves memory for a copy from another agent, if the quota allows it. If this returns true,
     /// [`Self::end_reception`] must follow.
     pub fn begin_reception(&mut self, now: Instant, header: &CopyHeader) -> bool {
-        self.context.copies.reserve_room(now, self.context.config.stale_copy_age, header)
+        self.context.copies.reserve_bytes(now, self.context.config.stale_copy_age, header)
     }
 
     /// Ends a reception, with its `data` if that matches the digest (R28).
     pub fn end_reception(&mut self, now: Instant, header: CopyHeader, data: Option<D>) {
-        self.context.copies.release_room(header.length);
+        self.context.copies.release_bytes(header.length);
         if let Some(data) = data {
             let copy = CheckpointCopy { header, data };
             self.context.copies.insert_entry(Entry { copy, origin: Origin::Peer, stored_at: now });

@@ -269,9 +269,9 @@ impl Search {
 fn keep_copy<D>(context: &mut Context<D>, copy: CheckpointCopy<D>) {
     let (Context { now, config, copies, .. }, header) = (context, copy.header);
     if !copies.contains_copy(header.label.process, header.label.id)
-        && copies.reserve_room(*now, config.stale_copy_age, &header)
+        && copies.reserve_bytes(*now, config.stale_copy_age, &header)
     {
-        copies.release_room(header.length);
+        copies.release_bytes(header.length);
         copies.insert_entry(Entry { copy, origin: Origin::Peer, stored_at: *now });
     }
 }

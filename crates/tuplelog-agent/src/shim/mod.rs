@@ -145,7 +145,7 @@ fn read_metadata(mut record: &File) -> io::Result<WorkerMetadata> {
 }
 
 fn record_exit(mut record: &File, cause: &ExitCause, tail: &OutputTail) -> io::Result<()> {
-    // The cause is first and on its own line, because a full disk may have no room for the tail.
+    // The cause is first and on its own line, because a full disk may have no capacity for the tail.
     let (cause, tail) = (serde_json::to_string(cause)?, serde_json::to_string(&tail.get_text())?);
     record.write_all(format!("\n{CAUSE_KEY}{cause}\n{TAIL_KEY}{tail}\n").as_bytes())
 }

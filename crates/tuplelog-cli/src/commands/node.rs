@@ -20,7 +20,7 @@ use tuplelog_protocol::verification::LossScope;
 use crate::GlobalOptions;
 use crate::report::{format_table, print_notice};
 
-/// A drain says that it waits for room when it has moved nothing in this many polls.
+/// A drain says that it waits for capacity when it has moved nothing in this many polls.
 const MAX_IDLE_POLL_COUNT: u32 = 20;
 
 #[derive(Debug, clap::Subcommand)]
@@ -215,7 +215,7 @@ async fn wait_until_empty(admin: &Admin, selection: &Selection) -> anyhow::Resul
         idle_poll_count = if is_idle { idle_poll_count + 1 } else { 0 };
         if idle_poll_count == MAX_IDLE_POLL_COUNT {
             print_notice!(
-                "tuplelog: {} shards wait for a leader, or for a server with room; see `tuplelog \
+                "tuplelog: {} shards wait for a leader, or for a server with capacity; see `tuplelog \
                  status`, take tuples or add servers",
                 shards.len()
             );

@@ -267,7 +267,7 @@ fn fill_file_systems_with_tuples() {
 }
 
 #[test]
-fn servers_restart_on_a_file_system_that_another_program_fills_and_continue_once_it_has_room() {
+fn servers_restart_on_a_file_system_that_another_program_fills_and_continue_once_it_has_capacity() {
     run_in_namespace("disks::fill_file_systems_with_other_files");
 }
 

@@ -205,12 +205,12 @@ fn put_that_exceeds_the_free_space_waits_with_both_sizes() {
 }
 
 #[test]
-fn producers_leave_room_for_a_checkpoint_of_a_quarter_of_the_quota() {
+fn producers_leave_capacity_for_a_checkpoint_of_a_quarter_of_the_quota() {
     drain_with_checkpoints_of_a_quarter_of_the_quota(6);
 }
 
 #[test]
-fn producers_leave_room_for_a_checkpoint_on_a_server_with_many_logs() {
+fn producers_leave_capacity_for_a_checkpoint_on_a_server_with_many_logs() {
     drain_with_checkpoints_of_a_quarter_of_the_quota(LARGE_THREAD_COUNT);
 }
 
@@ -231,9 +231,9 @@ fn drain_with_checkpoints_of_a_quarter_of_the_quota(thread_count: u32) {
     producers.join(&cluster);
 }
 
-/// The producers leave room for one such checkpoint, but not for two.
+/// The producers leave capacity for one such checkpoint, but not for two.
 #[test]
-fn first_checkpoint_of_a_consumer_leaves_room_for_the_second() {
+fn first_checkpoint_of_a_consumer_leaves_capacity_for_the_second() {
     Pipeline { producer_count: 8, consumer_checkpoint_bytes: 28 * MIB, ..SMALL_PIPELINE }.run();
 }
 

@@ -182,7 +182,7 @@ fn lost_rack_of_three_is_awaited_until_it_is_drained() {
 
     wait_until("status names the rack", || {
         let problems = cluster.get_json("status --timeout 60")["problems"].to_string();
-        problems.contains(r#"room in the racks [\"rack-2\"]"#).then_some(())
+        problems.contains(r#"capacity in the racks [\"rack-2\"]"#).then_some(())
     });
     cluster.expect_exit("node drain --rack rack-2", 0);
     wait_for_replicas_on(&cluster, &["server-0", "server-1", "server-3"]);

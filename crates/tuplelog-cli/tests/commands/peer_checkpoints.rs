@@ -337,7 +337,7 @@ fn r29_agents_drop_their_copies_when_free_memory_is_low_and_status_says_so() {
         wait_until("only the worker has a copy", || {
             (fixture.count_all_copies() == 1).then_some(())
         });
-        fixture.wait_for_warning("no agent in another rack has room");
+        fixture.wait_for_warning("no agent in another rack has capacity");
         fixture.finish_job(3);
     });
 }

@@ -89,7 +89,7 @@ fn majority_with_unreadable_last_segments_keeps_its_stores() {
 }
 
 #[test]
-fn server_without_room_for_a_second_store_keeps_its_unreadable_one() {
+fn server_without_capacity_for_a_second_store_keeps_its_unreadable_one() {
     let (mut cluster, _directories) = start_cluster();
     let mut producer = open_process(&cluster, "large-producer");
     for index in 0..100 {
@@ -103,7 +103,7 @@ fn server_without_room_for_a_second_store_keeps_its_unreadable_one() {
 
     wait_until("server-0 keeps its store", || {
         assert!(!has_logged(&cluster, "server-0", "retiring this store"));
-        has_logged(&cluster, "server-0", "no room for a second one").then_some(())
+        has_logged(&cluster, "server-0", "no capacity for a second one").then_some(())
     });
     fs::remove_file(flag_path).unwrap();
     cluster.0.kill_node("server-1").unwrap();

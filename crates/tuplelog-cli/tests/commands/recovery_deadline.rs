@@ -20,8 +20,8 @@ fn start_racks(slot_count: u32, spare_slot_count: u32, lease: Duration) -> TestC
     })
 }
 
-fn wait_for_verdict(cluster: &TestCluster, meets_deadline: bool) -> Value {
-    wait_until("status gives the expected verdict", || {
+fn wait_for_deadline_status(cluster: &TestCluster, meets_deadline: bool) -> Value {
+    wait_until("status gives the expected result", || {
         Some(cluster.get_json("status"))
             .filter(|it| it["meets_recovery_deadline"] == meets_deadline)
     })
@@ -34,7 +34,7 @@ fn rack_with_more_processes_than_the_others_have_free_slots_misses_the_deadline(
         let job = cluster.spawn_job(&format!("-n {process_count}"));
         (0..process_count).for_each(|rank| assert_eq!(cluster.add_term(rank, 1), 1));
 
-        let status = wait_for_verdict(&cluster, meets_deadline);
+        let status = wait_for_deadline_status(&cluster, meets_deadline);
 
         let reason = "it has 3 processes, and the other racks have 2 free slots";
         assert_eq!(status["warnings"].to_string().contains(reason), !meets_deadline, "{status}");
@@ -65,7 +65,7 @@ fn check_slow_start_misses_the_deadline(lease: Duration) {
     );
     assert_eq!(cluster.add_term(0, 1), 1);
 
-    let status = wait_for_verdict(&cluster, false);
+    let status = wait_for_deadline_status(&cluster, false);
 
     let racks = status["racks"].as_array().unwrap().iter();
     let failing: Vec<_> = racks.filter(|rack| rack["meets_recovery_deadline"] == false).collect();
@@ -80,6 +80,6 @@ fn check_slow_start_misses_the_deadline(lease: Duration) {
 fn rack_with_the_majority_of_a_shard_misses_the_deadline() {
     let cluster =
         TestCluster::start_with(LocalOptions { rack_count: Some(1), ..Default::default() });
-    let status = wait_for_verdict(&cluster, false);
+    let status = wait_for_deadline_status(&cluster, false);
     assert!(status["racks"][0]["reasons"].to_string().contains("no majority"), "{status}");
 }

@@ -48,7 +48,7 @@ define_timing! {
         stall_check_interval = 500 * MILLISECOND;
         /// A check that is later than this shows that the process itself was paused, and so could
         /// not have heard from a healthy shard.
-        max_check_lateness = 2 * stall_check_interval;
+        max_check_delay = 2 * stall_check_interval;
         /// The lowest deadline of a call, and the time that closing a handle waits for a
         /// withdrawal. The router confirms the health of a shard with a blocked take only every 2
         /// s.
@@ -72,7 +72,7 @@ define_timing! {
         grant_timeout < demand_timeout;
         min_hint_delay < max_escalation_interval;
         max_background_delay < max_escalation_interval;
-        max_check_lateness < min_deadline;
+        max_check_delay < min_deadline;
         get_micros(SERVERS.failover_time) <= min_deadline;
         failover_timeout < get_micros(NETWORK.silent_client_timeout);
         get_micros(SUPERVISION.max_renewal_interval) < idle_timeout;

@@ -43,9 +43,9 @@ define_timing! {
         /// most this much.
         idle_poll_interval = 200 * MILLISECOND;
         /// A timer of a process that runs is not later than this.
-        max_timer_lateness = 500 * MILLISECOND;
+        max_timer_delay = 500 * MILLISECOND;
         /// The longest time between the arrivals of two renewals of a running worker: its interval
-        /// with the jitter, the lateness of its timer, and the wait for the heartbeat of a server.
+        /// with the jitter, the delay of its timer, and the wait for the heartbeat of a server.
         max_renewal_gap =
             hot_renewal_interval * 9 / 8 + idle_poll_interval + get_micros(SERVERS.heartbeat_interval);
         /// How long a process may take to learn of a suspension: a heartbeat and a lease renewal.
@@ -101,7 +101,7 @@ define_timing! {
         max_renewal_gap < min_lease;
         hot_renewal_interval <= max_renewal_interval;
         max_renewal_interval < min_lease;
-        idle_poll_interval < max_timer_lateness;
+        idle_poll_interval < max_timer_delay;
         2 * get_micros(SERVERS.min_election_timeout) + heartbeat_interval <= min_promotion_uptime;
         get_micros(SERVERS.max_clock_step) < heartbeat_timeout;
         pipeline_exit_timeout < cleanup_timeout;

@@ -35,7 +35,7 @@ pub struct Match {
 /// The encoding of a matched tuple, or where to get it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MatchBody {
-    /// The leader had the payload in memory, and the response had room for it.
+    /// The leader had the payload in memory, and the response had capacity for it.
     Inline(Payload),
     /// `FetchTuples` returns the payload from any replica of the shard.
     Stored {

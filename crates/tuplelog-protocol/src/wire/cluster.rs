@@ -84,7 +84,7 @@ pub struct LeadershipStatus {
 /// `status` use it. Admission uses [`Available`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pressure {
-    /// There is room.
+    /// There is capacity.
     #[default]
     Normal,
     /// Logs keep less for slow followers, and the store takes no replica for balance.
@@ -111,21 +111,21 @@ impl Pressure {
 
 /// What flushes may write to a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskRoom {
-    /// The room before `Exhausted`. No put uses more.
+pub struct DiskCapacity {
+    /// The capacity before `Exhausted`. No put uses more.
     pub put_bytes: u64,
-    /// The room before `Depleted`.
+    /// The capacity before `Depleted`.
     pub checkpoint_bytes: u64,
     /// How many freed bytes the cleaner may fail to return.
     pub garbage_bytes: u64,
     /// The last [`CapacityPlan::checkpoint_reserve_bytes`], which these figures include.
     pub checkpoint_reserve_bytes: u64,
-    /// The room before `Depleted` if the store were empty, if it has a quota.
+    /// The capacity before `Depleted` if the store were empty, if it has a quota.
     pub quota_bytes: Option<u64>,
 }
 
-impl DiskRoom {
-    /// The room of a store that limits nothing.
+impl DiskCapacity {
+    /// The capacity of a store that limits nothing.
     pub const UNLIMITED: Self = Self {
         put_bytes: u64::MAX / 2,
         checkpoint_bytes: u64::MAX,
@@ -233,7 +233,7 @@ pub struct ServerHeartbeat {
     /// The bytes that the store may occupy.
     pub disk_capacity_bytes: u64,
     /// What may be written to the store.
-    pub disk_room: DiskRoom,
+    pub disk_capacity: DiskCapacity,
     /// What its fullest log has left.
     pub available: Box<Available>,
     /// The part of that for each process.

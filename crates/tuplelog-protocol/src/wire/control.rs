@@ -32,7 +32,7 @@ use crate::parts::{
     CommitKind, DirectivePoll, PartDirective, PartReport, ReportPoll, WorkerProgress,
 };
 use crate::peer::{CheckpointLabel, CopyLocation, CopyQuery, CopyReport, HolderPlan};
-use crate::program::{ProgramCheck, ProgramVerdict};
+use crate::program::{ProgramCheck, ProgramCheckResult};
 use crate::recovery_time::SlowRecovery;
 use crate::space::{Space, SpaceLimits, SpaceSettings};
 pub use crate::stored::control::*;
@@ -215,7 +215,7 @@ pub enum ControlResponse {
     /// Another agent has registered under the id of the sender, with a higher epoch.
     AgentFenced,
     /// The answer to `CheckProgram`.
-    Program(ProgramVerdict),
+    Program(ProgramCheckResult),
     /// The assignment, with a new epoch, under which the agent restarts the worker, if it should.
     Restart(Option<Assignment>),
     /// One job.

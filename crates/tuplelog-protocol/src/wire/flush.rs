@@ -34,7 +34,7 @@ pub struct FlushRequest {
     /// The length of the chunks that are stored, or `None` until the flush is admitted.
     pub stored_bytes: Option<u64>,
     /// By how much the checkpoint exceeds what its commit frees. The flush starts only if that leaves
-    /// room for larger checkpoints and, unless it `is_awaited`, for the next one of its process.
+    /// capacity for larger checkpoints and, unless it `is_awaited`, for the next one of its process.
     pub growth_bytes: u64,
     /// Whether the program cannot go on without the flush.
     pub is_awaited: bool,

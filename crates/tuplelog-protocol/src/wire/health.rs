@@ -49,7 +49,7 @@ impl LinkReport {
 /// Why a server should lead no shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum EvictionCause {
-    /// It is out of disk or memory while other servers have room. Its replicas move too.
+    /// It is out of disk or memory while other servers have capacity. Its replicas move too.
     Full,
     /// Clients or most of its peers cannot reach it.
     Unreachable,

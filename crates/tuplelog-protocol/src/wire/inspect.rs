@@ -135,7 +135,7 @@ pub struct ShardSummary {
     pub current_voters: Vec<StoreId>,
     /// The number of voters that it should have.
     pub target_replica_count: u32,
-    /// The racks in which it awaits a server with room, because any other would get its majority.
+    /// The racks in which it awaits a server with capacity, because any other would get its majority.
     pub awaited_racks: Vec<String>,
 }
 

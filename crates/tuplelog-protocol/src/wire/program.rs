@@ -35,13 +35,13 @@ pub struct ProgramCheck {
     pub main: ProgramFile,
     /// Identifies the contents of `main` and the list of files.
     pub list_digest: Digest,
-    /// [`Program::files`], after [`ProgramVerdict::FilesNeeded`].
+    /// [`Program::files`], after [`ProgramCheckResult::FilesNeeded`].
     pub files: Option<Vec<ProgramFile>>,
 }
 
 /// The answer to a [`ProgramCheck`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ProgramVerdict {
+pub enum ProgramCheckResult {
     /// Every file is pinned with these contents.
     Pinned,
     /// The list is new, so the check must be repeated with it.

@@ -240,7 +240,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
                 });
             }
             StoreEvent::PayloadsRead { read, shard, mut payloads } => {
-                if self.context.resources.supplier.has_read(read) {
+                if self.context.resources.transfer_source.has_read(read) {
                     return self.context.resources.finish_supply_read(read, payloads);
                 }
                 if let Some(token) = self.payload_reads.remove(&read) {

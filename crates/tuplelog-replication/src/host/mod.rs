@@ -83,7 +83,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             transmits: VecDeque::new(),
             computations: VecDeque::new(),
             tick: 0,
-            supplier: Default::default(),
+            transfer_source: Default::default(),
             import_slots: Default::default(),
             export_count: 0,
             copied_bytes: 0,

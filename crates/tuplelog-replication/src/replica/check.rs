@@ -238,7 +238,7 @@ impl<M: StateMachine, T> Replica<M, T> {
                 && !context.lost_stores.contains(&from.store)
                 && !has_restarted_since_restore(&context.resources, &response)
             {
-                self.unknown_witness = Some(from);
+                self.unknown_observer = Some(from);
             }
             return Ok(());
         }
@@ -260,11 +260,11 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// Keeps a replica out of Raft that an unknown store has proved old. If its peers admit it without
     /// reporting that store, they were restored too, and may have acknowledged writes since.
-    pub(super) fn check_unknown_witness(
+    pub(super) fn check_unknown_observer(
         &self,
         context: &Context<M, T>,
     ) -> Result<(), ReplicaFault> {
-        match self.unknown_witness {
+        match self.unknown_observer {
             Some(peer) if self.is_known_peer(peer) => Err(ReplicaFault::Stale { peer: peer.store }),
             Some(peer) if self.may_have_served(context) => {
                 Err(ReplicaFault::Forked { peer: peer.store })

@@ -138,7 +138,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.node.handle_message(from.replica, message)
     }
 
-    /// Returns whether the disk is full, and the leader no longer limits its entries to the room here.
+    /// Returns whether the disk is full, and the leader no longer limits its entries to the capacity here.
     pub(super) fn is_refusing_data(&self, resources: &Resources) -> bool {
         self.is_bypassed(resources.eviction) && resources.get_pressure() >= Pressure::Full
     }

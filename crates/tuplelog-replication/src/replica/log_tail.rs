@@ -38,9 +38,9 @@ pub(crate) fn build_salvaged_tail(tail: &SalvagedTail, previous: LogPosition) ->
 /// Takes `entries` until they have reached `APPEND_MESSAGE_BYTES`.
 fn build_log_tail(previous: LogPosition, entries: &[Entry], commit_index: u64) -> Option<Body> {
     let entries = entries.iter().scan(0, |total_bytes, entry| {
-        let has_room = *total_bytes < APPEND_MESSAGE_BYTES;
+        let has_capacity = *total_bytes < APPEND_MESSAGE_BYTES;
         *total_bytes += entry.data.len() as u64;
-        has_room.then(|| (entry.term.0, Payload(entry.data.clone())))
+        has_capacity.then(|| (entry.term.0, Payload(entry.data.clone())))
     });
     let entries: Vec<_> = entries.collect();
     (!entries.is_empty()).then_some(Body::LogTail { previous, entries, commit_index })

@@ -83,10 +83,10 @@ pub(crate) struct Replica<M, T> {
     leader_barrier: Option<LogPosition>,
     /// The stores that an operator declared lost while this replica waited for them.
     declared_lost_stores: Vec<StoreId>,
-    /// The peers at the time of the verification. One that it did not await is no unknown witness later.
+    /// The peers at the time of the verification. One that it did not await does not count as unknown later.
     verification_peers: Vec<Member>,
     /// A peer that has proved the disk old while no membership or placement listed it.
-    unknown_witness: Option<Member>,
+    unknown_observer: Option<Member>,
     /// The read of the entries that follow the log of a peer, which ends at that position.
     tail_read: Option<(ReadId, Member, LogPosition)>,
     /// With a rollback marker, the replica waits for its peers only until this tick.
@@ -110,7 +110,7 @@ pub(crate) struct Replica<M, T> {
 impl<M: StateMachine, T> Replica<M, T> {
     /// Acts on every input since the last call.
     pub fn advance(&mut self, context: &mut Context<M, T>) -> Result<Activity, ReplicaFault> {
-        self.check_unknown_witness(context)?;
+        self.check_unknown_observer(context)?;
         self.finish_durable_writes(&mut context.resources);
         self.update_leadership(context);
         self.advance_import(context);
@@ -154,7 +154,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         });
         self.end_leadership(context);
         self.abort_import(&mut context.resources);
-        context.resources.supplier.cancel_requests(|request| request.source.shard == shard);
+        context.resources.transfer_source.cancel_requests(|request| request.source.shard == shard);
         self.is_stopped = true;
     }
 

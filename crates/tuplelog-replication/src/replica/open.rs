@@ -161,7 +161,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             leader_barrier: None,
             declared_lost_stores: Vec::new(),
             verification_peers: Vec::new(),
-            unknown_witness: None,
+            unknown_observer: None,
             tail_read: None,
             check_deadline_tick,
             saved_progress: VecDeque::new(),

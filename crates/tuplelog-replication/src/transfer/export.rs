@@ -75,7 +75,7 @@ impl Export {
         if !self.is_installed() {
             resources.export_count -= 1;
             let snapshot = Some((self.header.index, self.pin));
-            resources.supplier.cancel_requests(|request| request.snapshot == snapshot);
+            resources.transfer_source.cancel_requests(|request| request.snapshot == snapshot);
             resources.store.unpin_transfer_payloads(self.pin);
             self.phase = next_phase;
         }

@@ -66,7 +66,7 @@ struct Pass {
     state_bytes: Vec<u8>,
     listed_bytes: usize,
     copied_bytes: usize,
-    lacks_room: bool,
+    lacks_capacity: bool,
 }
 
 /// A catch-up. The state and the log of the replica are unchanged until all of it is durable.
@@ -245,7 +245,7 @@ impl<M: StateMachine> Import<M> {
         }
         self.discard_released_payloads(resources);
         if self.pass.released_ranges.is_empty() && silent_ticks < PEER_TIMEOUT_TICKS {
-            self.skip_payloads_without_room(resources, is_refusing_data);
+            self.skip_payloads_without_capacity(resources, is_refusing_data);
             self.copy_payloads(resources);
         }
         let state = self.state.take_if(|_| self.phase == Phase::Staged);
@@ -268,12 +268,12 @@ impl<M: StateMachine> Import<M> {
         }
     }
 
-    /// The pass still continues to the end of the list, which may free the room for the next.
-    fn skip_payloads_without_room(&mut self, resources: &Resources, is_refusing_data: bool) {
+    /// The pass still continues to the end of the list, which may free the capacity for the next.
+    fn skip_payloads_without_capacity(&mut self, resources: &Resources, is_refusing_data: bool) {
         let unwritten_bytes = self.unwritten_bytes as u64;
-        self.pass.lacks_room |= is_refusing_data && !self.pass.missing.is_empty()
-            || unwritten_bytes > 0 && !resources.store.has_room_for_import(unwritten_bytes);
-        if self.pass.lacks_room {
+        self.pass.lacks_capacity |= is_refusing_data && !self.pass.missing.is_empty()
+            || unwritten_bytes > 0 && !resources.store.has_capacity_for_import(unwritten_bytes);
+        if self.pass.lacks_capacity {
             self.pass.missing.clear();
             self.unwritten.clear();
             self.unwritten_bytes = 0;
@@ -301,7 +301,7 @@ impl<M: StateMachine> Import<M> {
         }
         if is_complete && self.phase == Phase::Receiving {
             match self.offer.clone() {
-                _ if self.pass.lacks_room => self.handle_failure(resources),
+                _ if self.pass.lacks_capacity => self.handle_failure(resources),
                 Some(offer) => self.stage_snapshot(resources, offer),
                 None => self.end_round(resources),
             }

@@ -9,7 +9,7 @@
 mod export;
 mod import;
 mod requests;
-mod supplier;
+mod source;
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ use tuplelog_storage::PayloadInfo;
 
 pub(crate) use self::export::Export;
 pub(crate) use self::import::{Import, ImportStatus};
-pub(crate) use self::supplier::{PayloadRequest, Supplier};
+pub(crate) use self::source::{PayloadRequest, TransferSource};
 use crate::config::count_ticks;
 use crate::consensus::MAX_COUNTER;
 use crate::membership::Membership;

@@ -1,4 +1,4 @@
-//! Acts on the verdicts of the [`FailureDetector`](crate::failure_detector::FailureDetector).
+//! Acts on the diagnoses of the [`FailureDetector`](crate::failure_detector::FailureDetector).
 
 use std::time::Instant;
 

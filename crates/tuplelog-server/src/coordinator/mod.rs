@@ -18,8 +18,8 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::admission::{Available, CapacityPlan, Reservation};
 use tuplelog_protocol::cluster::{
-    ClusterMap, ClusterSettings, DiskRoom, HeartbeatReply, HistoryReport, LeaseHolder, Pressure,
-    ReplicaStatus, ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
+    ClusterMap, ClusterSettings, DiskCapacity, HeartbeatReply, HistoryReport, LeaseHolder,
+    Pressure, ReplicaStatus, ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::directory::{DirectoryDigests, DirectoryUpdate, MapCopy, ServerContact};
@@ -430,7 +430,7 @@ impl Coordinator {
         let reports = self.reports.values();
         let disk_used_bytes = reports.clone().map(|report| report.disk_used_bytes).sum();
         let chunk_reports = reports.clone().filter(|report| report.engine.kind.stores_chunks());
-        let rooms = chunk_reports.map(|report| report.disk_room);
+        let capacities = chunk_reports.map(|report| report.disk_capacity);
         let tuple_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Tuple);
         let heartbeat = ServerHeartbeat {
             server: self.server.clone(),
@@ -456,9 +456,9 @@ impl Coordinator {
             disk_used_bytes,
             disk_capacity_bytes: disk_used_bytes + self.sum_available_disk_bytes(),
             // A log that is still opening holds up no flush.
-            disk_room: rooms
-                .min_by_key(|room| room.checkpoint_bytes)
-                .unwrap_or(DiskRoom::UNLIMITED),
+            disk_capacity: capacities
+                .min_by_key(|capacity| capacity.checkpoint_bytes)
+                .unwrap_or(DiskCapacity::UNLIMITED),
             available: self.get_available().into(),
             reservation: self.divide_capacity(),
             memory_limits: tuple_reports.map(|report| report.memory_limit_bytes).collect(),

@@ -17,7 +17,7 @@ use tuplelog_bulk::Share;
 use tuplelog_protocol::admission::{Available, CapacityPlan};
 use tuplelog_protocol::call::Call;
 use tuplelog_protocol::cluster::{
-    ClusterMap, DiskRoom, LeadershipStatus, Member, Pressure, ReplicaStatus, ShardPlacement,
+    ClusterMap, DiskCapacity, LeadershipStatus, Member, Pressure, ReplicaStatus, ShardPlacement,
 };
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
@@ -124,7 +124,7 @@ pub struct EngineReport {
     /// The bytes by which its log may still grow.
     pub disk_available_bytes: u64,
     /// The parts of those bytes that flushes may use.
-    pub disk_room: DiskRoom,
+    pub disk_capacity: DiskCapacity,
     /// What each priority may add to its disk and its memory.
     pub available: Available,
     /// The memory that the states of its replicas may occupy.

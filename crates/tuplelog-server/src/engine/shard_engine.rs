@@ -267,7 +267,7 @@ impl<S: Service> ShardEngine<S> {
             disk_used_bytes: usage.used_bytes,
             disk_recyclable_bytes: usage.recyclable_bytes,
             disk_available_bytes: usage.available_bytes,
-            disk_room: usage.room,
+            disk_capacity: usage.disk_capacity,
             available: host.get_local_available(),
             memory_limit_bytes: host.get_memory_limit_bytes(),
             disk_reserve_bytes: usage.reserve_bytes,

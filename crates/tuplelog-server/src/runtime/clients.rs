@@ -54,7 +54,7 @@ struct Client {
     /// Adds the connection to the ready list.
     waker: Waker,
     upload: Upload,
-    /// A request that waits for room at its destination. The connection is not read meanwhile.
+    /// A request that waits for capacity at its destination. The connection is not read meanwhile.
     blocked_request: Option<BoxFuture<'static, ()>>,
     has_new_replies: bool,
 }

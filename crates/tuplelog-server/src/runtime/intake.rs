@@ -28,7 +28,7 @@ pub(super) enum Submission {
     Refused(ServerMessage),
     /// It is for the datagram path of its connection.
     Path(PathRequest),
-    /// Its destination has no room. The future submits it, and must be polled only after the next
+    /// Its destination has no capacity. The future submits it, and must be polled only after the next
     /// [`Intake::hand_over_batches`], so that the requests of a connection keep their order.
     Blocked(BoxFuture<'static, ()>),
 }
@@ -79,7 +79,7 @@ impl Intake {
                         .send_to_coordinator(CoordinatorMessage::Request(origin, request, permit));
                 })
             }
-            // Without room the call is dropped, and its client sends it to the leader. Waiting
+            // Without capacity the call is dropped, and its client sends it to the leader. Waiting
             // would let a dead leader stop this connection.
             Destination::Forwarder(origin, call) => {
                 let budget = Arc::clone(&mailboxes.forward_budget);

@@ -21,7 +21,7 @@ use super::error::ServerError;
 use super::pacing::PacingConfig;
 use crate::engine::EngineLayout;
 
-/// Below this, the reserves of a log leave no room for data.
+/// Below this, the reserves of a log leave no capacity for data.
 const MIN_DISK_QUOTA: ByteSize = ByteSize::mib(256);
 /// Each chunk or checkpoint log reserves a chunk for each leader. With one log of a kind for this much
 /// quota, that stays within the write reserve.
@@ -226,7 +226,7 @@ impl ServerConfig {
         if let Some(period) = self.scrub_period {
             host.storage.scrub_period = Some(period).filter(|period| !period.is_zero());
         }
-        // Each leader may send each chunk log one chunk, however little room is left.
+        // Each leader may send each chunk log one chunk, however little capacity is left.
         host.storage.in_flight_bytes =
             layout.engines().filter(|engine| engine.kind.stores_chunks()).count() as u64
                 * u64::from(self.settings.replica_count)

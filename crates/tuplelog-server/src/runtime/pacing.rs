@@ -116,7 +116,8 @@ impl RoundPacer {
 
     fn record_call(&mut self, now: Instant, process: ProcessId, sequence: Sequence) {
         self.window_call_count = self.window_call_count.saturating_add(1);
-        let has_room = self.probes.len() + self.call_periods.len() < self.config.max_probe_count;
+        let has_capacity =
+            self.probes.len() + self.call_periods.len() < self.config.max_probe_count;
         match self.probes.entry(process) {
             Entry::Occupied(probe) if probe.get().1 != sequence => {
                 let (started_at, first_sequence) = probe.remove();
@@ -124,7 +125,7 @@ impl RoundPacer {
                 let call_count = sequence.0.saturating_sub(first_sequence.0);
                 self.call_periods.extend((now - started_at).checked_div(call_count as u32));
             }
-            Entry::Vacant(probe) if has_room => {
+            Entry::Vacant(probe) if has_capacity => {
                 probe.insert((now, sequence));
             }
             _ => {}

@@ -43,10 +43,10 @@ pub(super) fn handle_read_error(
         return Ok(false);
     }
     let store = directory.store();
-    if !has_room_for_rebuild(config, &directory.get_store_path()).unwrap_or(false) {
+    if !has_capacity_for_rebuild(config, &directory.get_store_path()).unwrap_or(false) {
         tracing::warn!(
             %store,
-            "keeping this store, because the disk has no room for a second one; repair the file \
+            "keeping this store, because the disk has no capacity for a second one; repair the file \
              system or, while every shard serves, start this server with an empty directory"
         );
         thread::sleep(SERVERS.housekeeping_interval);
@@ -66,7 +66,7 @@ pub(super) fn handle_read_error(
 
 /// The retired store stays until all its replicas are rebuilt. The new one must fit beside it, with as
 /// much again for reserves and new writes.
-fn has_room_for_rebuild(config: &ServerConfig, store_path: &Path) -> io::Result<bool> {
+fn has_capacity_for_rebuild(config: &ServerConfig, store_path: &Path) -> io::Result<bool> {
     let used_bytes = measure_used_bytes(store_path)?;
     let statistics = rustix::fs::statvfs(store_path)?;
     let quota_bytes = config.disk_quota.map_or(u64::MAX, |quota| quota.0);

@@ -152,7 +152,7 @@ impl ControlService {
         }
         let is_met = |Shortfall { resource, priority, needed_bytes, .. }| match priority {
             Priority::Checkpoint => {
-                needed_bytes <= self.flushes.get_capacity().room.checkpoint_bytes
+                needed_bytes <= self.flushes.get_capacity().disk.checkpoint_bytes
             }
             _ => needed_bytes <= self.capacity.least.0[resource][priority].max(0) as u64,
         };

@@ -2,7 +2,7 @@
 //!
 //! A leader admits data by the fullest of its replicas, so one full server stops every
 //! shard that it holds. A *bypassed* server is left out of that, and drops new entries. They then
-//! have one copy fewer, which is worth it only while the other voters have more room.
+//! have one copy fewer, which is worth it only while the other voters have more capacity.
 
 use std::collections::BTreeMap;
 
@@ -149,7 +149,7 @@ mod tests {
     }
 
     #[test]
-    fn full_server_is_bypassed_while_the_others_have_more_room_and_a_majority() {
+    fn full_server_is_bypassed_while_the_others_have_more_capacity_and_a_majority() {
         let mut model = Model::default();
         assert!(model.run_for(6, Pressure::Full, Some(Pressure::Normal)));
         assert!(model.run_for(30, Pressure::Exhausted, Some(Pressure::Full)));

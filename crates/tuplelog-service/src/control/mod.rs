@@ -101,7 +101,7 @@ struct ControlService {
     next_planning: Uptime,
     /// The servers and shards that plans have covered since the last tick.
     planned_row_count: usize,
-    next_verdict: Uptime,
+    next_diagnosis: Uptime,
     servers: ServerMonitor,
     directory: Directory,
     health: HealthTable,
@@ -137,7 +137,7 @@ impl ControlService {
             next_tick: now + SERVERS.tick_interval,
             next_planning: Uptime::ZERO,
             planned_row_count: 0,
-            next_verdict: Uptime::ZERO,
+            next_diagnosis: Uptime::ZERO,
             servers: ServerMonitor::default(),
             directory: Directory::default(),
             health: HealthTable::default(),
@@ -272,9 +272,9 @@ impl ControlService {
         for report in self.progress.find_hung_workers(leader.state(), &self.health, now) {
             leader.propose(self.classify_exit(leader.state(), report), None);
         }
-        if now >= self.next_verdict {
-            self.next_verdict = now + SUPERVISION.link_report_interval;
-            self.health.update_verdicts(leader.state(), leader.store_id(), now);
+        if now >= self.next_diagnosis {
+            self.next_diagnosis = now + SUPERVISION.link_report_interval;
+            self.health.update_diagnoses(leader.state(), leader.store_id(), now);
             self.holders.mark_faulty_agents(|agent| self.health.is_holder_faulty(agent, now));
         }
         self.schedule_on_tick(leader);

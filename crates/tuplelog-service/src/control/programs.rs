@@ -6,7 +6,7 @@ use tuplelog_protocol::control::ControlResponse;
 use tuplelog_protocol::ids::Digest;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{BusyCause, Refusal};
-use tuplelog_protocol::program::{ProgramCheck, ProgramVerdict};
+use tuplelog_protocol::program::{ProgramCheck, ProgramCheckResult};
 use tuplelog_protocol::timing::CALLS;
 use tuplelog_state::control::{ControlCommand, ProgramComparison};
 
@@ -35,8 +35,10 @@ impl ProgramLists {
         now: Uptime,
     ) {
         let result = match leader.state().compare_program(&check) {
-            Ok(ProgramComparison::Known(ProgramVerdict::Pinned)) => Ok(ProgramVerdict::Pinned),
-            Ok(ProgramComparison::Known(ProgramVerdict::FilesNeeded)) => {
+            Ok(ProgramComparison::Known(ProgramCheckResult::Pinned)) => {
+                Ok(ProgramCheckResult::Pinned)
+            }
+            Ok(ProgramComparison::Known(ProgramCheckResult::FilesNeeded)) => {
                 self.request_list(check.list_digest, (check.assignment, check.stream_index), now)
             }
             // A deposed leader may lack the assignment, so a refusal goes through the log too.
@@ -50,7 +52,10 @@ impl ProgramLists {
                 return leader.propose(ControlCommand::CheckProgram(check), Some(origin));
             }
         };
-        leader.reply(origin, result.map(|verdict| ControlResponse::Program(verdict).into()));
+        leader.reply(
+            origin,
+            result.map(|check_result| ControlResponse::Program(check_result).into()),
+        );
     }
 
     pub fn handle_tick(&mut self, now: Uptime) {
@@ -63,12 +68,12 @@ impl ProgramLists {
         digest: Digest,
         sender: (AssignmentId, u32),
         now: Uptime,
-    ) -> Result<ProgramVerdict, Refusal> {
+    ) -> Result<ProgramCheckResult, Refusal> {
         let request = ListRequest { sender, deadline: now + CALLS.grant_timeout };
         if self.requests.entry(digest).or_insert(request).sender != sender {
             return Err(Refusal::Busy(BusyCause::AwaitingProgram));
         }
-        Ok(ProgramVerdict::FilesNeeded)
+        Ok(ProgramCheckResult::FilesNeeded)
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::{
-    ClusterSettings, DiskRoom, HeartbeatReply, LeadershipStatus, Member, Pressure, ReplicaStatus,
-    ServerDescriptor, ServerHeartbeat, ShardRoute, find_abandoned_replica,
+    ClusterSettings, DiskCapacity, HeartbeatReply, LeadershipStatus, Member, Pressure,
+    ReplicaStatus, ServerDescriptor, ServerHeartbeat, ShardRoute, find_abandoned_replica,
 };
 use tuplelog_protocol::directory::SourceTable;
 use tuplelog_protocol::health::EvictionCause;
@@ -80,7 +80,7 @@ struct ServerReport {
     copied_bytes: u64,
     disk_used_bytes: u64,
     disk_capacity_bytes: u64,
-    disk_room: DiskRoom,
+    disk_capacity: DiskCapacity,
     memory_limits: Vec<u64>,
     pressure: Pressure,
     failed_replicas: Vec<(ShardId, ReplicaId)>,
@@ -114,7 +114,7 @@ impl ServerMonitor {
             copied_bytes: heartbeat.copied_bytes,
             disk_used_bytes,
             disk_capacity_bytes,
-            disk_room: heartbeat.disk_room,
+            disk_capacity: heartbeat.disk_capacity,
             memory_limits: heartbeat.memory_limits.to_vec(),
             pressure,
             failed_replicas,
@@ -311,7 +311,7 @@ impl ServerMonitor {
         if awaited_racks.len() > self.awaited_racks.len() {
             tracing::warn!(
                 shard_count = awaited_racks.len(),
-                "shards wait for room in another rack"
+                "shards wait for capacity in another rack"
             );
         }
         self.awaited_racks = awaited_racks;
@@ -482,15 +482,15 @@ impl ServerMonitor {
         max_checkpoint_bytes: u64,
         now: Uptime,
     ) -> Capacity {
-        let get_room = |store| self.servers.get(&store).map(|report| report.disk_room);
+        let get_disk_capacity = |store| self.servers.get(&store).map(|report| report.disk_capacity);
         let up_stores = self.servers.keys().copied().filter(|&store| health.is_up(store, now));
-        let limiting_rooms = (up_stores.clone())
+        let limiting_capacities = (up_stores.clone())
             .filter(|&store| !self.full_servers.is_bypassed(store))
-            .filter_map(|store| Some((store, get_room(store)?)));
+            .filter_map(|store| Some((store, get_disk_capacity(store)?)));
         Capacity {
             server_count: up_stores.count().max(1) as u64,
-            room: shares.combine_rooms(limiting_rooms, max_checkpoint_bytes),
-            quota_bytes: shares.combine_quotas(get_room),
+            disk: shares.combine_capacities(limiting_capacities, max_checkpoint_bytes),
+            quota_bytes: shares.combine_quotas(get_disk_capacity),
             max_checkpoint_bytes,
         }
     }
@@ -574,7 +574,7 @@ mod tests {
                 copied_bytes: 0,
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
-                disk_room: DiskRoom::UNLIMITED,
+                disk_capacity: DiskCapacity::UNLIMITED,
                 memory_limits: Vec::new(),
                 pressure: Pressure::Normal,
                 failed_replicas: Vec::new(),

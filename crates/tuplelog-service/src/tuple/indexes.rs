@@ -20,7 +20,7 @@ use crate::{Leader, Origin};
 
 /// The most requests that wait for an index.
 const MAX_DEFERRED_COUNT: usize = 1 << 14;
-/// A wait is deferred for the indexes of this many selectors at a time. A tag has room for more, so a
+/// A wait is deferred for the indexes of this many selectors at a time. A tag has capacity for more, so a
 /// batch of any shapes cannot evict its own indexes forever.
 const MAX_PREPARED_SELECTOR_COUNT: usize = 32;
 /// One command may scan the records of this many build steps. A longer queue is indexed instead.

@@ -656,7 +656,7 @@ impl CheckpointSchedule {
     /// can be downloaded within the replay limit.
     fn get_max_unsaved_time(&self) -> Duration {
         // Without a cap, a large checkpoint would be due again before it has arrived. The lower one
-        // leaves room for a period of over half the limit.
+        // leaves capacity for a period of over half the limit.
         let (send_time, max_transfer_fraction, due_fraction) = match &self.period {
             Some(period) => (period.get_max_transfer_time(), 0.4, 1.0),
             None => (self.flush_time, 0.5, self.due_fraction),

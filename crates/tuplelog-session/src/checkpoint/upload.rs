@@ -67,7 +67,7 @@ impl CheckpointUpload {
         is_interrupted
     }
 
-    /// Sends the chunks that the source has read and the window has room for. The upload should end at
+    /// Sends the chunks that the source has read and the window has capacity for. The upload should end at
     /// `due_at`.
     pub fn fill_window(&mut self, context: &mut Context, due_at: Instant) -> Result<(), Error> {
         let window = get_flush_window(self.checkpoint.data.get_length(), 1);

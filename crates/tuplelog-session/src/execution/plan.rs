@@ -358,7 +358,7 @@ fn check_vector_patterns(Template(patterns): &Template) -> Result<(), ArgumentEr
 }
 
 /// Refuses the `tuples` of one shard unless they fit one entry. They get no chunks, because a full
-/// cluster may never have room for all the chunks of a long batch.
+/// cluster may never have capacity for all the chunks of a long batch.
 fn check_long_put(tuples: &[(ShardId, PlannedTuple)]) -> Result<(), ArgumentError> {
     let measure_length = |(_, planned): &(ShardId, PlannedTuple)| {
         codec::measure_encoded_length(&planned.tuple).max(planned.key.as_bytes().len())

@@ -98,7 +98,7 @@ impl Upload {
         self.claim = UploadClaim::new(priorities, length, chunk_count);
     }
 
-    /// Sends chunks in order while the window has room.
+    /// Sends chunks in order while the window has capacity.
     pub fn fill_window(&mut self, context: &mut Context) -> Result<(), Error> {
         while self.unacknowledged_bytes < WINDOW_BYTES
             && let Some(unsent) = self.unsent.front_mut().filter(|it| !it.segments.is_empty())

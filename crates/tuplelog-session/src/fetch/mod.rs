@@ -39,7 +39,7 @@ const MANDATORY_MISS_COUNT: u32 = 5;
 /// After this many misses, a lagging follower is no longer the likely cause.
 const TRIM_CHECK_MISS_COUNT: u32 = 6;
 
-/// Something that waits for room in the window.
+/// Something that waits for capacity in the window.
 enum Source {
     Complete(TupleBody),
     Stored {
@@ -266,7 +266,7 @@ impl Queue {
         self.window.push_back(slot);
     }
 
-    /// Requests the tuples that the response had no room for, and returns those that its sender
+    /// Requests the tuples that the response had no capacity for, and returns those that its sender
     /// does not have.
     fn store_tuples(
         &mut self,

@@ -53,8 +53,8 @@ impl Opening {
                 Err(Error::AlreadyFinished { process: context.get_name() })
             }
             ControlResponse::Opened(opened) => Ok(Some(opened)),
-            ControlResponse::Program(verdict) => {
-                if program::handle_verdict(context, verdict)? {
+            ControlResponse::Program(check_result) => {
+                if program::handle_check_result(context, check_result)? {
                     self.send_first_request(context);
                 }
                 Ok(None)

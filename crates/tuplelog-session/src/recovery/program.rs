@@ -1,7 +1,7 @@
 //! Compares the program of a worker with the one that its job has pinned, before the open can fence.
 
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::program::{ProgramCheck, ProgramVerdict};
+use tuplelog_protocol::program::{ProgramCheck, ProgramCheckResult};
 
 use crate::context::{Context, Purpose};
 use crate::error::Error;
@@ -19,21 +19,21 @@ pub(crate) fn start_check(context: &mut Context) -> bool {
 }
 
 /// Returns whether the open may follow.
-pub(crate) fn handle_verdict(
+pub(crate) fn handle_check_result(
     context: &mut Context,
-    verdict: ProgramVerdict,
+    check_result: ProgramCheckResult,
 ) -> Result<bool, Error> {
-    match (verdict, build_check(context)) {
-        (ProgramVerdict::Pinned, _) => Ok(true),
-        (ProgramVerdict::FilesNeeded, Some(mut check)) => {
+    match (check_result, build_check(context)) {
+        (ProgramCheckResult::Pinned, _) => Ok(true),
+        (ProgramCheckResult::FilesNeeded, Some(mut check)) => {
             check.files = context.options.program.as_ref().map(|program| program.files.clone());
             context.send_control(ControlRequest::CheckProgram(check), Purpose::Open);
             Ok(false)
         }
-        (ProgramVerdict::FilesNeeded, None) => Err(Error::InvalidResponse(
+        (ProgramCheckResult::FilesNeeded, None) => Err(Error::InvalidResponse(
             "the files of a program were requested without a check".into(),
         )),
-        (ProgramVerdict::Changed(cause), _) => {
+        (ProgramCheckResult::Changed(cause), _) => {
             Err(Error::ProgramChanged { process: context.get_name(), cause })
         }
     }

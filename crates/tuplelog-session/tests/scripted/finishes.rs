@@ -62,7 +62,7 @@ fn worker_and_external_process_flush_their_peer_checkpoint_before_their_finish()
 }
 
 #[test]
-fn finish_drops_its_flush_only_if_no_room_can_come() {
+fn finish_drops_its_flush_only_if_no_capacity_can_come() {
     for (cause, is_dropped) in
         [(BusyCause::NoCheckpointCapacity(SHORTFALL), true), (BusyCause::Full(SHORTFALL), false)]
     {

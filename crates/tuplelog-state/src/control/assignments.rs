@@ -175,15 +175,15 @@ impl ControlState {
         self.assign_worker(id, &agents, epoch, token, assignment_bytes);
     }
 
-    /// Returns whether `agents` are as many as the worker `id` needs, and each has room or is one of its gang.
+    /// Returns whether `agents` are as many as the worker `id` needs, and each has capacity or is one of its gang.
     fn can_place_worker(&self, id: ProcessId, agents: &[AgentId]) -> bool {
         let shape = self.get_shape(id);
-        let has_room = |agent| {
+        let has_capacity = |agent| {
             let agent = self.agents().get(agent);
             agent.is_some_and(|row| row.can_take(&shape) || row.has_gang(id) && row.is_usable())
         };
         [agents.len(), BTreeSet::from_iter(agents).len()] == [shape.machine_count as usize; 2]
-            && agents.iter().all(has_room)
+            && agents.iter().all(has_capacity)
     }
 
     /// Starts the next assignment on the same agent, which kills the worker if it still runs. It counts

@@ -184,7 +184,7 @@ pub struct ProcessPlacement {
     pub epoch: AssignmentEpoch,
     /// The agent.
     pub agent: AgentId,
-    /// For a gang, the agents after that one, by machine index. Each needs room too.
+    /// For a gang, the agents after that one, by machine index. Each needs capacity too.
     pub further_agents: Vec<AgentId>,
     /// The encoded length of the assignment.
     pub assignment_bytes: usize,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::Digest;
 use tuplelog_protocol::job::{AssignmentId, ExitCause};
 use tuplelog_protocol::message::Refusal;
-use tuplelog_protocol::program::{ProgramCheck, ProgramFile, ProgramVerdict};
+use tuplelog_protocol::program::{ProgramCheck, ProgramCheckResult, ProgramFile};
 
 use super::ControlState;
 use super::table::{Diff, Set, Table};
@@ -32,7 +32,7 @@ pub(super) struct GroupProgram {
 #[derive(Debug, PartialEq, Eq)]
 pub enum ProgramComparison {
     /// The answer, which needs no change of the state.
-    Known(ProgramVerdict),
+    Known(ProgramCheckResult),
     /// Nothing differs, but the check has something to pin.
     New,
 }
@@ -41,7 +41,7 @@ impl GroupProgram {
     /// `stream_index` is `None` for a spawned worker.
     fn compare(&self, check: &ProgramCheck, stream_index: Option<u32>) -> ProgramComparison {
         let ProgramCheck { main, list_digest, files, .. } = check;
-        let report_change = |cause| ProgramComparison::Known(ProgramVerdict::Changed(cause));
+        let report_change = |cause| ProgramComparison::Known(ProgramCheckResult::Changed(cause));
         let stream_main = stream_index.map(|index| self.mains_by_stream.get(&index));
         let path_digest = self.mains_by_path.get(&main.name);
         match stream_main.flatten().filter(|pinned| pinned.digest != main.digest) {
@@ -62,12 +62,12 @@ impl GroupProgram {
         if self.list_digests.contains(list_digest) {
             let is_pinned = path_digest.is_some() && stream_main.is_none_or(|main| main.is_some());
             return match is_pinned {
-                true => ProgramComparison::Known(ProgramVerdict::Pinned),
+                true => ProgramComparison::Known(ProgramCheckResult::Pinned),
                 false => ProgramComparison::New,
             };
         }
         let Some(files) = files else {
-            return ProgramComparison::Known(ProgramVerdict::FilesNeeded);
+            return ProgramComparison::Known(ProgramCheckResult::FilesNeeded);
         };
         let pinned_files = self.files.get(&main.digest);
         let is_changed = |file: &&ProgramFile| {
@@ -126,7 +126,10 @@ impl ControlState {
     }
 
     /// Pins what is new in `check`, or fails the job if a file differs.
-    pub(super) fn check_program(&mut self, check: ProgramCheck) -> Result<ProgramVerdict, Refusal> {
+    pub(super) fn check_program(
+        &mut self,
+        check: ProgramCheck,
+    ) -> Result<ProgramCheckResult, Refusal> {
         let id = check.assignment.process;
         match self.compare_program(&check)? {
             ProgramComparison::New => {
@@ -137,16 +140,16 @@ impl ControlState {
                     self.announce_spares(job);
                 }
                 self.get_job_mut(job).programs.get_or_default(group_index).pin(check, stream_index);
-                Ok(ProgramVerdict::Pinned)
+                Ok(ProgramCheckResult::Pinned)
             }
-            ProgramComparison::Known(verdict) => {
+            ProgramComparison::Known(check_result) => {
                 // The original of a standby may still run the pinned program.
-                if let ProgramVerdict::Changed(cause) = &verdict
+                if let ProgramCheckResult::Changed(cause) = &check_result
                     && self.get_assignment(check.assignment).is_some()
                 {
                     self.fail_worker(id, ExitCause::ProgramChanged(cause.clone()), String::new());
                 }
-                Ok(verdict)
+                Ok(check_result)
             }
         }
     }
@@ -177,10 +180,10 @@ mod tests {
         let short_check = program.build_check(assignment, stream_index.unwrap_or(0));
         let check = ProgramCheck { files: Some(program.files), ..short_check.clone() };
         match pinned.compare(&check, stream_index) {
-            ProgramComparison::Known(ProgramVerdict::Changed(cause)) => return Some(cause),
+            ProgramComparison::Known(ProgramCheckResult::Changed(cause)) => return Some(cause),
             _ => pinned.pin(check, stream_index),
         }
-        let expected = ProgramComparison::Known(ProgramVerdict::Pinned);
+        let expected = ProgramComparison::Known(ProgramCheckResult::Pinned);
         assert_eq!(pinned.compare(&short_check, stream_index), expected);
         None
     }

@@ -29,12 +29,12 @@ const MAX_NAMED_PROCESS_COUNT: usize = 10;
 
 fn take_page<T: Serialize>(rows: impl Iterator<Item = T>) -> Vec<T> {
     let mut page_bytes = 0;
-    let has_room = |row: &T| {
-        let has_room = page_bytes < LIST_PAGE_BYTES;
+    let has_capacity = |row: &T| {
+        let has_capacity = page_bytes < LIST_PAGE_BYTES;
         page_bytes += codec::measure_encoded_length(row);
-        has_room
+        has_capacity
     };
-    rows.take_while(has_room).collect()
+    rows.take_while(has_capacity).collect()
 }
 
 impl ControlState {

@@ -72,7 +72,7 @@ impl Ballast {
         }
         let length = fs::metadata(self.directory.join(FILE_NAME)).map_or(0, |file| file.len());
         let visible_bytes = get_visible_free_bytes()?.saturating_add(length);
-        let free_bytes = visible_bytes.min(state.get_room_bytes(self.configured_quota_bytes));
+        let free_bytes = visible_bytes.min(state.get_available_bytes(self.configured_quota_bytes));
         // Near a known limit the ballast shrinks, because admission then keeps the reserve free.
         let target_length = state.compute_needed_bytes().min(free_bytes / 8);
         match self.resize_file(&mut state, length, target_length / UNIT_BYTES * UNIT_BYTES) {
@@ -82,7 +82,7 @@ impl Ballast {
             Err(error) => tracing::debug!(%error, "cannot resize the ballast"),
             Ok(()) => {}
         }
-        Ok(visible_bytes.min(state.get_room_bytes(u64::MAX)))
+        Ok(visible_bytes.min(state.get_available_bytes(u64::MAX)))
     }
 
     fn learn_limit(&self, state: &mut State) -> io::Result<()> {
@@ -128,7 +128,7 @@ impl Ballast {
 
 impl State {
     /// Returns what the logs leave of `quota_bytes`, or of the learned limit if that is lower.
-    fn get_room_bytes(&self, quota_bytes: u64) -> u64 {
+    fn get_available_bytes(&self, quota_bytes: u64) -> u64 {
         let limit_bytes =
             self.limit.map_or(quota_bytes, |(learned_bytes, _)| learned_bytes.min(quota_bytes));
         limit_bytes.saturating_sub(self.used_bytes_by_log.values().sum())

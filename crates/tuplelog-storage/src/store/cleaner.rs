@@ -65,7 +65,7 @@ impl LogStore {
         (self.get_max_pass_count() - 1) * EMPTIED_SEGMENTS_PER_PASS * self.get_segment_bytes()
     }
 
-    /// From [`Pressure::Full`] on, the reserve has to hold the packs, and it has room for one.
+    /// From [`Pressure::Full`] on, the reserve has to hold the packs, and it has capacity for one.
     fn get_max_pass_count(&self) -> u64 {
         if self.get_pressure() < Pressure::Full { MAX_PASS_COUNT } else { 1 }
     }
@@ -80,11 +80,12 @@ impl LogStore {
             if self.get_pressure() >= Pressure::Full { FULL_LIVE_PER_GARBAGE } else { 8 };
         // Recent payloads are likely to be released soon, which frees their files without a copy.
         let optional_bytes = live_bytes / 8 * 5 + segment_bytes / 2 * 3 + self.get_turnover_bytes();
-        let allowed_bytes =
-            live_bytes / live_per_garbage + segment_bytes / 2 + self.scale_by_room(optional_bytes);
+        let allowed_bytes = live_bytes / live_per_garbage
+            + segment_bytes / 2
+            + self.scale_by_put_capacity(optional_bytes);
         let excess_bytes = length.saturating_sub(live_bytes + allowed_bytes);
-        // Each pass delays commits, so their number follows the ratio of the excess to the room.
-        let needed_count = (MAX_PASS_COUNT * excess_bytes).div_ceil(self.get_room_bytes().max(1));
+        // Each pass delays commits, so their number follows the ratio of the excess to the capacity.
+        let needed_count = (MAX_PASS_COUNT * excess_bytes).div_ceil(self.get_put_bytes().max(1));
         if self.cleaner.running_pass_count >= needed_count.min(self.get_max_pass_count()) {
             return;
         }

@@ -146,7 +146,7 @@ impl LogStore {
         }
     }
 
-    /// Makes room for records of `length` bytes that must be atomic.
+    /// Ensures capacity for records of `length` bytes that must be atomic.
     ///
     /// On a full disk a new segment is shorter than many records. It grows until its first frame is
     /// written, because a segment for each record would cost each two syncs of its own.

@@ -118,12 +118,12 @@ impl LogStore {
     }
 
     /// Drops the entries behind snapshots that are not within `recent_bytes` of the end of the log.
-    /// With room to spare, large snapshots keep more: a follower that lacks them needs a whole state.
+    /// With spare capacity, large snapshots keep more: a follower that lacks them needs a whole state.
     fn drop_old_tails(&mut self, recent_bytes: u64) {
         let whole_bytes = self.estimate_snapshots().map(|own| own.whole_bytes).sum::<u64>();
         let tail_bytes =
             (TAIL_BYTES_PER_SNAPSHOT_BYTE * whole_bytes).min(self.get_capacity_bytes() / 16);
-        let recent_bytes = recent_bytes.max(self.scale_by_room(tail_bytes));
+        let recent_bytes = recent_bytes.max(self.scale_by_put_capacity(tail_bytes));
         let Some(cutoff) = self.find_cutoff_segment(recent_bytes) else { return };
         for shard in self.replicas.keys().copied().collect::<Vec<_>>() {
             self.compact_log(shard, self.get_replica(shard).log.find_last_index_through(cutoff));

@@ -80,8 +80,8 @@ impl LogStore {
         if progress.save.is_some() || !(needs_whole || has_changed) {
             return None;
         }
-        // The reserve has room for only one of these. Replicas save together and in the order of their
-        // shards, so the last would never get that room unless the others yielded it.
+        // The reserve has capacity for only one of these. Replicas save together and in the order of their
+        // shards, so the last would never get that capacity unless the others yielded it.
         let has_priority = |other: &Replica| {
             other.is_replacing_long_chain()
                 || !needs_whole && other.snapshot.deferral_count > progress.deferral_count

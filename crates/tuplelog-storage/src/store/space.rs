@@ -6,7 +6,7 @@
 use std::io::{self, Read};
 
 use tuplelog_protocol::admission::{Budgets, Priority};
-use tuplelog_protocol::cluster::{DiskRoom, Pressure};
+use tuplelog_protocol::cluster::{DiskCapacity, Pressure};
 
 use super::LogStore;
 use super::cleaner::FULL_LIVE_PER_GARBAGE;
@@ -40,7 +40,7 @@ pub(super) struct Space {
     pressure: Pressure,
     budgets: Budgets,
     /// What is available beyond the reserve.
-    room_bytes: u64,
+    put_bytes: u64,
     head_segment_bytes: u64,
     is_preparing_spare: bool,
 }
@@ -53,7 +53,7 @@ impl LogStore {
             used_bytes,
             recyclable_bytes: self.space.recyclable_bytes,
             available_bytes: self.get_available_bytes(),
-            room: self.get_room(),
+            disk_capacity: self.get_disk_capacity(),
             reserve_bytes: self.get_shared_reserve_bytes(),
             live_bytes: self.sum_live_bytes(),
             written_bytes: self.commit.written_bytes,
@@ -70,16 +70,16 @@ impl LogStore {
     }
 
     /// Returns what flushes may write to the logs of the server.
-    pub fn get_room(&self) -> DiskRoom {
-        let get_empty_room_bytes =
+    pub fn get_disk_capacity(&self) -> DiskCapacity {
+        let get_empty_capacity_bytes =
             |quota_bytes: u64| quota_bytes.saturating_sub(self.get_write_reserve_bytes() / 4);
-        DiskRoom {
-            put_bytes: self.space.room_bytes,
+        DiskCapacity {
+            put_bytes: self.space.put_bytes,
             checkpoint_bytes: self.get_available_bytes().saturating_sub(self.get_kept_bytes()),
             garbage_bytes: self.get_server_used_bytes() / (FULL_LIVE_PER_GARBAGE + 1)
                 + self.sum_maintenance_reserves() / 8,
             checkpoint_reserve_bytes: self.space.checkpoint_reserve_bytes,
-            quota_bytes: self.options.quota_bytes.map(get_empty_room_bytes),
+            quota_bytes: self.options.quota_bytes.map(get_empty_capacity_bytes),
         }
     }
 
@@ -93,7 +93,7 @@ impl LogStore {
 
     /// Returns whether an import may write `length` more bytes. It gets half of the reserve, so that
     /// a replica can follow a leader that has an equal disk and has filled it.
-    pub fn has_room_for_import(&self, length: u64) -> bool {
+    pub fn has_capacity_for_import(&self, length: u64) -> bool {
         self.get_available_bytes() >= length + self.get_reserve_bytes() / 2
     }
 
@@ -188,33 +188,33 @@ impl LogStore {
             put_bytes,
             checkpoint_bytes,
         ]);
-        (self.space.budgets, self.space.room_bytes) = (budgets, put_bytes.max(0) as u64);
-        let pressure = match self.space.room_bytes {
+        (self.space.budgets, self.space.put_bytes) = (budgets, put_bytes.max(0) as u64);
+        let pressure = match self.space.put_bytes {
             _ if checkpoint_bytes <= 0 => Pressure::Depleted,
             0 => Pressure::Exhausted,
             _ if budgets[Priority::Backlog] <= 0 => Pressure::Full,
-            room_bytes if room_bytes < self.get_headroom_bytes() => Pressure::High,
+            put_bytes if put_bytes < self.get_headroom_bytes() => Pressure::High,
             _ => Pressure::Normal,
         };
         self.reclaim.is_due |= std::mem::replace(&mut self.space.pressure, pressure) < pressure;
     }
 
-    /// Returns the room at which [`Pressure::High`] begins.
+    /// Returns the capacity at which [`Pressure::High`] begins.
     fn get_headroom_bytes(&self) -> u64 {
         self.get_server_capacity_bytes() / 4
     }
 
     /// Returns what is available beyond the reserve.
-    pub(super) fn get_room_bytes(&self) -> u64 {
-        self.space.room_bytes
+    pub(super) fn get_put_bytes(&self) -> u64 {
+        self.space.put_bytes
     }
 
     /// Returns the part of `optional_bytes` that the log can afford: none at [`Pressure::High`], and
-    /// all with twice the room at which that begins. With a step instead, the log would release
+    /// all with twice the capacity at which that begins. With a step instead, the log would release
     /// all of it at once, and the cleaner would then alternate between a burst and a pause.
-    pub(super) fn scale_by_room(&self, optional_bytes: u64) -> u64 {
+    pub(super) fn scale_by_put_capacity(&self, optional_bytes: u64) -> u64 {
         let headroom_bytes = self.get_headroom_bytes().max(1);
-        let surplus_bytes = self.space.room_bytes.saturating_sub(headroom_bytes);
+        let surplus_bytes = self.space.put_bytes.saturating_sub(headroom_bytes);
         (optional_bytes as f64 * (surplus_bytes as f64 / headroom_bytes as f64).min(1.0)) as u64
     }
 
@@ -237,12 +237,12 @@ impl LogStore {
         self.replicas.values().map(|replica| replica.table.get_payload_bytes()).sum()
     }
 
-    /// Room for the head segment, a pack of the cleaner, and the new snapshots.
+    /// Capacity for the head segment, a pack of the cleaner, and the new snapshots.
     fn get_maintenance_reserve_bytes(&self) -> u64 {
         4 * self.get_segment_bytes() + 2 * self.estimate_concurrent_snapshot_bytes()
     }
 
-    /// Room for checkpoints, and for the writes that were admitted before the pressure rose: the
+    /// Capacity for checkpoints, and for the writes that were admitted before the pressure rose: the
     /// proposals in flight, and the committed entries by which this log is behind its leaders.
     fn get_write_reserve_bytes(&self) -> u64 {
         let capacity_bytes = self.get_server_capacity_bytes();

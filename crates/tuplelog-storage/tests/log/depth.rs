@@ -118,12 +118,12 @@ fn count_concurrent_passes(free_bytes: u64) -> usize {
 }
 
 #[test]
-fn cleaner_runs_more_passes_at_once_on_different_files_as_the_room_shrinks() {
+fn cleaner_runs_more_passes_at_once_on_different_files_as_the_capacity_shrinks() {
     assert_eq!([256 << 20, 24 << 20, 12 << 20].map(count_concurrent_passes), [1, 2, 3]);
 }
 
 #[test]
-fn cleaner_allows_less_garbage_as_the_room_shrinks_before_the_pressure_is_high() {
+fn cleaner_allows_less_garbage_as_the_capacity_shrinks_before_the_pressure_is_high() {
     let mut driver = create_deep_log(&[SHARD], 1000);
     let ids: Vec<_> = (0..1000).map(|_| driver.put_payload(SHARD, 16 << 10)).collect();
     (ids.iter().filter(|id| id.0 % 3 == 0)).for_each(|id| driver.store.release_payload(SHARD, *id));

@@ -159,7 +159,7 @@ fn full_disk_drains_after_scattered_releases() {
         assert!([Pressure::High, Pressure::Full].iter().all(|level| pressures.contains(level)));
         assert!(driver.store.get_usage().live_bytes > CAPACITY_BYTES * 3 / 4);
 
-        // No segment becomes empty, so only the cleaner can make room.
+        // No segment becomes empty, so only the cleaner can free capacity.
         let released = live.iter().filter(|id| id.0 % 2 == 0);
         released.for_each(|id| driver.store.release_payload(SHARD, *id));
         live.retain(|id| id.0 % 2 == 1);

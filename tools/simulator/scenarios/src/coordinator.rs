@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::admission::Priority;
 use tuplelog_protocol::cluster::{
-    ClusterSettings, DiskRoom, HeartbeatReply, LeadershipStatus, Pressure, ReplicaStatus,
+    ClusterSettings, DiskCapacity, HeartbeatReply, LeadershipStatus, Pressure, ReplicaStatus,
     ServerDescriptor, ServerHeartbeat,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, SpaceTableVersion};
@@ -160,10 +160,10 @@ impl Cluster {
             copied_bytes: 0,
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
-            disk_room: DiskRoom {
+            disk_capacity: DiskCapacity {
                 checkpoint_bytes: self.available.disk[Priority::Checkpoint].max(0) as u64,
                 put_bytes: 0,
-                ..DiskRoom::UNLIMITED
+                ..DiskCapacity::UNLIMITED
             },
             available: self.available.into(),
             reservation: Default::default(),

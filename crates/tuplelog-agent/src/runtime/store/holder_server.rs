@@ -153,7 +153,7 @@ async fn serve_agent(
     }
 }
 
-/// Runs `receive` if there is room for the copy of `header`, and returns the last response for that copy.
+/// Runs `receive` if there is capacity for the copy of `header`, and returns the last response for that copy.
 async fn store_copy(
     store: &SharedStore,
     header: CopyHeader,

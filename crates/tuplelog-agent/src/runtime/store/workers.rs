@@ -105,7 +105,7 @@ async fn serve_worker(
         match message {
             WorkerMessage::Save { header, deadline, output } => {
                 let previous = store.update(|store, _| store.get_data(header.label.process));
-                // The kernel drops a descriptor for which the receiver has no room.
+                // The kernel drops a descriptor for which the receiver has no capacity.
                 let data = descriptor.ok_or(Errno::MFILE.into()).and_then(|descriptor| {
                     SharedBytes::map_descriptor(
                         descriptor,

@@ -183,7 +183,7 @@ impl TestStore {
                 copied_bytes: 0,
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
-                disk_room: Default::default(),
+                disk_capacity: Default::default(),
                 available: Default::default(),
                 reservation: Default::default(),
                 memory_limits: Default::default(),

@@ -1,7 +1,7 @@
-//! The budget from which flushes get their room.
+//! The budget from which flushes get their capacity.
 //!
-//! Only the commit of a checkpoint frees room. So no flush that makes the store grow is admitted into
-//! the *floor*: the room of the largest checkpoint, and of the garbage that the cleaner may keep.
+//! Only the commit of a checkpoint frees capacity. So no flush that makes the store grow is admitted into
+//! the *floor*: the capacity of the largest checkpoint, and of the garbage that the cleaner may keep.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,7 @@ use crate::control::clock::Uptime;
 
 /// The bytes, before replication, that flushes may write until the first server is depleted.
 #[derive(Clone, Copy, Default)]
-pub(in crate::control) struct ClusterRoom {
+pub(in crate::control) struct ClusterDiskCapacity {
     pub checkpoint_bytes: u64,
     /// The part of `checkpoint_bytes` that no put can take.
     pub protected_bytes: u64,
@@ -25,7 +25,7 @@ pub(in crate::control) struct ClusterRoom {
     pub has_checkpoint_reserve: bool,
 }
 
-impl ClusterRoom {
+impl ClusterDiskCapacity {
     pub(super) fn intersect(self, other: Self) -> Self {
         Self {
             checkpoint_bytes: self.checkpoint_bytes.min(other.checkpoint_bytes),
@@ -40,7 +40,7 @@ impl ClusterRoom {
 #[derive(Clone, Copy, Default)]
 pub(in crate::control) struct Capacity {
     pub server_count: u64,
-    pub room: ClusterRoom,
+    pub disk: ClusterDiskCapacity,
     /// More than the quotas of the servers can ever hold, if all have one.
     pub quota_bytes: Option<u64>,
     pub max_checkpoint_bytes: u64,
@@ -66,7 +66,7 @@ pub(super) struct Budget {
 impl Budget {
     pub fn set_capacity(&mut self, capacity: Capacity) {
         self.capacity = capacity;
-        if capacity.room.has_checkpoint_reserve {
+        if capacity.disk.has_checkpoint_reserve {
             self.reserved_checkpoint_bytes = capacity.max_checkpoint_bytes;
         }
     }
@@ -83,7 +83,7 @@ impl Budget {
         }
     }
 
-    /// Takes the room of a flush, except what the caller adds to `reserved_bytes`: the total length of the
+    /// Takes the capacity of a flush, except what the caller adds to `reserved_bytes`: the total length of the
     /// admitted flushes of several chunks. `recent_bytes` is the cost of the flushes that started too
     /// recently for the reports of the servers.
     pub fn admit_flush(
@@ -94,10 +94,10 @@ impl Budget {
         now: Uptime,
     ) -> Result<(), Refusal> {
         let FlushRequest { length, growth_bytes, blocked_bytes, .. } = *request;
-        let Capacity { room, server_count, quota_bytes, .. } = self.capacity;
-        // Until the servers know of so long a checkpoint, puts can take a part of the room.
+        let Capacity { disk, server_count, quota_bytes, .. } = self.capacity;
+        // Until the servers know of so long a checkpoint, puts can take a part of the capacity.
         let is_reserved = length <= self.reserved_checkpoint_bytes;
-        let lost_bytes = if is_reserved { 0 } else { room.checkpoint_bytes - room.protected_bytes };
+        let lost_bytes = if is_reserved { 0 } else { disk.checkpoint_bytes - disk.protected_bytes };
         let taken_bytes = reserved_bytes + self.growth_bytes;
         let upload_bytes = match length {
             // No chunk shard refuses these, so those that free less than they store wait here.
@@ -109,13 +109,13 @@ impl Budget {
         };
         let lasting_bytes =
             self.measure_floor(request, reserved_bytes > 0).map_or(0, |floor_bytes| {
-                let garbage_bytes = room.checkpoint_bytes - room.durable_bytes;
+                let garbage_bytes = disk.checkpoint_bytes - disk.durable_bytes;
                 lost_bytes.saturating_add(
                     taken_bytes + growth_bytes.min(length) + floor_bytes + garbage_bytes,
                 )
             });
         let needed_bytes = upload_bytes.max(lasting_bytes);
-        let missing_bytes = needed_bytes.saturating_sub(room.checkpoint_bytes);
+        let missing_bytes = needed_bytes.saturating_sub(disk.checkpoint_bytes);
         if missing_bytes == 0 {
             if growth_bytes > 0 && length <= CHUNK_BYTES as u64 {
                 self.growths.push_back((now, growth_bytes.min(length)));
@@ -136,9 +136,9 @@ impl Budget {
         }
         let (resource, priority) = (Resource::Disk, Priority::Checkpoint);
         let shortfall = Shortfall { resource, priority, needed_bytes, missing_bytes };
-        // A new leader has no report of any server yet, and the commit of another flush frees room.
+        // A new leader has no report of any server yet, and the commit of another flush frees capacity.
         let may_fit_later =
-            server_count == 0 || (reserved_bytes > 0 && length <= room.checkpoint_bytes);
+            server_count == 0 || (reserved_bytes > 0 && length <= disk.checkpoint_bytes);
         Err(Refusal::Busy(match request.is_optional && !may_fit_later {
             true => BusyCause::NoCheckpointCapacity(shortfall),
             false => BusyCause::Full(shortfall),
@@ -150,8 +150,8 @@ impl Budget {
     /// holds for the largest checkpoint.
     fn measure_floor(&self, request: &FlushRequest, is_flushing: bool) -> Option<u64> {
         let FlushRequest { length, growth_bytes, is_awaited, .. } = *request;
-        let Capacity { room, max_checkpoint_bytes, .. } = self.capacity;
-        let is_largest_possible = is_flushing || max_checkpoint_bytes <= room.checkpoint_bytes;
+        let Capacity { disk, max_checkpoint_bytes, .. } = self.capacity;
+        let is_largest_possible = is_flushing || max_checkpoint_bytes <= disk.checkpoint_bytes;
         if growth_bytes == 0 {
             None
         } else if max_checkpoint_bytes > length && is_largest_possible {

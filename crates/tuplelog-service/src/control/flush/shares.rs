@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tuplelog_protocol::cluster::DiskRoom;
+use tuplelog_protocol::cluster::DiskCapacity;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_state::control::Cluster;
 
-use super::budget::ClusterRoom;
+use super::budget::ClusterDiskCapacity;
 
 #[derive(Default)]
 pub(in crate::control) struct ChunkShares {
@@ -26,30 +26,36 @@ impl ChunkShares {
         shares
     }
 
-    /// Returns the room at which the first of `rooms` is full.
-    pub fn combine_rooms(
+    /// Returns the capacity at which the first of `capacities` is full.
+    pub fn combine_capacities(
         &self,
-        rooms: impl Iterator<Item = (StoreId, DiskRoom)>,
+        capacities: impl Iterator<Item = (StoreId, DiskCapacity)>,
         max_checkpoint_bytes: u64,
-    ) -> ClusterRoom {
-        let scale_room = |(store, room): (StoreId, DiskRoom)| {
+    ) -> ClusterDiskCapacity {
+        let scale_capacity = |(store, disk): (StoreId, DiskCapacity)| {
             let scale = |byte_count| self.scale_to_cluster(store, byte_count);
             let share_bytes = self.compute_max_share_bytes(store, max_checkpoint_bytes);
-            Some(ClusterRoom {
-                checkpoint_bytes: scale(room.checkpoint_bytes)?,
-                protected_bytes: scale(room.checkpoint_bytes.saturating_sub(room.put_bytes))?,
-                durable_bytes: scale(room.checkpoint_bytes.saturating_sub(room.garbage_bytes))?,
-                has_checkpoint_reserve: room.checkpoint_reserve_bytes >= share_bytes,
+            Some(ClusterDiskCapacity {
+                checkpoint_bytes: scale(disk.checkpoint_bytes)?,
+                protected_bytes: scale(disk.checkpoint_bytes.saturating_sub(disk.put_bytes))?,
+                durable_bytes: scale(disk.checkpoint_bytes.saturating_sub(disk.garbage_bytes))?,
+                has_checkpoint_reserve: disk.checkpoint_reserve_bytes >= share_bytes,
             })
         };
-        rooms.filter_map(scale_room).reduce(ClusterRoom::intersect).unwrap_or_default()
+        capacities
+            .filter_map(scale_capacity)
+            .reduce(ClusterDiskCapacity::intersect)
+            .unwrap_or_default()
     }
 
     /// Returns more than an empty cluster could store, if every store has reported a quota. It takes
     /// the largest, because the shards can continue without a small store.
-    pub fn combine_quotas(&self, get_room: impl Fn(StoreId) -> Option<DiskRoom>) -> Option<u64> {
+    pub fn combine_quotas(
+        &self,
+        get_disk_capacity: impl Fn(StoreId) -> Option<DiskCapacity>,
+    ) -> Option<u64> {
         let quotas = (self.replica_counts.keys())
-            .map(|&store| self.scale_to_cluster(store, get_room(store)?.quota_bytes?));
+            .map(|&store| self.scale_to_cluster(store, get_disk_capacity(store)?.quota_bytes?));
         quotas.collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 

@@ -3,20 +3,20 @@ use std::time::Duration;
 use tuplelog_protocol::ids::Incarnation;
 use tuplelog_protocol::message::RequestId;
 
-use super::budget::ClusterRoom;
+use super::budget::ClusterDiskCapacity;
 use super::*;
 
 const MIB: u64 = 1 << 20;
 
-/// Returns servers at `Exhausted` that have `room_bytes` before `Depleted`.
-fn create_capacity(server_count: u64, room_bytes: u64) -> Capacity {
-    let room = ClusterRoom {
-        checkpoint_bytes: room_bytes,
-        protected_bytes: room_bytes,
-        durable_bytes: room_bytes,
+/// Returns servers at `Exhausted` that have `available_bytes` before `Depleted`.
+fn create_capacity(server_count: u64, available_bytes: u64) -> Capacity {
+    let disk = ClusterDiskCapacity {
+        checkpoint_bytes: available_bytes,
+        protected_bytes: available_bytes,
+        durable_bytes: available_bytes,
         has_checkpoint_reserve: true,
     };
-    Capacity { server_count, room, quota_bytes: None, max_checkpoint_bytes: 0 }
+    Capacity { server_count, disk, quota_bytes: None, max_checkpoint_bytes: 0 }
 }
 
 struct Fixture {
@@ -27,9 +27,9 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new(server_count: u64, room_bytes: u64) -> Self {
+    fn new(server_count: u64, available_bytes: u64) -> Self {
         let mut admission = FlushAdmission::default();
-        admission.set_capacity(create_capacity(server_count, room_bytes));
+        admission.set_capacity(create_capacity(server_count, available_bytes));
         Self { admission, now: Uptime::ZERO, growth_bytes: 0, is_awaited: false }
     }
 
@@ -69,9 +69,9 @@ impl Fixture {
     }
 
     /// Reports servers at `Exhausted`, whose cleaners may keep 5 MiB.
-    fn set_room(&mut self, room_bytes: u64, max_checkpoint_bytes: u64) {
-        let mut capacity = Capacity { max_checkpoint_bytes, ..create_capacity(3, room_bytes) };
-        capacity.room.durable_bytes -= 5 * MIB;
+    fn set_available_bytes(&mut self, available_bytes: u64, max_checkpoint_bytes: u64) {
+        let mut capacity = Capacity { max_checkpoint_bytes, ..create_capacity(3, available_bytes) };
+        capacity.disk.durable_bytes -= 5 * MIB;
         self.admission.set_capacity(capacity);
     }
 
@@ -82,7 +82,7 @@ impl Fixture {
 }
 
 #[test]
-fn window_grows_with_server_count_and_leaves_room_for_due_flushes() {
+fn window_grows_with_server_count_and_leaves_capacity_for_due_flushes() {
     for server_count in [1, 5] {
         let mut fixture = Fixture::new(server_count, u64::MAX);
         for (numbers, seconds) in [(0..100, 60), (100..200, 0)] {
@@ -135,7 +135,7 @@ fn flush_starts_only_if_it_fits_beside_those_in_progress_however_slow_they_are()
 }
 
 #[test]
-fn flush_starts_only_if_it_leaves_room_for_the_next_one() {
+fn flush_starts_only_if_it_leaves_capacity_for_the_next_one() {
     let mut fixture = Fixture::new(3, 150 * MIB);
     fixture.growth_bytes = 51 * MIB;
     assert!(!fixture.start_flush(0, 100 * MIB));
@@ -144,7 +144,7 @@ fn flush_starts_only_if_it_leaves_room_for_the_next_one() {
 }
 
 #[test]
-fn small_flushes_count_against_the_room_until_a_report_includes_them() {
+fn small_flushes_count_against_the_capacity_until_a_report_includes_them() {
     let mut fixture = Fixture::new(3, MIB);
     let count_started = |fixture: &mut Fixture, first: u64| {
         fixture.admission.set_capacity(create_capacity(3, MIB));
@@ -166,9 +166,9 @@ fn reservation_of_a_silent_process_expires() {
 }
 
 #[test]
-fn first_flush_leaves_room_for_garbage_and_for_a_larger_checkpoint() {
+fn first_flush_leaves_capacity_for_garbage_and_for_a_larger_checkpoint() {
     let mut fixture = Fixture::new(3, 0);
-    fixture.set_room(49 * MIB, 24 * MIB);
+    fixture.set_available_bytes(49 * MIB, 24 * MIB);
     fixture.growth_bytes = 23 * MIB;
     assert!(!fixture.start_flush(0, 24 * MIB));
     fixture.growth_bytes = 4 * MIB;
@@ -176,21 +176,21 @@ fn first_flush_leaves_room_for_garbage_and_for_a_larger_checkpoint() {
 }
 
 #[test]
-fn first_flush_waits_for_its_reserve_while_puts_can_take_its_room() {
+fn first_flush_waits_for_its_reserve_while_puts_can_take_its_capacity() {
     let (mut fixture, mut capacity) = (Fixture::new(3, 0), create_capacity(3, 49 * MIB));
     capacity.max_checkpoint_bytes = 40 * MIB;
-    (capacity.room.protected_bytes, capacity.room.has_checkpoint_reserve) = (24 * MIB, false);
+    (capacity.disk.protected_bytes, capacity.disk.has_checkpoint_reserve) = (24 * MIB, false);
     fixture.admission.set_capacity(capacity);
     assert!(!fixture.start_flush(0, 40 * MIB));
-    capacity.room.has_checkpoint_reserve = true;
+    capacity.disk.has_checkpoint_reserve = true;
     fixture.admission.set_capacity(capacity);
     assert!(fixture.start_flush(0, 40 * MIB));
 }
 
 #[test]
-fn awaited_small_flushes_that_free_nothing_leave_the_room_of_garbage() {
+fn awaited_small_flushes_that_free_nothing_leave_the_capacity_of_garbage() {
     let mut fixture = Fixture::new(3, 0);
-    fixture.set_room(5 * MIB, 64 << 10);
+    fixture.set_available_bytes(5 * MIB, 64 << 10);
     fixture.is_awaited = true;
     fixture.growth_bytes = 64 << 10;
     assert!(!fixture.start_flush(0, 64 << 10));
@@ -199,7 +199,7 @@ fn awaited_small_flushes_that_free_nothing_leave_the_room_of_garbage() {
 }
 
 #[test]
-fn flush_before_a_finish_is_told_whether_room_can_come() {
+fn flush_before_a_finish_is_told_whether_capacity_can_come() {
     let refuse = |fixture: &mut Fixture, length| {
         let request = FlushRequest {
             process: ProcessId(9),

@@ -1,7 +1,7 @@
 //! The decision: the cheapest machines whose avoidance leaves no bad link in use.
 //!
-//! It is a vertex cover, chosen greedily by the number of witnesses and then by cost. Each bad link of a
-//! worker machine is a witness against it. Against a server, each other server and each rack is one,
+//! It is a vertex cover, chosen greedily by the number of observers and then by cost. Each bad link of a
+//! worker machine is an observer of its fault. For a server, each other server and each rack is one,
 //! because the machines of a rack share a switch.
 
 use std::cmp::Reverse;
@@ -47,7 +47,7 @@ pub(super) struct Topology<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Witness<'a> {
+enum Observer<'a> {
     Machine(Machine),
     Rack(&'a str),
 }
@@ -125,7 +125,7 @@ impl Topology<'_> {
         let (mut cover, rack_count) = (BTreeSet::new(), self.count_racks());
         let rank_machine = |machine, cover: &BTreeSet<Machine>| {
             let others = neighbors[&machine].iter().filter(|other| !cover.contains(other));
-            let count = BTreeSet::from_iter(others.map(|&other| self.get_witness(other))).len();
+            let count = BTreeSet::from_iter(others.map(|&other| self.get_observer(other))).len();
             (count > 0).then(|| {
                 let rank = self.rank_machine(machine, count, rack_count, cover);
                 (rank, get_preference(machine), machine)
@@ -150,31 +150,31 @@ impl Topology<'_> {
         cover
     }
 
-    fn get_witness(&self, machine: Machine) -> Witness<'_> {
+    fn get_observer(&self, machine: Machine) -> Observer<'_> {
         match machine {
-            Machine::Agent(agent) => Witness::Rack(self.agents[&agent].rack),
-            Machine::Server(_) | Machine::Clients => Witness::Machine(machine),
+            Machine::Agent(agent) => Observer::Rack(self.agents[&agent].rack),
+            Machine::Server(_) | Machine::Clients => Observer::Machine(machine),
         }
     }
 
-    /// Blaming a server that the shards need moves nothing, so it ranks last unless most witnesses agree.
+    /// Blaming a server that the shards need moves nothing, so it ranks last unless most observers agree.
     fn rank_machine(
         &self,
         machine: Machine,
-        witness_count: usize,
+        observer_count: usize,
         rack_count: usize,
         cover: &BTreeSet<Machine>,
     ) -> (bool, usize, Reverse<Cost>) {
         let is_useful = machine.get_store().is_none_or(|store| {
             self.can_avoid_server(store, cover)
-                || is_widespread(witness_count, self.servers.len().saturating_sub(1) + rack_count)
+                || is_widespread(observer_count, self.servers.len().saturating_sub(1) + rack_count)
         });
         let cost = match machine {
             Machine::Agent(agent) if !self.agents[&agent].has_workers => Cost::Nothing,
             Machine::Server(_) => Cost::Leaderships,
             Machine::Agent(_) | Machine::Clients => Cost::Recoveries,
         };
-        (is_useful, witness_count, Reverse(cost))
+        (is_useful, observer_count, Reverse(cost))
     }
 }
 

@@ -36,7 +36,7 @@ const MAX_IDLE_OPERATIONS_PER_SECOND: u64 = 2;
 
 /// What the decisions have said about one machine.
 #[derive(Default)]
-struct Verdict {
+struct Diagnosis {
     /// The time for which they named it, less the time since for which they did not. Loss makes
     /// links look good at times, so one such decision does not start the confirmation again.
     suspicion: Duration,
@@ -60,7 +60,7 @@ pub(super) struct HealthTable {
     decided_at: Uptime,
     /// Known after the first decision.
     leader_store: Option<StoreId>,
-    verdicts: BTreeMap<Machine, Verdict>,
+    diagnoses: BTreeMap<Machine, Diagnosis>,
     /// The blamed servers, and those with a penalty that the shards can do without.
     evicted_servers: BTreeSet<Machine>,
     last_operation_at: Uptime,
@@ -73,9 +73,9 @@ impl HealthTable {
             && let Some(cause @ (EvictionCause::Slow | EvictionCause::Unreachable)) =
                 report.eviction
         {
-            let verdict = self.verdicts.entry(Machine::Server(store)).or_default();
-            verdict.penalty = Penalty::start(report.penalty_duration, now);
-            verdict.fault = (cause == EvictionCause::Slow).then_some(LinkFault::Slow);
+            let diagnosis = self.diagnoses.entry(Machine::Server(store)).or_default();
+            diagnosis.penalty = Penalty::start(report.penalty_duration, now);
+            diagnosis.fault = (cause == EvictionCause::Slow).then_some(LinkFault::Slow);
             self.evicted_servers.insert(Machine::Server(store));
         }
         if report.load.operations_per_second > MAX_IDLE_OPERATIONS_PER_SECOND {
@@ -91,7 +91,7 @@ impl HealthTable {
     }
 
     /// Decides which machines are blamed.
-    pub fn update_verdicts(&mut self, state: &ControlState, leader_store: StoreId, now: Uptime) {
+    pub fn update_diagnoses(&mut self, state: &ControlState, leader_store: StoreId, now: Uptime) {
         let Some(lease) = get_lease(state) else { return };
         self.leader_store = Some(leader_store);
         self.lift_penalties_of_failed_jobs(state);
@@ -119,7 +119,7 @@ impl HealthTable {
         }
         self.confirm_cover(state, &cover, lease, now);
         let servers =
-            self.verdicts.iter().filter_map(|(machine, row)| Some((machine.get_store()?, row)));
+            self.diagnoses.iter().filter_map(|(machine, row)| Some((machine.get_store()?, row)));
         let (blamed, others): (Vec<_>, Vec<_>) = servers.partition(|(_, row)| row.is_blamed);
         self.evicted_servers =
             blamed.into_iter().map(|(store, _)| Machine::Server(store)).collect();
@@ -170,36 +170,36 @@ impl HealthTable {
                 [source, Machine::Server(store)].into_iter().filter(|end| cover.contains(end))
             {
                 faults.entry(end).and_modify(|worst| *worst = fault.max(*worst)).or_insert(fault);
-                self.verdicts.entry(end).or_default();
+                self.diagnoses.entry(end).or_default();
             }
         }
         let config = &self.config;
-        self.verdicts.retain(|&machine, verdict| {
+        self.diagnoses.retain(|&machine, diagnosis| {
             let Some(&fault) = faults.get(&machine) else {
-                verdict.is_blamed = false;
+                diagnosis.is_blamed = false;
                 // A machine that loses most packets is silent at times, which does not clear it.
                 if self.evidence.lacks_report(config, state, machine, now) {
-                    if verdict.penalty.is_active(now) {
-                        verdict.penalty.record_fault(&config.penalty, now);
+                    if diagnosis.penalty.is_active(now) {
+                        diagnosis.penalty.record_fault(&config.penalty, now);
                     }
                     return true;
                 }
-                verdict.suspicion = verdict.suspicion.saturating_sub(elapsed);
-                verdict.confirmed_at.take_if(|_| verdict.suspicion.is_zero());
-                return !verdict.suspicion.is_zero()
-                    || !verdict.penalty.get_duration(now).is_zero();
+                diagnosis.suspicion = diagnosis.suspicion.saturating_sub(elapsed);
+                diagnosis.confirmed_at.take_if(|_| diagnosis.suspicion.is_zero());
+                return !diagnosis.suspicion.is_zero()
+                    || !diagnosis.penalty.get_duration(now).is_zero();
             };
             let min_time = if machine.get_store().is_some() { Duration::ZERO } else { lease / 2 };
             let confirmation_time = config.confirmation_time.max(min_time);
-            verdict.suspicion = confirmation_time.min(verdict.suspicion + elapsed);
-            if verdict.suspicion == confirmation_time && verdict.confirmed_at.is_none() {
+            diagnosis.suspicion = confirmation_time.min(diagnosis.suspicion + elapsed);
+            if diagnosis.suspicion == confirmation_time && diagnosis.confirmed_at.is_none() {
                 tracing::warn!(?machine, ?fault, "blaming a machine for its links");
-                verdict.confirmed_at = Some(now);
+                diagnosis.confirmed_at = Some(now);
             }
-            if verdict.confirmed_at.is_some() {
-                (verdict.is_blamed, verdict.fault) = (true, Some(fault));
-                verdict.failure = None;
-                verdict.penalty.record_fault(&config.penalty, now);
+            if diagnosis.confirmed_at.is_some() {
+                (diagnosis.is_blamed, diagnosis.fault) = (true, Some(fault));
+                diagnosis.failure = None;
+                diagnosis.penalty.record_fault(&config.penalty, now);
             }
             true
         });
@@ -231,33 +231,33 @@ impl HealthTable {
 
     /// Returns why `store` should lead no shard.
     pub fn get_eviction(&self, store: StoreId) -> Option<EvictionCause> {
-        let verdict = &self.verdicts[self.evicted_servers.get(&Machine::Server(store))?];
-        let is_slow = verdict.fault == Some(LinkFault::Slow);
+        let diagnosis = &self.diagnoses[self.evicted_servers.get(&Machine::Server(store))?];
+        let is_slow = diagnosis.fault == Some(LinkFault::Slow);
         Some(if is_slow { EvictionCause::Slow } else { EvictionCause::Unreachable })
     }
 
     /// Iterates over the blamed agents, each with the time at which it was confirmed.
     pub fn iter_blamed_agents(&self) -> impl Iterator<Item = (AgentId, Uptime)> {
-        self.verdicts.iter().filter_map(|(machine, verdict)| match machine {
-            Machine::Agent(agent) if verdict.is_blamed => Some((*agent, verdict.confirmed_at?)),
+        self.diagnoses.iter().filter_map(|(machine, diagnosis)| match machine {
+            Machine::Agent(agent) if diagnosis.is_blamed => Some((*agent, diagnosis.confirmed_at?)),
             _ => None,
         })
     }
 
     /// Iterates over the agents that were blamed and have not been cleared. Loss makes links look good at times.
     pub fn iter_uncleared_agents(&self) -> impl Iterator<Item = AgentId> {
-        self.verdicts.iter().filter_map(|(machine, verdict)| match machine {
-            Machine::Agent(agent) if verdict.confirmed_at.is_some() => Some(*agent),
+        self.diagnoses.iter().filter_map(|(machine, diagnosis)| match machine {
+            Machine::Agent(agent) if diagnosis.confirmed_at.is_some() => Some(*agent),
             _ => None,
         })
     }
 
     pub fn is_agent_suspected(&self, agent: AgentId) -> bool {
-        self.verdicts.get(&Machine::Agent(agent)).is_some_and(|row| !row.suspicion.is_zero())
+        self.diagnoses.get(&Machine::Agent(agent)).is_some_and(|row| !row.suspicion.is_zero())
     }
 
     pub fn is_agent_blamed(&self, agent: AgentId) -> bool {
-        self.verdicts.get(&Machine::Agent(agent)).is_some_and(|verdict| verdict.is_blamed)
+        self.diagnoses.get(&Machine::Agent(agent)).is_some_and(|diagnosis| diagnosis.is_blamed)
     }
 
     /// Returns whether the checkpoint store of `agent` is silent, or the agent was blamed and has not been cleared. One that loses most
@@ -265,13 +265,13 @@ impl HealthTable {
     pub fn is_holder_faulty(&self, agent: AgentId, now: Uptime) -> bool {
         !self.evidence.is_holder_heard(agent, self.config.confirmation_time, now)
             || self
-                .verdicts
+                .diagnoses
                 .get(&Machine::Agent(agent))
                 .is_some_and(|row| row.confirmed_at.is_some())
     }
 
     pub fn get_penalty(&self, machine: Machine) -> Penalty {
-        self.verdicts.get(&machine).map(|verdict| verdict.penalty).unwrap_or_default()
+        self.diagnoses.get(&machine).map(|diagnosis| diagnosis.penalty).unwrap_or_default()
     }
 
     /// Records that `worker`, which is a job and a process of it, has to leave `agent`.
@@ -282,15 +282,15 @@ impl HealthTable {
         description: String,
         now: Uptime,
     ) {
-        let verdict = self.verdicts.entry(Machine::Agent(agent)).or_default();
-        verdict.penalty.record_fault(&self.config.penalty, now);
-        verdict.failure = Some((worker, description));
+        let diagnosis = self.diagnoses.entry(Machine::Agent(agent)).or_default();
+        diagnosis.penalty.record_fault(&self.config.penalty, now);
+        diagnosis.failure = Some((worker, description));
     }
 
     /// Ends the penalties for the failures of failed jobs and retired members, which have proved to be their own.
     pub fn lift_penalties_of_failed_jobs(&mut self, state: &ControlState) {
-        for verdict in self.verdicts.values_mut() {
-            if verdict
+        for diagnosis in self.diagnoses.values_mut() {
+            if diagnosis
                 .failure
                 .take_if(|((job, process), _)| {
                     state.get_job_state(*job) == Some(JobState::Failed)
@@ -298,14 +298,14 @@ impl HealthTable {
                 })
                 .is_some()
             {
-                verdict.penalty = Penalty::default();
+                diagnosis.penalty = Penalty::default();
             }
         }
     }
 
     /// Forgets the faults of `agent`, which an operator has repaired.
     pub fn forget_agent(&mut self, agent: AgentId) {
-        self.verdicts.remove(&Machine::Agent(agent));
+        self.diagnoses.remove(&Machine::Agent(agent));
     }
 
     pub fn can_reach_server(&self, source: Machine, store: StoreId) -> bool {
@@ -320,7 +320,7 @@ impl HealthTable {
     }
 
     /// Returns whether the machine of `agent` has sent a heartbeat within `timeout` beyond the usual one.
-    /// `None` is no verdict: no home server reports it, or it fell silent together with most.
+    /// `None` is no diagnosis: no home server reports it, or it fell silent together with most.
     /// The first ones to return from such an outage must not take the processes of the others.
     pub fn is_machine_heard(&self, agent: AgentId, timeout: Duration, now: Uptime) -> Option<bool> {
         self.evidence.machines.is_heard(agent, self.config.heartbeat_timeout + timeout, now)

@@ -14,18 +14,18 @@ use crate::control::leases::get_lease;
 impl HealthTable {
     /// Returns whether `agent` is blamed for a link that is broken, rather than slow.
     pub fn is_agent_cut_off(&self, agent: AgentId) -> bool {
-        let verdict = self.verdicts.get(&Machine::Agent(agent));
-        verdict.is_some_and(|row| row.is_blamed && row.fault > Some(LinkFault::Slow))
+        let diagnosis = self.diagnoses.get(&Machine::Agent(agent));
+        diagnosis.is_some_and(|row| row.is_blamed && row.fault > Some(LinkFault::Slow))
     }
 
     /// Returns whether a server that `agent` cannot reach is suspected, or was blamed within `duration`.
     fn is_eviction_pending(&self, agent: AgentId, duration: Duration, now: Uptime) -> bool {
-        self.verdicts.iter().any(|(machine, verdict)| {
+        self.diagnoses.iter().any(|(machine, diagnosis)| {
             machine
                 .get_store()
                 .is_some_and(|store| !self.can_reach_server(Machine::Agent(agent), store))
-                && !verdict.suspicion.is_zero()
-                && verdict.confirmed_at.is_none_or(|time| now - time < duration)
+                && !diagnosis.suspicion.is_zero()
+                && diagnosis.confirmed_at.is_none_or(|time| now - time < duration)
         })
     }
 

@@ -1,4 +1,4 @@
-//! Describes the evidence and the verdicts for `status`.
+//! Describes the evidence and the diagnoses for `status`.
 
 use std::collections::BTreeSet;
 
@@ -49,12 +49,13 @@ impl HealthTable {
     }
 
     fn describe_penalty(&self, agent: AgentId, now: Uptime) -> Option<String> {
-        let verdict = self.verdicts.get(&Machine::Agent(agent));
-        let verdict = verdict.filter(|verdict| !verdict.penalty.get_duration(now).is_zero())?;
-        if let Some((_, description)) = &verdict.failure {
+        let diagnosis = self.diagnoses.get(&Machine::Agent(agent));
+        let diagnosis =
+            diagnosis.filter(|diagnosis| !diagnosis.penalty.get_duration(now).is_zero())?;
+        if let Some((_, description)) = &diagnosis.failure {
             return Some(description.clone());
         }
-        let reason = match verdict.fault? {
+        let reason = match diagnosis.fault? {
             LinkFault::Slow => "its links to the servers are slow or lose packets, or it pauses",
             LinkFault::IsolatedWorker => "its workers cannot reach the servers",
             LinkFault::Unreachable => "full-size packets do not pass its links to the servers",

@@ -75,7 +75,7 @@ impl Holders {
                 && !excluded_holders.contains(&entry.holder.agent)
                 && chosen.iter().chain([&owner]).all(is_separate_from)
         };
-        // A second copy leaves room for one that is arriving, and a new one twice that, so that a
+        // A second copy leaves capacity for one that is arriving, and a new one twice that, so that a
         // quota which varies slightly moves no copies.
         let mut chosen = Vec::new();
         for agent in current.into_iter().take(HOLDER_COUNT) {

@@ -3,7 +3,7 @@
 //! Each lowers the first of these measures that it changes: the members that share a rack, the bytes
 //! by which servers exceed `uneven_fill`, and the sum of the squared replica counts. All are bounded
 //! below, so movement ends. The one exception takes a replica off a full server, which gets none back
-//! until it has room. No move raises the first measure.
+//! until it has capacity. No move raises the first measure.
 
 use std::cmp::Reverse;
 
@@ -31,7 +31,7 @@ impl Plan<'_> {
     }
 
     /// Moves replicas off the servers that are lastingly uneven or full. A full one gives up one
-    /// replica at a time beyond its excess, since only it can tell how much room it needs.
+    /// replica at a time beyond its excess, since only it can tell how much capacity it needs.
     pub(super) fn relieve_servers(&mut self, is_stable: bool) {
         for source in self.list_up_servers().collect::<Vec<_>>() {
             let view = self.servers[source].view;

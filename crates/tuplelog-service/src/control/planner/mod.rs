@@ -120,7 +120,7 @@ pub(super) fn plan_placements<'a>(
 
 /// Returns how many members the shard of `record` should have.
 ///
-/// The control shard grows when enough servers are up and have room, and shrinks when too few are left that may
+/// The control shard grows when enough servers are up and have capacity, and shrinks when too few are left that may
 /// return: three working members of three survive a further loss, and three of five do not. With enough racks,
 /// it grows only if no rack needs a majority of its members. Two racks that remain of three keep two members each.
 pub(super) fn get_target_replica_count(

@@ -99,13 +99,13 @@ impl Plan<'_> {
         let max_memory_fill = self.compute_max_memory_fill(shard, &working);
         let is_candidate = |&server: &ServerIndex| {
             let view = self.servers[server].view;
-            let has_room = view.pressure < Pressure::Full
+            let has_capacity = view.pressure < Pressure::Full
                 && self.predict_fill(shard, server) <= max_fill
                 && self.has_memory_for(shard, server, max_memory_fill);
             (view.health == Health::Up || view.health == Health::Draining && is_copy_missing)
-                && (has_room || shard.current.contains(&server))
+                && (has_capacity || shard.current.contains(&server))
                 && shard.can_add_member(server)
-                && self.has_rack_room(shard, &staying, server)
+                && self.has_rack_capacity(shard, &staying, server)
                 && self.allows_members(shard, &[&shard.members[..], &[server]].concat())
         };
         (0..self.servers.len()).filter(is_candidate).min_by_key(|&server| {

@@ -624,7 +624,7 @@ fn small_disk_sheds_bytes_only_when_it_is_lastingly_uneven() {
 }
 
 #[test]
-fn full_server_gives_up_one_replica_at_a_time_and_only_to_servers_with_room() {
+fn full_server_gives_up_one_replica_at_a_time_and_only_to_servers_with_capacity() {
     let mut model = Model::new(0..6);
     model.fill_chunk_shards(0.1);
     model.servers.iter_mut().for_each(|server| server.pressure = Pressure::High);
@@ -765,7 +765,7 @@ fn repair_lost_rack(mut model: Model) -> [usize; 4] {
 }
 
 #[test]
-fn repair_fills_no_memory_that_had_room() {
+fn repair_fills_no_memory_that_had_capacity() {
     assert_eq!(repair_lost_rack(build_model_with_memory(110_000)), [7; 4]);
 }
 

@@ -20,7 +20,7 @@ pub(super) struct MachineRank {
     pub kind: SlotKind,
 }
 
-/// An agent with room for one machine of the gang.
+/// An agent with capacity for one machine of the gang.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Candidate<'a> {
     pub rank: MachineRank,

@@ -2,7 +2,7 @@
 //!
 //! Blame and penalties only rank the agents, so no process waits while any has a free slot. The
 //! exception is a new one of a younger job: it leaves alone the agents that a large waiting worker is closest to
-//! fitting on, which would otherwise never have room.
+//! fitting on, which would otherwise never have capacity.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -54,7 +54,7 @@ pub(in crate::control) struct Planner<'a> {
     added_loads: BTreeMap<AgentId, Load>,
     placements: Vec<ProcessPlacement>,
     gang_count: usize,
-    /// The agents that get no new process, because a worker of an older job waits for room there.
+    /// The agents that get no new process, because a worker of an older job waits for capacity there.
     reserved_agents: BTreeSet<AgentId>,
     /// The first worker that has not fitted, and could on idle agents, with the last kind of slot that it may use.
     oldest_unplaced: Option<(WorkerShape, SlotKind)>,
@@ -227,26 +227,25 @@ impl<'a> Planner<'a> {
         if is_moved_by_crash {
             suspects.extend(previous_agents.drain(..));
         }
-        let build_candidate =
-            |(&agent, row): (&AgentId, &'a Agent)| {
-                let (usage, is_member) = (self.measure_usage(row), row.has_gang(id));
-                let usage = if is_member { usage.remove_worker(&shape) } else { usage };
-                let kind = row.find_slot_kind(usage, &shape).filter(|kind| *kind <= last_kind)?;
-                let rank = MachineRank {
-                    is_unreachable: service.health.is_agent_suspected(agent)
-                        || service.standbys.is_suspected(agent),
-                    is_suspect: suspects.contains(&agent),
-                    penalty: service
-                        .health
-                        .get_penalty(Machine::Agent(agent))
-                        .get_duration(service.clock.now()),
-                    is_new: !previous_agents.contains(&agent),
-                    kind,
-                };
-                let (used_slot_count, rack) = (usage.slot_count, &row.descriptor.rack);
-                (is_candidate(agent) && (is_member || self.has_list_room(row)))
-                    .then_some(Candidate { rank, used_slot_count, agent, rack })
+        let build_candidate = |(&agent, row): (&AgentId, &'a Agent)| {
+            let (usage, is_member) = (self.measure_usage(row), row.has_gang(id));
+            let usage = if is_member { usage.remove_worker(&shape) } else { usage };
+            let kind = row.find_slot_kind(usage, &shape).filter(|kind| *kind <= last_kind)?;
+            let rank = MachineRank {
+                is_unreachable: service.health.is_agent_suspected(agent)
+                    || service.standbys.is_suspected(agent),
+                is_suspect: suspects.contains(&agent),
+                penalty: service
+                    .health
+                    .get_penalty(Machine::Agent(agent))
+                    .get_duration(service.clock.now()),
+                is_new: !previous_agents.contains(&agent),
+                kind,
             };
+            let (used_slot_count, rack) = (usage.slot_count, &row.descriptor.rack);
+            (is_candidate(agent) && (is_member || self.has_list_capacity(row)))
+                .then_some(Candidate { rank, used_slot_count, agent, rack })
+        };
         let candidates = state.agents().iter().filter_map(build_candidate).collect();
         match choose_machines(candidates, shape.machine_count as usize, &previous_agents) {
             Some(agents) => agents != state.list_agents(id) && self.add_placement(id, &agents),
@@ -257,7 +256,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Iterates over the agents that would have room for `shape` if they were idle.
+    /// Iterates over the agents that would have capacity for `shape` if they were idle.
     fn iter_large_agents(
         &self,
         (shape, last_kind): (WorkerShape, SlotKind),
@@ -437,7 +436,7 @@ impl<'a> Planner<'a> {
         agent.measure_usage().add_usage(added.unwrap_or_default())
     }
 
-    fn has_list_room(&self, agent: &Agent) -> bool {
+    fn has_list_capacity(&self, agent: &Agent) -> bool {
         let added = self.added_loads.get(&agent.descriptor.id).copied().unwrap_or_default();
         let list_bytes = agent.list_bytes() + added.context_bytes + added.list_bytes;
         list_bytes < self.service.scheduler.config.max_list_bytes
@@ -454,7 +453,7 @@ impl<'a> Planner<'a> {
             index_in_rack: agent.index_in_rack(),
             agent: id,
         };
-        self.has_list_room(agent).then_some(slot)
+        self.has_list_capacity(agent).then_some(slot)
     }
 
     /// Returns `false` if there is no `slot`, or the plan is full.

@@ -472,7 +472,7 @@ fn stalled_worker_leaves_for_silent_servers_only_if_another_machine_reaches_them
 
 #[test]
 fn idle_machine_is_not_blamed_for_a_link_that_an_evicted_server_explains() {
-    // Agents 0 and 20 share a rack, and so are one witness. Only the first has a worker.
+    // Agents 0 and 20 share a rack, and so are one observer. Only the first has a worker.
     let mut harness = Harness::start_with_network(5, 21, 1);
     [0, 20].into_iter().for_each(|agent| harness.break_links(agent, [2]));
     assert_eq!(harness.run_and_list_blamed(8.0), [get_server(2)]);

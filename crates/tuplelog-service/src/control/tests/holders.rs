@@ -247,7 +247,7 @@ fn r19_copy_from_before_the_job_stopped_is_obsolete() {
     assert!(opened.min_peer_checkpoint > header.label.id);
 }
 
-/// Returns the holders of the processes of three agents with room for `copy_count` copies each.
+/// Returns the holders of the processes of three agents with capacity for `copy_count` copies each.
 fn plan_with_quota(harness: &mut Harness, mut plans: Plans, copy_count: u64) -> Plans {
     const LENGTH: u64 = 1000;
     for agent in (0..3).cycle().take(12) {
@@ -278,7 +278,7 @@ fn r29_second_holders_give_way_until_every_process_has_one() {
     for (copy_count, holder_count) in [(18, 2), (9, 1), (0, 0), (18, 2)] {
         plans = plan_with_quota(&mut harness, plans, copy_count);
         let counts = BTreeSet::from_iter(plans.values().map(|(_, holders)| holders.len()));
-        assert_eq!((plans.len(), counts), (24, [holder_count].into()), "room for {copy_count}");
+        assert_eq!((plans.len(), counts), (24, [holder_count].into()), "capacity for {copy_count}");
         let now = harness.service.clock.now();
         let warnings = harness.service.holders.list_warnings(&harness.leader.state, now);
         assert_eq!(warnings.len(), if copy_count == 0 { 3 } else { 0 }, "{warnings:?}");

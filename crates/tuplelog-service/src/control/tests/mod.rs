@@ -378,7 +378,7 @@ impl Harness {
             copied_bytes: 0,
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
-            disk_room: tuplelog_protocol::cluster::DiskRoom::UNLIMITED,
+            disk_capacity: tuplelog_protocol::cluster::DiskCapacity::UNLIMITED,
             available: Default::default(),
             reservation: Default::default(),
             memory_limits: [u64::MAX].into(),

@@ -256,7 +256,7 @@ fn suspension_by_an_operator_replaces_that_of_an_allocation_and_refuses_its_resu
 #[test]
 fn suspension_for_a_requeue_keeps_the_pinned_program_until_an_operator_acts() {
     use tuplelog_protocol::ids::Digest;
-    use tuplelog_protocol::program::{Program, ProgramCheck, ProgramFile, ProgramVerdict};
+    use tuplelog_protocol::program::{Program, ProgramCheck, ProgramCheckResult, ProgramFile};
 
     let check_version = |state: &mut ControlState, version: &str| {
         let main =
@@ -267,7 +267,7 @@ fn suspension_for_a_requeue_keeps_the_pinned_program_until_an_operator_acts() {
     };
     for has_operator_acted in [false, true] {
         let (mut state, _) = start_job(1);
-        assert_eq!(check_version(&mut state, "old"), ProgramVerdict::Pinned);
+        assert_eq!(check_version(&mut state, "old"), ProgramCheckResult::Pinned);
         let requester = SuspensionRequester::Allocation;
         state.change_first_job(JobChange::Suspend { timeout: Duration::ZERO, requester }).unwrap();
         let revision = state.get_job().revision;
@@ -277,8 +277,12 @@ fn suspension_for_a_requeue_keeps_the_pinned_program_until_an_operator_acts() {
         }
         state.change_first_job(JobChange::Resume).unwrap();
 
-        let verdict = check_version(&mut state, "new");
+        let check_result = check_version(&mut state, "new");
 
-        assert_eq!(verdict == ProgramVerdict::Pinned, has_operator_acted, "{verdict:?}");
+        assert_eq!(
+            check_result == ProgramCheckResult::Pinned,
+            has_operator_acted,
+            "{check_result:?}"
+        );
     }
 }

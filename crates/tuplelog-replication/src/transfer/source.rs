@@ -26,12 +26,12 @@ pub(crate) struct PayloadRequest {
 }
 
 #[derive(Default)]
-pub(crate) struct Supplier {
+pub(crate) struct TransferSource {
     queue: VecDeque<PayloadRequest>,
     reads: Vec<(ReadId, PayloadRequest)>,
 }
 
-impl Supplier {
+impl TransferSource {
     pub fn has_read(&self, read: ReadId) -> bool {
         self.reads.iter().any(|(other, _)| *other == read)
     }
@@ -45,7 +45,7 @@ impl Supplier {
 impl Resources {
     /// Queues `request` unless it is a duplicate. Those for a snapshot go first, to end its pin.
     pub fn supply_payloads(&mut self, request: PayloadRequest) {
-        let Supplier { queue, reads } = &mut self.supplier;
+        let TransferSource { queue, reads } = &mut self.transfer_source;
         let mut pending = (queue.iter().chain(reads.iter().map(|(_, other)| other)))
             .filter(|other| other.follower == request.follower);
         if pending.clone().count() >= 2 * SOURCE_WINDOW || pending.any(|other| *other == request) {
@@ -64,8 +64,9 @@ impl Resources {
         read: ReadId,
         payloads: Vec<(PayloadId, Result<Bytes, ReadError>)>,
     ) {
-        let position = self.supplier.reads.iter().position(|(other, _)| *other == read);
-        let (_, request) = self.supplier.reads.remove(position.expect("the read is pending"));
+        let position = self.transfer_source.reads.iter().position(|(other, _)| *other == read);
+        let (_, request) =
+            self.transfer_source.reads.remove(position.expect("the read is pending"));
         let payloads = payloads.into_iter().map(|(id, result)| (id, result.ok().map(Payload)));
         let index = request.snapshot.map(|(index, _)| index);
         let body = Body::Piece { index, piece: Piece::Payloads(payloads.collect()) };
@@ -74,12 +75,12 @@ impl Resources {
     }
 
     fn start_supply_reads(&mut self) {
-        while self.supplier.reads.len() < MAX_READ_COUNT
-            && let Some(request) = self.supplier.queue.pop_front()
+        while self.transfer_source.reads.len() < MAX_READ_COUNT
+            && let Some(request) = self.transfer_source.queue.pop_front()
         {
             let pin = request.snapshot.map(|(_, pin)| pin);
             let read = self.store.read_transfer_payloads(request.source.shard, pin, &request.ids);
-            self.supplier.reads.push((read, request));
+            self.transfer_source.reads.push((read, request));
         }
     }
 }
