@@ -36,7 +36,7 @@ impl InterruptMonitor {
     /// Must precede the last check for signals of a completed call.
     pub fn record_call(&self, py: Python<'_>) -> PyResult<()> {
         self.has_interrupt.store(self.has_interrupt(), Ordering::Relaxed);
-        let count = if IS_MAIN_THREAD.with(|it| *it) {
+        let count = if IS_MAIN_THREAD.with(|is_main| *is_main) {
             install_counter(py)?;
             SIGNAL_COUNT.load(Ordering::Relaxed)
         } else {

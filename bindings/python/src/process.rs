@@ -280,7 +280,8 @@ impl Process {
         call: impl FnOnce(&mut tuplelog::Process, &Template) -> tuplelog::Result<Option<Tuple>> + Send,
     ) -> OptionalTuple<'py> {
         let (py, template) = (template.py(), extract_template(template)?);
-        let convert = |tuple: Option<Tuple>| tuple.map(|it| convert_tuple(py, it)).transpose();
+        let convert =
+            |tuple: Option<Tuple>| tuple.map(|found| convert_tuple(py, found)).transpose();
         self.begin_call(py)?.run(py, move |process| call(process, &template), convert)
     }
 
@@ -462,7 +463,8 @@ impl Process {
         let (py, value, operation) =
             (value.py(), extract_value(value)?, convert_operation(operation)?);
         let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
-        let convert = |value: Option<Value>| value.map(|it| convert_value(py, it)).transpose();
+        let convert =
+            |value: Option<Value>| value.map(|found| convert_value(py, found)).transpose();
         self.begin_call(py)?.run(
             py,
             |process| process.reduce(value, operation, root, Some(&group)),
@@ -513,7 +515,7 @@ impl Process {
     ) -> PyResult<Option<Bound<'py, PyList>>> {
         let (py, value) = (value.py(), extract_value(value)?);
         let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
-        let convert = |values: Option<_>| values.map(|it| convert_values(py, it)).transpose();
+        let convert = |values: Option<_>| values.map(|found| convert_values(py, found)).transpose();
         self.begin_call(py)?.run(py, |process| process.gather(value, root, Some(&group)), convert)
     }
 
@@ -612,7 +614,9 @@ impl Process {
         timeout: Option<f64>,
     ) -> OptionalTuple<'py> {
         let (selections, timeout) = (extract_selections(index)?, convert_timeout(timeout)?);
-        self.run_selection(template, |process, it| process.read_slice(it, &selections, timeout))
+        self.run_selection(template, |process, template| {
+            process.read_slice(template, &selections, timeout)
+        })
     }
 
     /// Log `value`, and return the value of the first execution of this call.

@@ -68,7 +68,7 @@ fn take_first<T>(
     source: &'static str,
 ) -> Result<Vec<T>, AgentError> {
     let (count, available_count) =
-        (count.map_or(available.len(), |it| it as usize), available.len());
+        (count.map_or(available.len(), |requested| requested as usize), available.len());
     if count > available_count {
         return Err(AgentError::MissingDevices { option, count, limit: source, available_count });
     }

@@ -96,7 +96,8 @@ impl SpaceCopy<'_> {
     /// Fails if a tuple shard has a call of `process` that its checkpoint lacks.
     async fn check_log(&self, process: &ProcessSummary) -> anyhow::Result<()> {
         let frontier = find_frontier(self.admin, &self.source, process.id).await?;
-        let is_unchanged = frontier.is_some_and(|it| it <= get_last_call(process).sequence);
+        let is_unchanged =
+            frontier.is_some_and(|sequence| sequence <= get_last_call(process).sequence);
         ensure!(is_unchanged, describe_change(process));
         Ok(())
     }

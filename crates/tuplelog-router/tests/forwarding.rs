@@ -207,7 +207,9 @@ fn slow_server_gets_no_query_within_its_usual_latency() {
     client.send_put();
     client.now += Duration::from_millis(1700);
     client.router.handle_timeout(client.now);
-    assert!(std::iter::from_fn(|| client.router.poll_transmit()).all(|it| it.store != SLOW));
+    assert!(
+        std::iter::from_fn(|| client.router.poll_transmit()).all(|transmit| transmit.store != SLOW)
+    );
 }
 
 fn forward_call(forwarder: &mut Forwarder<char>, now: Instant, token: char) {

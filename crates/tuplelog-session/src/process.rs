@@ -314,7 +314,7 @@ impl Process {
             let mut digest = DigestBuilder::default();
             digest.update(data);
             self.restored_label.is_none()
-                && self.restored.is_some_and(|(_, it)| it == digest.finish())
+                && self.restored.is_some_and(|(_, restored)| restored == digest.finish())
         };
         match durability {
             Durability::Final => false,
@@ -534,7 +534,10 @@ impl Process {
         self.long_strings.handle_timeout(context);
         self.supervision.handle_timeout(context);
         self.executor.fetcher.handle_timeout(context);
-        self.executor.download.iter_mut().for_each(|it| it.fetcher.handle_timeout(context));
+        self.executor
+            .download
+            .iter_mut()
+            .for_each(|download| download.fetcher.handle_timeout(context));
         if self.get_promotion_time(context).is_some_and(|time| time <= context.now) {
             self.start_promotion(context, PromotionCause::Timeout);
         }
@@ -606,7 +609,7 @@ impl Process {
             && self.stage != Stage::Restoring
             && self.executor.has_reached_frontier()
             // The download of a streamed checkpoint is part of the recovery.
-            && (self.is_restore_complete || self.executor.download.as_ref().is_none_or(|it| it.is_complete))
+            && (self.is_restore_complete || self.executor.download.as_ref().is_none_or(|download| download.is_complete))
         {
             self.has_reported_live = true;
             report_progress(context, RecoveryProgress::Live, Purpose::LiveReport);

@@ -91,7 +91,10 @@ impl Session {
     pub fn needs_promotion_for(&self, data: &CheckpointData, durability: Durability) -> bool {
         durability != Durability::Eventual
             && self.needs_promotion()
-            && self.process.as_ref().is_some_and(|it| !it.is_repeated_checkpoint(data, durability))
+            && self
+                .process
+                .as_ref()
+                .is_some_and(|process| !process.is_repeated_checkpoint(data, durability))
     }
 
     /// Starts to promote a session that [needs it](Self::needs_promotion). It completes as a call does.
@@ -279,7 +282,8 @@ impl Session {
     /// The session needs a driver until this is false. If the call matched before its withdrawal,
     /// the next incarnation gets that tuple.
     pub fn is_withdrawing(&self) -> bool {
-        self.failure.is_some() && self.context.has_pending(|it| matches!(it, Purpose::Revoke))
+        self.failure.is_some()
+            && self.context.has_pending(|purpose| matches!(purpose, Purpose::Revoke))
     }
 
     /// Returns the error that has failed the session.

@@ -46,7 +46,7 @@ pub(crate) fn check_permissions(path: &Path, mode: u32) -> io::Result<()> {
     };
     let existing = path.ancestors().filter_map(|ancestor| ancestor.canonicalize().ok());
     let open_ancestor = (existing
-        .flat_map(|it| Vec::from_iter(it.ancestors().map(Path::to_owned))))
+        .flat_map(|path| Vec::from_iter(path.ancestors().map(Path::to_owned))))
     .find(|directory| get_mode(directory).is_some_and(is_renamable) && is_reachable(directory));
     let own = get_mode(path).is_some_and(is_refused).then(|| path.to_owned());
     let Some(directory) = own.or(open_ancestor) else { return Ok(()) };

@@ -195,8 +195,9 @@ pub fn summarize_timelines<'a>(
     let mut listed_machines = std::collections::BTreeSet::new();
     workers.retain(|(machine, _)| listed_machines.insert(*machine));
     let slowest = workers.iter().take(SLOWEST_COUNT).filter_map(|(machine, spans)| {
-        let excesses = (spans.iter())
-            .map(|it| (it.phase, it.duration_seconds - rows[&it.phase].median_duration_seconds));
+        let excesses = (spans.iter()).map(|row| {
+            (row.phase, row.duration_seconds - rows[&row.phase].median_duration_seconds)
+        });
         let (phase, excess_seconds) = excesses.max_by(|left, right| left.1.total_cmp(&right.1))?;
         Some(SlowRow {
             machine: (*machine).to_owned(),
@@ -205,7 +206,7 @@ pub fn summarize_timelines<'a>(
             excess_seconds,
             run_queue_seconds: spans
                 .iter()
-                .fold(0.0, |sum, it| sum + it.usage.map_or(0.0, |it| it.run_queue)),
+                .fold(0.0, |sum, row| sum + row.usage.map_or(0.0, |usage| usage.run_queue)),
         })
     });
     let slowest = slowest.collect();

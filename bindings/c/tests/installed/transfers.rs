@@ -14,7 +14,8 @@ fn every_language_moves_files_slices_and_composites() {
     let composite =
         tuple!["composite", Composite { description: "{}".into(), is_elementwise: true, arrays }];
     for program in ["transfers-c", "transfers-fortran"] {
-        let [source, destination] = ["source", program].map(|it| cluster.0.directory().join(it));
+        let [source, destination] =
+            ["source", program].map(|name| cluster.0.directory().join(name));
         fs::write(&source, program).unwrap();
         let mut peer = cluster.open_named_process(&format!("{program}-peer"));
         peer.put(composite.clone()).unwrap();

@@ -51,7 +51,7 @@ impl fmt::Display for ProgressRow {
 pub fn list_progress<'a>(processes: impl Iterator<Item = &'a ProcessSummary>) -> Vec<ProgressRow> {
     let mut groups = BTreeMap::<_, Vec<(&ProcessSummary, &ModelProgress)>>::new();
     for process in processes {
-        let progress = process.activity.as_ref().and_then(|it| it.progress.as_deref());
+        let progress = process.activity.as_ref().and_then(|activity| activity.progress.as_deref());
         if let Some((job, progress)) = process.job.zip(progress) {
             groups.entry((job, process.launch_group)).or_default().push((process, progress));
         }

@@ -118,7 +118,10 @@ fn start_search(store: &mut Store, answers: &[(u64, u64)]) -> SearchId {
     store.start_search(store.context.now, WORKER, build_query());
     let id = store.last_search;
     let search = store.searches.get_mut(&id).unwrap();
-    search.handle_holders(&mut store.context, [1, 2, 3].map(|it| build_location(it, None)).into());
+    search.handle_holders(
+        &mut store.context,
+        [1, 2, 3].map(|index| build_location(index, None)).into(),
+    );
     store.context.actions.clear();
     for &(holder, counter) in answers {
         let header = build_copy(1, counter, holder).header;
@@ -162,7 +165,7 @@ fn copy_from_another_agent_is_forwarded_once_if_no_named_holder_has_it() {
         held_id: Some(build_id(counter)),
     };
     let has_push = |store: &Store| {
-        store.context.actions.iter().any(|it| matches!(it, StoreAction::Push { .. }))
+        store.context.actions.iter().any(|action| matches!(action, StoreAction::Push { .. }))
     };
     apply_plan(&mut store, build_plan(2));
     assert!(!has_push(&store));

@@ -149,7 +149,7 @@ async fn relay_streams(connection: &mut LaunchConnection, child: &mut Child) -> 
             }
             status = child.wait(), if output.is_none() && errors.is_none() => {
                 let status = status?;
-                let code = status.code().or(status.signal().map(|it| SHELL_SIGNAL_BASE + it));
+                let code = status.code().or(status.signal().map(|signal| SHELL_SIGNAL_BASE + signal));
                 return Ok(code.unwrap_or(SHELL_SIGNAL_BASE) as u8);
             }
         }

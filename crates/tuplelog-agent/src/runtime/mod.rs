@@ -57,8 +57,9 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     let descriptor = options.build_descriptor(&directory, &devices)?;
     let mut records = list_workers(&options.data_dir)?;
     let unlinked_shims = ShimHandle::adopt_unlinked_shims(descriptor.id);
-    records
-        .retain(|it| unlinked_shims.iter().all(|(other, _)| other.process != it.metadata.process));
+    records.retain(|shim| {
+        unlinked_shims.iter().all(|(other, _)| other.process != shim.metadata.process)
+    });
     let adopted_workers = records.iter().map(|record| &record.metadata);
     directory.remove_orphaned_spare_files(
         adopted_workers.chain(unlinked_shims.iter().map(|(metadata, _)| metadata)),
@@ -302,7 +303,7 @@ impl Runtime<'_> {
                 Ok((shim, metadata)) => {
                     info!(space, name, epoch = epoch.0, "supervising a worker");
                     if let Some(endpoint) =
-                        metadata.gang.as_ref().and_then(|it| it.endpoint.clone())
+                        metadata.gang.as_ref().and_then(|gang| gang.endpoint.clone())
                     {
                         let _ = endpoints.send((worker, endpoint));
                     }

@@ -231,8 +231,10 @@ impl StreamServer {
             Some(Gang { fence: fence @ GangFence::None, peers, .. }) => {
                 *fence = GangFence::Spreading(Vec::new());
                 for connection in self.streams.iter_connections() {
-                    let _ =
-                        self.connections.get(&connection).map(|it| it.0.send(&ShimReply::Fenced));
+                    let _ = self
+                        .connections
+                        .get(&connection)
+                        .map(|entry| entry.0.send(&ShimReply::Fenced));
                 }
                 if let ExitCause::StreamFailed { stream_index, reason } = cause
                     && !is_from_gang
@@ -264,8 +266,9 @@ impl StreamServer {
             let (gang, stream_pids) =
                 (self.gang.as_ref(), self.streams.iter_unfinished_pids().chain(pid));
             self.suspended_program =
-                kill_scripts(pid, stream_pids, gang.map(|it| it.launch_server_pid))
-                    .filter(|_| gang.is_none_or(|it| !it.peers.metadata.is_further_machine()));
+                kill_scripts(pid, stream_pids, gang.map(|member| member.launch_server_pid)).filter(
+                    |_| gang.is_none_or(|member| !member.peers.metadata.is_further_machine()),
+                );
         }
     }
 

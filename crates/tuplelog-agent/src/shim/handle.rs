@@ -119,10 +119,12 @@ impl ShimHandle {
             if !is_shim || directory.metadata().ok()?.uid() != geteuid().as_raw() {
                 return None;
             }
-            let paths @ [fifo_path, record_path] = &["fd/0", "fd/1"].map(|it| directory.join(it));
+            let paths @ [fifo_path, record_path] =
+                &["fd/0", "fd/1"].map(|name| directory.join(name));
             // The text of the link needs no answer from the file system of another agent.
             let is_unlinked = |path: &PathBuf| {
-                fs::read_link(path).is_ok_and(|it| it.to_string_lossy().ends_with(" (deleted)"))
+                fs::read_link(path)
+                    .is_ok_and(|target| target.to_string_lossy().ends_with(" (deleted)"))
             };
             paths.iter().any(is_unlinked).then_some(())?;
             let mut record = File::open(record_path).ok()?;

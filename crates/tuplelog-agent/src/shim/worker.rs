@@ -90,7 +90,7 @@ pub(super) fn find_blocked_start(pid: RawPid) -> Option<Vec<ProcessHandle>> {
         ProcessStat::read(own)
             .ok()
             .flatten()
-            .is_some_and(|it| it.is_runnable || own != pid && it.has_completed_exec)
+            .is_some_and(|stat| stat.is_runnable || own != pid && stat.has_completed_exec)
     };
     if is_progressing(pid) {
         return None;

@@ -216,7 +216,8 @@ async fn scale_job(
     };
     let scaled = admin.scale_job(&job, &group, count).await?;
     ensure!(
-        (scaled.ensembles.iter()).any(|it| (&it.group, it.active_count) == (&group, count)),
+        (scaled.ensembles.iter())
+            .any(|ensemble| (&ensemble.group, ensemble.active_count) == (&group, count)),
         "job {} has changed meanwhile; see `tuplelog job list`, and try again",
         job.id
     );

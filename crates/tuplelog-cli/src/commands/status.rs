@@ -150,7 +150,10 @@ impl Overview {
         lines.extend(progress.take(MAX_ROW_COUNT));
         let running_jobs = activity.jobs.iter().filter(|job| job.state == JobState::Running);
         lines.extend(
-            running_jobs.flat_map(describe_ensembles).take(MAX_ROW_COUNT).map(|it| ("Members", it)),
+            running_jobs
+                .flat_map(describe_ensembles)
+                .take(MAX_ROW_COUNT)
+                .map(|line| ("Members", line)),
         );
         lines.extend(status.spares.iter().take(MAX_ROW_COUNT).map(|spares| {
             let SpareSummary { job, group, running_count, expected_count, .. } = spares;

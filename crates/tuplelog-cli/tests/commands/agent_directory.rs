@@ -86,7 +86,9 @@ fn agent_adopts_a_worker_whose_files_were_deleted() {
     assert_eq!(cluster.add_term(0, -5), -5);
     let id = fs::read(directory.join("id")).unwrap();
     delete_files(&directory);
-    wait_until("the id is back", || fs::read(directory.join("id")).ok().filter(|it| *it == id));
+    wait_until("the id is back", || {
+        fs::read(directory.join("id")).ok().filter(|contents| *contents == id)
+    });
 
     cluster.0.kill_node("agent-0").unwrap();
     cluster.expect_exit(&format!("local start --dir {}", cluster.0.directory().display()), 0);

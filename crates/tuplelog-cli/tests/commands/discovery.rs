@@ -414,7 +414,7 @@ fn new_stores_with_a_restored_bootstrap_token_found_no_second_cluster_in_one_ren
     let directory = cluster.0.directory().to_owned();
     let find_record = || {
         let mut paths =
-            fs::read_dir(directory.join("rendezvous")).unwrap().map(|it| it.unwrap().path());
+            fs::read_dir(directory.join("rendezvous")).unwrap().map(|entry| entry.unwrap().path());
         paths.find(|path| path.extension().is_some_and(|extension| extension == "founded"))
     };
     let record_path = wait_until("the founding is recorded", find_record);

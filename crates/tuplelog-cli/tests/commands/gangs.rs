@@ -44,7 +44,8 @@ fn start_gang(agent_count: u32, options: &str) -> (TestCluster, Background) {
 
 fn list_agents(cluster: &TestCluster) -> Vec<String> {
     let process = cluster.get_json("process inspect worker-0");
-    let names = [&process["agent"], &process["further_agents"]].map(|it| it.as_str().unwrap());
+    let names =
+        [&process["agent"], &process["further_agents"]].map(|agent| agent.as_str().unwrap());
     names.join(",").split(',').map(String::from).collect()
 }
 

@@ -40,7 +40,8 @@ fn restart_with_unreadable_segment(
     let list_paths = |path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
     let logs = list_paths(get_data_directory(cluster, name)).map(|path| path.join("tuple-0"));
     let files = logs.filter(|path| path.exists()).flat_map(list_paths);
-    let segment = files.filter(|path| path.extension().is_some_and(|it| it == "log")).max();
+    let segment =
+        files.filter(|path| path.extension().is_some_and(|extension| extension == "log")).max();
     let flag_path = segment.unwrap().with_extension("log.unreadable");
     fs::write(&flag_path, "").unwrap();
     cluster.0.spawn_node_with_arguments(name, arguments).unwrap();

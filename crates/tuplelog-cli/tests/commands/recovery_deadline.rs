@@ -23,7 +23,7 @@ fn start_racks(slot_count: u32, spare_slot_count: u32, lease: Duration) -> TestC
 fn wait_for_deadline_status(cluster: &TestCluster, meets_deadline: bool) -> Value {
     wait_until("status gives the expected result", || {
         Some(cluster.get_json("status"))
-            .filter(|it| it["meets_recovery_deadline"] == meets_deadline)
+            .filter(|process| process["meets_recovery_deadline"] == meets_deadline)
     })
 }
 

@@ -288,7 +288,7 @@ fn closed_worker_gets_a_standby_only_when_it_dies_whatever_its_agent_does() {
         match fault {
             "kill" => cluster.0.kill_node(&agent).unwrap(),
             "pause" => cluster.0.pause_node(&agent).unwrap(),
-            _ => hangs[agents.iter().position(|it| *it == agent).unwrap()](&cluster),
+            _ => hangs[agents.iter().position(|candidate| *candidate == agent).unwrap()](&cluster),
         }
         std::thread::sleep(SILENCE_DURATION);
         // A standby that starts on a loaded machine must end.

@@ -276,7 +276,7 @@ fn interrupted_command_prints_an_earlier_match_and_finishes_its_process() {
         assert_eq!(output.contains("item"), is_matched);
         wait_for_waiter_count(&cluster, 0);
         let processes = cluster.get_json("process list");
-        assert!(processes.as_array().unwrap().iter().all(|it| it["state"] == "finished"));
+        assert!(processes.as_array().unwrap().iter().all(|process| process["state"] == "finished"));
     }
 }
 

@@ -115,7 +115,7 @@ impl ControlState {
                 self.process_ids[&target].get(&name).copied().filter(|_| is_in_source)
             });
             let Some(copy) = self.tables.processes.get_mut(id) else { continue };
-            copy.groups = original.as_ref().map(|it| it.groups.clone()).unwrap_or_default();
+            copy.groups = original.as_ref().map(|row| row.groups.clone()).unwrap_or_default();
             let Some(original) = original else { continue };
             copy.is_cooperative = original.is_cooperative;
             if self.format >= 7 {

@@ -89,7 +89,7 @@ impl ControlState {
         let Some(mut failures) = self.count_exit(id, &cause) else {
             // The program may have changed, and may turn its failure to start into code 0 (R26).
             if !process.is_finished()
-                && process.job.is_some_and(|it| self.get_held_revision(it).is_some())
+                && process.job.is_some_and(|other| self.get_held_revision(other).is_some())
             {
                 self.tables.processes.get_mut(&id)?.has_exited_in_hold = true;
                 self.void_replays_of_hold(id);

@@ -30,13 +30,15 @@ impl ControlState {
     }
 
     pub(super) fn get_owner_job(&self, owner: ProcessId) -> Option<JobId> {
-        self.get_process(owner).map_or_else(|| self.tables.finished.get(owner)?.job, |it| it.job)
+        self.get_process(owner).map_or_else(|| self.tables.finished.get(owner)?.job, |row| row.job)
     }
 
     /// Refuses a request of process `id` if the worker that has opened it has been replaced or stopped.
     pub(super) fn check_opener(&self, id: ProcessId) -> Result<(), Refusal> {
         match self.get_process(id).filter(|process| !process.is_finished()) {
-            Some(process) if process.get_opener().is_some_and(|it| !self.is_current_worker(it)) => {
+            Some(process)
+                if process.get_opener().is_some_and(|other| !self.is_current_worker(other)) =>
+            {
                 Err(Refusal)
             }
             _ => Ok(()),
@@ -88,7 +90,7 @@ impl ControlState {
             let worker = process.get_opener().map(|worker| worker.process);
             id != owner && worker.or(process.abandoning_worker) == Some(owner)
         });
-        handles.find(|(_, it)| !is_shell_process_name(&it.name)).map(|(_, handle)| &*handle.name)
+        handles.find(|(_, row)| !is_shell_process_name(&row.name)).map(|(_, handle)| &*handle.name)
     }
 
     /// Returns whether the worker of the further handle `id` has finished its own process. No later
@@ -128,7 +130,10 @@ impl ControlState {
             && handle.incarnation == Incarnation(1)
             && !is_shell_process_name(&handle.name)
         {
-            self.tables.processes.entry(owner).and_modify(|it| it.new_name_epoch = Some(it.epoch));
+            self.tables
+                .processes
+                .entry(owner)
+                .and_modify(|row| row.new_name_epoch = Some(row.epoch));
         }
     }
 
@@ -189,7 +194,7 @@ impl ControlState {
         if let Some(owner) = self.get_owner(id)
             && self.tables.processes[&id].incarnation > Incarnation(1)
         {
-            self.tables.processes.entry(owner).and_modify(|it| it.failures.reset_weight());
+            self.tables.processes.entry(owner).and_modify(|row| row.failures.reset_weight());
         }
     }
 }

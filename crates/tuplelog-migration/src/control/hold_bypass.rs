@@ -30,12 +30,14 @@ impl ControlState {
     pub(super) fn must_verify_all_logs(&self, job: JobId) -> bool {
         let record = &self.tables.jobs.records[&job];
         !self.is_hold_relaxed(job)
-            && record.logged_commands.as_ref().is_some_and(|it| *it != record.list_commands())
+            && record.logged_commands.as_ref().is_some_and(|row| *row != record.list_commands())
     }
 
     /// Returns whether a log of its worker may be out of reach while the child `id` is held.
     pub(crate) fn may_block_replay(&self, id: ProcessId) -> bool {
-        let Some((member, job)) = self.get_member(id).filter(|it| it.0 != id) else { return false };
+        let Some((member, job)) = self.get_member(id).filter(|entry| entry.0 != id) else {
+            return false;
+        };
         let is_new = self.tables.jobs.records[&job].verification.new_children.contains(&id);
         self.get_owner(id).is_some()
             && (self.is_replaying_member(member) || (is_new && self.has_awaited_logs(member)))

@@ -52,7 +52,7 @@ impl ControlState {
     }
 
     fn has_usable_slot(&self, id: ProcessId) -> bool {
-        let agent = self.get_process(id).filter(|it| !it.is_finished()).and_then(|it| it.agent);
+        let agent = self.get_process(id).filter(|row| !row.is_finished()).and_then(|row| row.agent);
         agent.is_some_and(|agent| self.agents()[&agent].is_usable()) && !self.is_stopping(id)
     }
 

@@ -250,17 +250,18 @@ impl ControlState {
 
     /// Records that `parent` has spawned a process in its job, if it is a handle of a worker of another job.
     pub(super) fn record_ancestor_jobs(&mut self, parent: ProcessId) {
-        let Some(job) = self.get_process(parent).and_then(|it| it.job) else { return };
+        let Some(job) = self.get_process(parent).and_then(|row| row.job) else { return };
         let owner = self.get_logged_process(parent).and_then(|process| process.worker);
         let owner_job =
             owner.filter(|&owner| owner != parent).and_then(|id| self.get_owner_job(id));
         let Some(owner_job) = owner_job.filter(|&owner_job| owner_job != job) else { return };
         let records = &self.tables.jobs.records;
-        let inherited = records.get(&owner_job).and_then(|it| it.ancestor_jobs.clone());
+        let inherited = records.get(&owner_job).and_then(|row| row.ancestor_jobs.clone());
         let mut ancestors = inherited.unwrap_or_default();
-        ancestors.retain(|id| records.get(id).is_some_and(|it| it.state != JobState::Finished));
+        ancestors.retain(|id| records.get(id).is_some_and(|row| row.state != JobState::Finished));
         ancestors.insert(owner_job);
-        if let Some(known) = self.tables.jobs.get_mut(job).and_then(|it| it.ancestor_jobs.as_mut())
+        if let Some(known) =
+            self.tables.jobs.get_mut(job).and_then(|row| row.ancestor_jobs.as_mut())
         {
             known.extend(ancestors);
         }
@@ -275,7 +276,7 @@ impl ControlState {
             let (job, ancestors) = (&jobs.records[&id], jobs.collect_ancestors(id));
             let has_succeeded = job.state == JobState::Finished
                 && iterate_ids(&job.process_ids, ProcessId(0))
-                    .all(|id| finished.get(id).is_none_or(|it| it.late_failure.is_none()));
+                    .all(|id| finished.get(id).is_none_or(|row| row.late_failure.is_none()));
             let mut orphans = BTreeSet::from_iter(jobs.records.keys().copied());
             orphans.retain(|&other| !has_succeeded && jobs.collect_ancestors(other).contains(&id));
             for (other_id, other) in &mut jobs.records {

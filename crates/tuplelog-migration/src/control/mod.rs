@@ -251,10 +251,10 @@ impl ControlState {
                 self.finish_for_worker(process, incarnation, Vec::new())?;
             }
             Command::RepeatFinish { standby, process } => {
-                self.update_standby_record(standby, |it| it.record_finish(process))?;
+                self.update_standby_record(standby, |row| row.record_finish(process))?;
             }
             Command::StoreStandbyRecord(standby, record) => {
-                self.update_standby_record(standby, |it| *it = record)?;
+                self.update_standby_record(standby, |row| *row = record)?;
             }
             Command::UnguardedFinish { process, incarnation } => {
                 self.check_finishing_incarnation(process, incarnation)?;

@@ -380,7 +380,8 @@ impl ControlState {
         // A further handle spawns for its worker, unless the job of that has another space.
         let owner = self.get_owner(header.process).map(|owner| &self.tables.processes[&owner]);
         let parent = &self.tables.processes[&header.process];
-        let parent = owner.filter(|it| it.space == space && parent.job.is_none()).unwrap_or(parent);
+        let parent =
+            owner.filter(|row| row.space == space && parent.job.is_none()).unwrap_or(parent);
         let job = parent.job;
         let launch = LaunchSource::inherit(parent.launch.as_ref(), command);
         if self.process_ids.get(&space).is_some_and(|ids| ids.contains_key(name)) {

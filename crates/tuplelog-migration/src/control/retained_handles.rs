@@ -132,7 +132,7 @@ impl ControlState {
             return Ok(Some(handle.incarnation));
         }
         if let Some(handle) = self.tables.retained_handles.get(&id) {
-            if let Some(worker) = worker.filter(|&it| handle.get_opener() == Some(it))
+            if let Some(worker) = worker.filter(|&other| handle.get_opener() == Some(other))
                 && handle.open_token != Some(open.token)
             {
                 self.record_refused_open(id, worker.process);
@@ -187,7 +187,7 @@ impl ControlState {
             self.tables
                 .retained_handles
                 .entry(*id)
-                .and_modify(|it| it.retention.is_transient = false);
+                .and_modify(|row| row.retention.is_transient = false);
         }
     }
 
@@ -204,7 +204,7 @@ impl ControlState {
             self.tables
                 .processes
                 .entry(owner)
-                .and_modify(|it| it.retention.has_reopened_handle = true);
+                .and_modify(|row| row.retention.has_reopened_handle = true);
             self.tables.finished.remove(id);
             self.tables.processes.insert(id, handle);
         }
@@ -224,7 +224,7 @@ impl ControlState {
         let is_transient = handle.incarnation == Incarnation(1)
             && handle.get_opener() == owner.get_opener()
             && owner.retention.has_saved_checkpoint();
-        self.tables.processes.entry(id).and_modify(|it| it.retention.is_transient = is_transient);
+        self.tables.processes.entry(id).and_modify(|row| row.retention.is_transient = is_transient);
         if is_transient {
             let owner = self.tables.processes.get_mut(&owner_id).expect("it was read");
             owner.retention.creating_incarnation = owner.incarnation;
@@ -287,7 +287,7 @@ impl ControlState {
         handle.stopped_incarnation = handle.incarnation;
         self.retire_process(id, None);
         self.tables.retained_handles.insert(id, handle);
-        self.tables.processes.entry(owner).and_modify(|it| _ = it.retention.handles.insert(id));
+        self.tables.processes.entry(owner).and_modify(|row| _ = row.retention.handles.insert(id));
     }
 
     /// Frees the log of process `id`, if it is a retained handle.
@@ -299,13 +299,14 @@ impl ControlState {
 
     /// Frees the logs of the retained and the skipped handles of `owner`, which finishes.
     pub(super) fn release_handles_of(&mut self, owner: ProcessId) {
-        let Some(retention) = self.get_process(owner).map(|it| it.retention.clone()) else {
+        let Some(retention) = self.get_process(owner).map(|row| row.retention.clone()) else {
             return;
         };
         retention.handles.into_iter().for_each(|id| self.release_handle(id));
         if retention.has_reopened_handle {
-            let skipped =
-                self.unfinished_processes().filter(|(_, it)| self.is_skipped_handle(it, owner));
+            let skipped = self
+                .unfinished_processes()
+                .filter(|(_, other)| self.is_skipped_handle(other, owner));
             for id in skipped.map(|(id, _)| id).collect::<Vec<_>>() {
                 self.finish_process(id);
             }
@@ -337,7 +338,8 @@ impl ControlState {
             handle.space == space || owner.is_some_and(|owner| owner.space == space)
         };
         let handles = self.tables.retained_handles.iter();
-        let ids: Vec<_> = handles.filter(|(_, it)| is_selected(it)).map(|(&id, _)| id).collect();
+        let ids: Vec<_> =
+            handles.filter(|(_, other)| is_selected(other)).map(|(&id, _)| id).collect();
         ids.into_iter().for_each(|id| self.release_handle(id));
     }
 
@@ -431,11 +433,11 @@ impl ControlState {
     /// Returns a retained handle of `owner` that may have finished after the newest checkpoint of its
     /// worker was saved, so that the next worker opens it again.
     pub(super) fn find_handle_to_replay(&self, owner: ProcessId) -> Option<&Process> {
-        let process = self.get_process(owner).filter(|it| !it.retention.handles.is_empty())?;
+        let process = self.get_process(owner).filter(|row| !row.retention.handles.is_empty())?;
         let handles = self.iter_further_handles(owner).map(|(_, handle)| handle).chain([process]);
         let saved_version = handles
-            .map(|it| {
-                it.retention.get_version_before_checkpoint().max(it.retention.suspend_version)
+            .map(|row| {
+                row.retention.get_version_before_checkpoint().max(row.retention.suspend_version)
             })
             .max();
         (process.retention.handles.iter().map(|id| &self.tables.retained_handles[id]))

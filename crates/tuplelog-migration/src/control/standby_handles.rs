@@ -55,11 +55,11 @@ impl StandbyRecord {
 
     /// Records that this standby has repeated the `finish` of the retained handle `id`.
     pub(crate) fn record_finish(&mut self, id: ProcessId) {
-        self.handles.entry(id).and_modify(|it| it.is_finished = true);
+        self.handles.entry(id).and_modify(|row| row.is_finished = true);
     }
 
     fn forget_finishes(&mut self) {
-        self.handles.retain(|_, it| !it.is_finished);
+        self.handles.retain(|_, row| !row.is_finished);
     }
 }
 
@@ -112,7 +112,7 @@ impl ControlState {
         self.get_standby_agent(standby).ok_or(Refusal)?;
         let id = self.find_process_id(space, name).ok_or(Refusal)?;
         self.get_replayable_process(id, standby)?;
-        self.update_standby_record(standby, |it| it.record_open(standby.process, id, open_token))?
+        self.update_standby_record(standby, |row| row.record_open(standby.process, id, open_token))?
     }
 
     /// Refuses the open of process `id` by `worker`, if that has repeated its `finish` as a standby.
@@ -123,8 +123,9 @@ impl ControlState {
         open_token: u64,
     ) -> Result<(), Refusal> {
         let owner = self.get_process(worker.process);
-        let handle = owner.and_then(|it| it.retention.standby_handles.get_handle(worker.epoch, id));
-        let Some(&handle) = handle.filter(|it| it.is_finished) else { return Ok(()) };
+        let handle =
+            owner.and_then(|row| row.retention.standby_handles.get_handle(worker.epoch, id));
+        let Some(&handle) = handle.filter(|row| row.is_finished) else { return Ok(()) };
         if handle.open_token != open_token {
             self.record_refused_open(id, worker.process);
         }

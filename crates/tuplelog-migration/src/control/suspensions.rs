@@ -62,13 +62,13 @@ impl ControlState {
     /// Shortens the suspension of `job`, if that has a longer timeout.
     pub(super) fn lower_suspension_timeout(&mut self, job: JobId, timeout: Duration) {
         let suspension = self.tables.jobs.suspensions.entry(job);
-        suspension.and_modify(|it| it.timeout = it.timeout.min(timeout));
+        suspension.and_modify(|row| row.timeout = row.timeout.min(timeout));
     }
 
     /// Makes a suspension wait for process `id`, which a worker has opened since it began.
     pub(super) fn await_checkpoint(&mut self, id: ProcessId) {
         if let Some(job) = self.get_supervising_job(id) {
-            self.tables.jobs.suspensions.entry(job).and_modify(|it| _ = it.awaited.insert(id));
+            self.tables.jobs.suspensions.entry(job).and_modify(|row| _ = row.awaited.insert(id));
         }
     }
 
@@ -83,7 +83,7 @@ impl ControlState {
         if handles.is_empty() {
             return self.complete_suspension(job);
         }
-        self.tables.jobs.suspensions.entry(job).and_modify(|it| it.awaited.extend(handles));
+        self.tables.jobs.suspensions.entry(job).and_modify(|row| row.awaited.extend(handles));
     }
 
     /// Lists the handles that must finish before `job` is suspended. A job that fails waits for none.
@@ -124,7 +124,8 @@ impl ControlState {
     pub(super) fn stop_awaiting_handles_of(&mut self, job: JobId, owner: ProcessId) {
         let awaited = self.get_awaited_processes(job).into_iter().flatten().copied();
         let is_handle = |id: &ProcessId| {
-            self.get_process(*id).is_some_and(|it| it.job != Some(job) && it.worker == Some(owner))
+            self.get_process(*id)
+                .is_some_and(|row| row.job != Some(job) && row.worker == Some(owner))
         };
         for id in Vec::from_iter(awaited.filter(is_handle)) {
             self.stop_awaiting_checkpoint(Some(job), id);
@@ -138,7 +139,7 @@ impl ControlState {
         }
         if self.list_unstoppable_handles(job).is_empty() {
             let suspension = self.tables.jobs.suspensions.get(&job);
-            if self.format >= 7 && suspension.is_some_and(|it| !it.timeout.is_zero()) {
+            if self.format >= 7 && suspension.is_some_and(|row| !row.timeout.is_zero()) {
                 self.reset_asking_incarnations(job);
             }
             return self.complete_suspension(job);

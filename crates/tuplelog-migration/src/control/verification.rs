@@ -91,12 +91,13 @@ impl ControlState {
 
     /// Lists the members of `job` and their children.
     pub(super) fn list_handles(&self, job: JobId) -> Vec<ProcessId> {
-        let is_handle = |&id: &ProcessId| self.get_member(id).is_some_and(|(_, it)| it == job);
+        let is_handle =
+            |&id: &ProcessId| self.get_member(id).is_some_and(|(_, other)| other == job);
         self.unfinished_processes().map(|(id, _)| id).filter(is_handle).collect()
     }
 
     fn get_verification(&self, job: JobId) -> Option<&Verification> {
-        Some(&self.tables.jobs.records.get(&job)?.verification).filter(|it| !it.is_complete())
+        Some(&self.tables.jobs.records.get(&job)?.verification).filter(|row| !row.is_complete())
     }
 
     pub(super) fn get_verification_mut(&mut self, job: JobId) -> &mut Verification {
@@ -174,7 +175,7 @@ impl ControlState {
             }
         }
         for id in verification.new_children {
-            if self.get_member(id).is_some_and(|(_, it)| it == job) {
+            if self.get_member(id).is_some_and(|(_, other)| other == job) {
                 self.tables.processes.entry(id).and_modify(|process| process.worker = None);
             }
         }
@@ -183,7 +184,7 @@ impl ControlState {
     /// Holds a running job whose workers may all be gone, as after a restart of its cluster. If it is
     /// held already, its verified workers must show that they still run the program that was verified.
     pub(super) fn hold_silent_job(&mut self, job: JobId, cause: SilenceCause) {
-        let Some(record) = self.tables.jobs.get_mut(job).filter(|it| it.is_active()) else {
+        let Some(record) = self.tables.jobs.get_mut(job).filter(|row| row.is_active()) else {
             return;
         };
         let deadline = match cause {
@@ -228,7 +229,7 @@ impl ControlState {
     pub(super) fn void_replays_of_hold(&mut self, member: ProcessId) {
         let job = self.tables.processes[&member].job.filter(|_| self.format >= 5);
         if let Some(job) = job
-            && self.get_verification(job).is_some_and(|it| !it.has_failure)
+            && self.get_verification(job).is_some_and(|row| !row.has_failure)
         {
             self.get_verification_mut(job).has_failure = true;
             for id in self.tables.jobs.list_remaining(job) {
@@ -241,11 +242,11 @@ impl ControlState {
     pub(super) fn void_replay_in_failed_hold(&mut self, id: ProcessId) {
         let verification =
             self.tables.processes[&id].job.and_then(|job| self.get_verification(job));
-        if verification.is_some_and(|it| it.has_failure) {
+        if verification.is_some_and(|row| row.has_failure) {
             self.tables
                 .processes
                 .entry(id)
-                .and_modify(|it| it.void_replay_incarnation = it.incarnation);
+                .and_modify(|row| row.void_replay_incarnation = row.incarnation);
         }
     }
 
@@ -257,7 +258,7 @@ impl ControlState {
         promoted: Option<ProcessId>,
     ) {
         if self.get_member(member).is_some_and(|(_, job)| self.get_hold_deadline(job).is_some()) {
-            self.update_worker_of(member, |it| it.logs.retain(|&id, _| Some(id) == promoted));
+            self.update_worker_of(member, |row| row.logs.retain(|&id, _| Some(id) == promoted));
         }
     }
 
@@ -346,9 +347,9 @@ impl ControlState {
         worker: Option<ProcessId>,
         epoch: Option<AssignmentEpoch>,
     ) {
-        let held_job = self.get_member(id).map(|it| it.1);
+        let held_job = self.get_member(id).map(|entry| entry.1);
         let held_job = held_job.filter(|&job| self.get_verification(job).is_some());
-        self.update_worker_of(id, |it| _ = it.logs.remove(&id));
+        self.update_worker_of(id, |row| _ = row.logs.remove(&id));
         let process = self.tables.processes.get_mut(&id).expect("an open process exists");
         (process.worker, process.worker_epoch, process.abandoning_worker) = (worker, epoch, None);
         let previous = Incarnation(process.incarnation.0 - 1);
@@ -360,17 +361,17 @@ impl ControlState {
         self.record_handle_name(id);
         let Some((member, job)) = self.get_member(id) else { return };
         let has_unique_name = self.has_unique_name(id);
-        self.update_worker_of(id, |it| {
+        self.update_worker_of(id, |row| {
             if held_job == Some(job) && previous > Incarnation(0) {
-                it.logs.insert(id, previous);
+                row.logs.insert(id, previous);
             }
-            it.has_unique_names |= has_unique_name;
+            row.has_unique_names |= has_unique_name;
         });
         if member != id && (is_new || was_unused) && self.is_held(id) && !self.may_bypass_hold(id) {
             self.get_verification_mut(job).unused_children.insert(id);
         }
         if member != id && !self.is_held(id) {
-            self.tables.processes.entry(member).and_modify(|it| it.has_only_own_handle = false);
+            self.tables.processes.entry(member).and_modify(|row| row.has_only_own_handle = false);
         } else if member != id && held_job.is_none() {
             self.get_verification_mut(job).new_children.insert(id);
         }
@@ -407,12 +408,12 @@ impl ControlState {
             RecoveryProgress::Replaying { restored, .. } => self.update_worker_of(id, |worker| {
                 worker.needs_call |= worker.logs.remove(&id).is_some() && restored.is_some();
             }),
-            RecoveryProgress::Live => self.update_worker_of(id, |it| _ = it.logs.remove(&id)),
+            RecoveryProgress::Live => self.update_worker_of(id, |row| _ = row.logs.remove(&id)),
             RecoveryProgress::Waiting => {
                 if self.get_awaited_worker(id).is_some_and(|worker| worker.has_unique_names) {
                     self.abandon_unopened_children(id);
                 }
-                self.update_worker_of(id, |it| (it.needs_call, it.has_waited) = (false, true));
+                self.update_worker_of(id, |row| (row.needs_call, row.has_waited) = (false, true));
             }
         }
         self.return_lent_slots(job);
@@ -430,7 +431,7 @@ impl ControlState {
     fn abandon_unopened_children(&mut self, id: ProcessId) {
         let logs = self.get_awaited_worker(id).map(|worker| worker.logs.clone());
         for (child, incarnation) in logs.unwrap_or_default() {
-            let is_unopened = |it: &Process| (it.job, it.incarnation) == (None, incarnation);
+            let is_unopened = |row: &Process| (row.job, row.incarnation) == (None, incarnation);
             if self.get_process(child).is_none_or(is_unopened) {
                 self.update_worker_of(id, |worker| _ = worker.logs.remove(&child));
                 self.tables.processes.entry(child).and_modify(|process| {
@@ -463,10 +464,11 @@ impl ControlState {
     /// Returns whether a worker of `job` has opened a child and may be computing within its log. The
     /// hold waits for that without a timeout too.
     pub(crate) fn has_replaying_child(&self, job: JobId) -> bool {
-        let workers = self.get_verification(job).into_iter().flat_map(|it| &it.workers);
+        let workers = self.get_verification(job).into_iter().flat_map(|row| &row.workers);
         workers.filter(|(_, worker)| !worker.has_waited).any(|(member, worker)| {
             let is_reopened = |(&id, &incarnation): (&ProcessId, &Incarnation)| {
-                id != *member && self.get_process(id).is_some_and(|it| it.incarnation > incarnation)
+                id != *member
+                    && self.get_process(id).is_some_and(|row| row.incarnation > incarnation)
             };
             self.tables.processes[member].agent.is_some() && worker.logs.iter().any(is_reopened)
         })
@@ -475,7 +477,8 @@ impl ControlState {
     /// Returns whether `id` is a child whose log a new command has yet to check. A cooperative stop leaves no log.
     /// A process that was last opened in format 1 or 2 may be an outside one, which no command opens.
     pub(crate) fn is_required_child(&self, id: ProcessId) -> bool {
-        let is_of_job = |it: &Process| it.worker_epoch.is_some() || it.last_format_2_call.is_some();
+        let is_of_job =
+            |row: &Process| row.worker_epoch.is_some() || row.last_format_2_call.is_some();
         self.get_awaited_log(id).is_some()
             && is_of_job(&self.tables.processes[&id])
             && self.tables.processes[&id].state != ProcessState::Suspended

@@ -282,7 +282,8 @@ fn append_value(key: &mut KeyBytes, value: &Value, version: SpaceVersion) {
         Value::Bytes(bytes) => append_contents(key, field_type, bytes),
         Value::Array(array) => append_digest(key, field_type, &summarize_array(array, version)),
         Value::Composite(composite) => {
-            let summaries = composite.arrays.iter().map(|it| summarize_array(it, version).to_vec());
+            let summaries =
+                composite.arrays.iter().map(|array| summarize_array(array, version).to_vec());
             // No element type has this number, so no array has this summary.
             let summary = (u8::MAX, &composite.description, Vec::from_iter(summaries));
             append_digest(key, field_type, &codec::encode(&summary));

@@ -76,7 +76,8 @@ impl LocalHealth {
 
     /// All handles of a worker have one reporter, so an idle one must not replace the stall of another.
     pub fn forward_report(&mut self, reporter: Reporter, mut report: LinkReport) {
-        let get_stall = |report: &LinkReport| report.stalled_workers.iter().map(|it| it.1).max();
+        let get_stall =
+            |report: &LinkReport| report.stalled_workers.iter().map(|worker| worker.1).max();
         if let (Reporter::Worker(_), Some(previous)) =
             (reporter, self.forwarded_reports.get(&reporter))
             && get_stall(previous) > get_stall(&report)

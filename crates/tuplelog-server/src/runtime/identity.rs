@@ -86,7 +86,8 @@ impl Identity {
         let names = get_store_path(data_path, self.store).as_path().list_names().ok()?;
         names.into_iter().find(|name| {
             ShardKind::ALL.into_iter().any(|kind| {
-                let number = name.strip_prefix(&format!("{kind}-")).and_then(|it| it.parse().ok());
+                let number =
+                    name.strip_prefix(&format!("{kind}-")).and_then(|suffix| suffix.parse().ok());
                 number >= Some(self.layout.count_engines(kind))
             })
         })

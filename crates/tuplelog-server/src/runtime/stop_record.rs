@@ -164,7 +164,10 @@ impl StopRecord {
         let commit = || {
             replacement.persist(path)?;
             File::open(path.with_file_name(""))?.sync_all()?;
-            remove_files(&store_path, names.iter().filter(|it| it.starts_with(START_TOKEN_PREFIX)))
+            remove_files(
+                &store_path,
+                names.iter().filter(|name| name.starts_with(START_TOKEN_PREFIX)),
+            )
         };
         commit().map_err(describe_io())
     }
@@ -269,7 +272,7 @@ fn prepare_start_record(store_path: &Path, record_path: &Path) -> io::Result<Tem
     let prefix = format!(".{}.new-", record_path.file_name().unwrap_or_default().display());
     let file = create_short_record(&rendezvous, &prefix, &format!("{token}\n"))?;
     let names = rendezvous.as_path().list_names()?;
-    let others = names.iter().filter(|it| it.starts_with(&prefix) && !file.ends_with(it));
+    let others = names.iter().filter(|name| name.starts_with(&prefix) && !file.ends_with(name));
     remove_files(&rendezvous, others)?;
     Ok(file)
 }

@@ -507,7 +507,7 @@ impl ServerMonitor {
             ShardSummary {
                 placement: record.placement.clone(),
                 leader: report.and_then(|report| report.route.leader),
-                voters: report.map(|it| it.route.replicas.clone()).unwrap_or_default(),
+                voters: report.map(|report| report.route.replicas.clone()).unwrap_or_default(),
                 joint_voters: report.and_then(|report| report.joint_voters.clone()),
                 awaited_racks: self
                     .awaited_racks
@@ -516,7 +516,9 @@ impl ServerMonitor {
                     .flatten()
                     .cloned()
                     .collect(),
-                current_voters: report.map(|it| it.current_voters.clone()).unwrap_or_default(),
+                current_voters: report
+                    .map(|report| report.current_voters.clone())
+                    .unwrap_or_default(),
                 target_replica_count: planner::get_target_replica_count(cluster, &servers, record)
                     as u32,
             }

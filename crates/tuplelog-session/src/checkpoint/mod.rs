@@ -140,7 +140,8 @@ pub(crate) struct Checkpointer {
 
 impl Checkpointer {
     pub fn new(context: &mut Context, opened: &Opened) -> Self {
-        let opened_trim_point = opened.checkpoint.map(|it| it.mark).unwrap_or_default();
+        let opened_trim_point =
+            opened.checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
         Self {
             schedule: CheckpointSchedule::new(context, opened),
             flusher: Flusher::new(opened.space.get_checkpoint_shards()),
@@ -438,7 +439,7 @@ impl Checkpointer {
             || (self.get_unflushed().is_some() && self.get_flush_deadline(context).is_some());
         let sharing = self.sharing.as_ref().filter(|_| !is_flush_needed);
         let is_overwritable = |newest: &mut SavedCheckpoint| {
-            sharing.is_some_and(|it| it.is_overwritable(newest.label.id))
+            sharing.is_some_and(|sharing| sharing.is_overwritable(newest.label.id))
         };
         if let Some(checkpoint) = self.newest.take_if(is_overwritable) {
             self.record_release(context.now, checkpoint);

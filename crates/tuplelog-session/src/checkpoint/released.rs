@@ -56,7 +56,9 @@ impl Checkpointer {
 
     pub(super) fn handle_fetched_copy(&mut self, context: &mut Context, copy: &CheckpointCopy) {
         let label = copy.header.label;
-        let Some(mut released) = self.released.take_if(|it| it.checkpoint.label == label) else {
+        let Some(mut released) =
+            self.released.take_if(|released| released.checkpoint.label == label)
+        else {
             return;
         };
         if Some(CopyHeader::compute(label, &copy.data).digest) == released.checkpoint.digest {

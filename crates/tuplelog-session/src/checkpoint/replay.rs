@@ -104,8 +104,10 @@ impl Checkpointer {
     /// A replay may end in the middle of a step, where the program cannot save its state. So it keeps a
     /// checkpoint at least as often as the retention limit would have made one due.
     pub fn is_due_in_replay(&self, context: &Context, now: Instant, sequence: Sequence) -> bool {
-        let (schedule, kept_usage) = (&self.schedule, self.replayed.as_ref().map(|it| it.usage));
-        let is_lent = self.sharing.as_ref().is_some_and(|it| it.unreplicated_since().is_some());
+        let (schedule, kept_usage) =
+            (&self.schedule, self.replayed.as_ref().map(|replayed| replayed.usage));
+        let is_lent =
+            self.sharing.as_ref().is_some_and(|sharing| sharing.unreplicated_since().is_some());
         let is_due_for_peers = match is_lent {
             true => schedule.is_due_for_replay(now),
             false => schedule.has_replay_period_ended(now) || self.was_released(),
@@ -151,7 +153,8 @@ impl Checkpointer {
             monitor.record_checkpoint(newest.label.id, newest.usage);
         }
         self.recovery_monitor = Some(monitor);
-        let is_newer = |it: &ReplayedCheckpoint| it.last_call.sequence > self.restore_point;
+        let is_newer =
+            |checkpoint: &ReplayedCheckpoint| checkpoint.last_call.sequence > self.restore_point;
         if self.replayed.as_ref().is_some_and(is_newer) {
             self.has_replay_waited = false;
             self.adopt_replayed(context);

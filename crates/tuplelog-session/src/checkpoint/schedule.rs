@@ -303,7 +303,8 @@ impl CheckpointSchedule {
     /// Learns that the newest checkpoint covers `usage`, and has `length` bytes.
     pub fn record_adoption(&mut self, usage: Usage, length: u64) {
         self.last_replay_time = (usage - self.started_usage).estimate_replay_time(&self.fetch_rate);
-        self.longest_interval = self.longest_interval.map(|it| it.max(self.last_replay_time));
+        self.longest_interval =
+            self.longest_interval.map(|longest| longest.max(self.last_replay_time));
         (self.started_usage, self.checkpoint_bytes) = (usage, length);
     }
 

@@ -441,9 +441,10 @@ impl CallExecutor {
         let is_replayed = current.call.sequence <= self.log.frontier();
         while current.unfetched_count > 0 {
             let body = match self.is_downloading {
-                true => {
-                    self.fetcher.poll_requested(context)?.map(|it| TupleBody::Inline(Payload(it)))
-                }
+                true => self
+                    .fetcher
+                    .poll_requested(context)?
+                    .map(|bytes| TupleBody::Inline(Payload(bytes))),
                 false => self.fetcher.poll_match(context)?,
             };
             let Some(body) = body else { return Ok(false) };

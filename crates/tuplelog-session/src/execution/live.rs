@@ -330,8 +330,9 @@ impl LiveStep {
             Some(StepPhase::AwaitSenders(_)) if self.pending_part_count > 0 => return,
             Some(StepPhase::AwaitSenders(_)) => {}
             Some(StepPhase::RevokeSender(_))
-                if context
-                    .has_pending(|it| matches!(it, Purpose::Step(StepRequest::Revocation))) =>
+                if context.has_pending(|purpose| {
+                    matches!(purpose, Purpose::Step(StepRequest::Revocation))
+                }) =>
             {
                 return;
             }

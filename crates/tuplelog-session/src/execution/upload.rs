@@ -94,14 +94,16 @@ impl Upload {
     /// Starts the claim of the queued chunks.
     pub fn set_priorities(&mut self, priorities: PerResource<Priority>) {
         let length = self.unsent.iter().map(|unsent| unsent.value.length).sum();
-        let chunk_count = self.unsent.iter().map(|it| it.value.count_chunks() as usize).sum();
+        let chunk_count =
+            self.unsent.iter().map(|unsent| unsent.value.count_chunks() as usize).sum();
         self.claim = UploadClaim::new(priorities, length, chunk_count);
     }
 
     /// Sends chunks in order while the window has capacity.
     pub fn fill_window(&mut self, context: &mut Context) -> Result<(), Error> {
         while self.unacknowledged_bytes < WINDOW_BYTES
-            && let Some(unsent) = self.unsent.front_mut().filter(|it| !it.segments.is_empty())
+            && let Some(unsent) =
+                self.unsent.front_mut().filter(|unsent| !unsent.segments.is_empty())
         {
             let (shard, store) = unsent.split_next_chunk()?;
             self.unsent.pop_front_if(|unsent| unsent.is_sent());

@@ -76,8 +76,9 @@ impl ReplayLog {
                 match_count,
             })
             .collect();
-        let may_have_abort = (determinants.iter())
-            .any(|(_, it)| it.call_hash == compute_abort_hash(it.call_hash, it.sequence));
+        let may_have_abort = (determinants.iter()).any(|(_, determinant)| {
+            determinant.call_hash == compute_abort_hash(determinant.call_hash, determinant.sequence)
+        });
         let completed_count = determinants.partition_point(|(_, entry)| entry.sequence < frontier);
         let frontier_determinants = determinants.split_off(completed_count);
         fetcher.push_determinants(determinants);

@@ -260,7 +260,8 @@ impl Context {
             // `Done` stands for a finished process, whose writes every shard refuses by itself.
             Response::Done => true,
             Response::Gathered(page) => {
-                let found_count = page.determinants.iter().filter(|it| it.sequence == sequence);
+                let found_count =
+                    page.determinants.iter().filter(|determinant| determinant.sequence == sequence);
                 let missing_count = &mut determinant_counts[index].1;
                 *missing_count = missing_count.saturating_sub(found_count.count());
                 let is_complete = *missing_count == 0 || page.checkpoint.sequence >= sequence;

@@ -284,7 +284,7 @@ fn batch_reaches_each_shard_in_one_part_unless_it_began_in_an_earlier_release() 
             let requests = script.take_requests();
             assert!(!requests.is_empty());
             part_count +=
-                requests.iter().filter(|it| matches!(it.request, Request::Call(_))).count();
+                requests.iter().filter(|sent| matches!(sent.request, Request::Call(_))).count();
             requests.iter().for_each(|request| script.reply(request, Response::Done));
         }
         assert_eq!(part_count, expected_part_count);

@@ -346,7 +346,7 @@ fn fences_of_a_successor_are_repeated_only_if_the_servers_still_have_its_open() 
         script.reply(&check, ControlResponse::Opened(create_opened(stored_incarnation)).into());
 
         let fences = std::iter::from_fn(|| script.session.poll_transmit()).filter(
-            |it| matches!(&it.message.body, ClientMessageBody::Shard(_, request) if is_fence(request)),
+            |sent| matches!(&sent.message.body, ClientMessageBody::Shard(_, request) if is_fence(request)),
         );
         assert_eq!(fences.count(), expected_count);
     }
@@ -419,7 +419,7 @@ fn fences_go_to_a_new_relay_only_if_the_servers_still_have_the_open() {
         script.reply(&check, ControlResponse::Opened(create_opened(stored_incarnation)).into());
 
         let relayed = std::iter::from_fn(|| script.session.poll_transmit())
-            .filter(|it| matches!(it.message.body, ClientMessageBody::Forward(_)));
+            .filter(|sent| matches!(sent.message.body, ClientMessageBody::Forward(_)));
         assert_eq!(relayed.count(), expected_count);
     }
 }

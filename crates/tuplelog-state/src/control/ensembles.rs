@@ -88,7 +88,9 @@ impl Job {
 impl ControlState {
     pub(super) fn create_ensembles(&mut self, job: JobId) {
         let groups = self.tables.jobs.records[&job].groups.clone();
-        for (index, group) in groups.iter().enumerate().filter(|(_, it)| it.elasticity.is_some()) {
+        for (index, group) in
+            groups.iter().enumerate().filter(|(_, group)| group.elasticity.is_some())
+        {
             self.tables.last_group = self.tables.last_group.next();
             let (id, rank_count) = (self.tables.last_group, group.count);
             let ensemble = Ensemble { id, change_count: 0, rank_count, departures: Table::new() };
@@ -297,7 +299,9 @@ impl ControlState {
             active_ranks: ensemble.list_active_ranks(),
             ended_ranks: ended.clone().map(|(&rank, _)| rank).collect(),
             stopped_streams: ended
-                .filter(|(_, it)| matches!(it, Departure::Retired | Departure::Cancelled))
+                .filter(|(_, departure)| {
+                    matches!(departure, Departure::Retired | Departure::Cancelled)
+                })
                 .map(|(&rank, _)| (rank, list_streams(rank)))
                 .collect(),
         })

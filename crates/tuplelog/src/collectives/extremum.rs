@@ -35,7 +35,7 @@ impl<S: TupleSpace> Member<'_, S> {
         collective.require_layout();
         collective.get_layout = |result| {
             let pair: Option<(Value, Value)> = decode_value(result).ok();
-            Some(ResultLayout::from(pair.as_ref().map_or(result, |(it, _)| it)).to_string())
+            Some(ResultLayout::from(pair.as_ref().map_or(result, |(value, _)| value)).to_string())
         };
         match collective.combine_located(operand, reduction).await? {
             (Value::Array(extremum), ranks) if ranks == UNKNOWN_RANKS => {
@@ -90,7 +90,8 @@ impl<S: TupleSpace> Collective<'_, S> {
         }
         let shape = extremum.shape().to_vec();
         let ranks = Array::new(ElementType::Int64, extremum.order(), shape, data.into());
-        let outcome = ranks.map(Value::Array).map_err(|it| Failure::Misaligned(it.to_string()));
+        let outcome =
+            ranks.map(Value::Array).map_err(|error| Failure::Misaligned(error.to_string()));
         self.resolve_outcome(outcome).await
     }
 }
@@ -112,7 +113,8 @@ fn slice_elements(value: &Value, start: usize) -> Value {
     match value {
         Value::Array(array) if !array.shape().is_empty() => {
             let (element_type, element_count) = (array.element_type(), count_elements(array));
-            let [start, end] = [start, start + MAX_LOCATED_COUNT].map(|it| it.min(element_count));
+            let [start, end] =
+                [start, start + MAX_LOCATED_COUNT].map(|index| index.min(element_count));
             let data = array.data().slice(start * element_type.size()..end * element_type.size());
             let slice = Array::new(element_type, Order::RowMajor, vec![(end - start) as u64], data);
             slice.expect("the data fills the shape").into()

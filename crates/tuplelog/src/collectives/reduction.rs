@@ -195,7 +195,7 @@ fn restore_tied_zeros(left: &Value, extremum: Value) -> Value {
     let is_zero = |bytes: &[u8]| {
         bytes
             .split_last()
-            .is_some_and(|(last, rest)| last & 0x7f == 0 && rest.iter().all(|&it| it == 0))
+            .is_some_and(|(last, rest)| last & 0x7f == 0 && rest.iter().all(|&byte| byte == 0))
     };
     match (left, extremum) {
         (&Value::Float(left), Value::Float(extremum)) if left == extremum => Value::Float(left),

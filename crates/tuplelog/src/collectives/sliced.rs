@@ -82,11 +82,14 @@ impl<S: TupleSpace> Collective<'_, S> {
         });
 
         // The first round has shown that the reducers have taken the results of the last collective.
-        let templates =
-            Vec::from_iter(reducers.iter().map(|&it| self.envelope.create_shared_template(it)));
+        let templates = Vec::from_iter(
+            reducers.iter().map(|&reducer| self.envelope.create_shared_template(reducer)),
+        );
         let results = self.space.put_and_read(Vec::from_iter(result), &templates).await?;
-        let results =
-            (0..).zip(results).map(|(rank, it)| self.envelope.open_message(rank, it)).collect();
+        let results = (0..)
+            .zip(results)
+            .map(|(rank, message)| self.envelope.open_message(rank, message))
+            .collect();
         self.exchange_messages(&Body::Value(NO_VALUE), &reducers, &senders).await?;
         if is_reducer {
             self.space.exchange(Vec::new(), &templates[rank as usize..][..1]).await?;
@@ -121,9 +124,11 @@ fn reduce_slices(slices: &[Bytes], element_type: ElementType, reduction: Reducti
     };
     let total = match compute_block_length(slices.len() as u32) as usize {
         1 => fold(slices),
-        length => {
-            slices.chunks(length).map(fold).collect::<Option<Vec<_>>>().and_then(|it| fold(&it))
-        }
+        length => slices
+            .chunks(length)
+            .map(fold)
+            .collect::<Option<Vec<_>>>()
+            .and_then(|partials| fold(&partials)),
     };
     total.map(Value::Bytes).ok_or_else(|| {
         Failure::Aborted(format!(

@@ -265,7 +265,11 @@ fn allgather_stores_large_values_a_constant_number_of_times() {
         let store = run_group(size, async move |process, rank| {
             let values = process.create_member().allgather(create_value(rank)).await.unwrap();
             assert_eq!(values.len(), size as usize);
-            assert!([0, rank, size - 1].iter().all(|&it| values[it as usize] == create_value(it)));
+            assert!(
+                [0, rank, size - 1]
+                    .iter()
+                    .all(|&index| values[index as usize] == create_value(index))
+            );
         });
         assert!(
             store.byte_count <= max_copy_count * size as usize * length,
@@ -340,7 +344,8 @@ fn every_pair_of_different_calls_is_aborted_by_every_member() {
     const CALL_COUNT: u32 = 13;
     for (size, length) in [(2, 1), (3, 5000), (16, 1), (17, 5000), (129, 1)] {
         let store = run_group(size, async move |process, rank| {
-            for (left, right) in (0..CALL_COUNT.pow(2)).map(|it| (it / CALL_COUNT, it % CALL_COUNT))
+            for (left, right) in
+                (0..CALL_COUNT.pow(2)).map(|index| (index / CALL_COUNT, index % CALL_COUNT))
             {
                 let odd_rank = [0, size / 2, size - 1][(left + right) as usize % 3];
                 let index = if rank == odd_rank { left } else { right };

@@ -127,7 +127,7 @@ impl Scan {
 
 fn describe_link(root: &Path, path: &Path) -> io::Result<EntryKind> {
     let target = fs::read_link(path)?;
-    let is_inside = |ancestor: &Path| ancestor.canonicalize().is_ok_and(|it| it == root);
+    let is_inside = |ancestor: &Path| ancestor.canonicalize().is_ok_and(|path| path == root);
     if target.is_absolute() && target.ancestors().any(is_inside) {
         return Err(io::Error::other(format!(
             "its target {target:?} is an absolute path in the directory, which may be restored \

@@ -50,7 +50,7 @@ fn restore_tree(data: &[u8], destination: &Path) -> io::Result<()> {
 fn list_names(path: &Path) -> Vec<String> {
     let entries = fs::read_dir(path).unwrap();
     let mut names: Vec<_> =
-        entries.map(|it| it.unwrap().file_name().into_string().unwrap()).collect();
+        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
     names.sort();
     names
 }
@@ -74,7 +74,7 @@ fn restore_gives_the_saved_tree_however_that_was_read() {
     let read_range =
         |start: usize| capture.read_range(start as u64, 70_001.min(data.len() - start));
     let ranges: Vec<_> =
-        (0..data.len()).step_by(70_001).map(|it| read_range(it).unwrap()).collect();
+        (0..data.len()).step_by(70_001).map(|offset| read_range(offset).unwrap()).collect();
     assert!(ranges.concat() == data);
     let snapshot = tempfile::NamedTempFile::new().unwrap();
     capture.copy_to_file(snapshot.as_file(), || Ok(())).unwrap();

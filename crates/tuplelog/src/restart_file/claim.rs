@@ -75,7 +75,9 @@ impl Claimant {
             let Ok(file) = options.open(get_lock_path(path)) else { return false };
             let mut own_locks = table.values().filter_map(|(_, lock)| lock.as_ref());
             FileLock::find_holder(&file).is_some_and(is_predecessor)
-                && file.metadata().is_ok_and(|it| !own_locks.any(|lock| lock.is_file(&it)))
+                && file
+                    .metadata()
+                    .is_ok_and(|metadata| !own_locks.any(|lock| lock.is_file(&metadata)))
         })
     }
 
@@ -142,7 +144,7 @@ impl DirectoryClaim {
             if let Ok(metadata) = fs::metadata(&lock_path)
                 && let Some((other_path, _)) = table.iter().find(|(_, (holder, lock))| {
                     *holder == self.claimant
-                        && lock.as_ref().is_some_and(|it| it.is_file(&metadata))
+                        && lock.as_ref().is_some_and(|lock| lock.is_file(&metadata))
                 })
             {
                 let other_path = other_path.clone();

@@ -83,7 +83,7 @@ impl LockList {
         self.next_compaction = self.added_count + paths.len();
         let bytes = Vec::from_iter(paths.iter().flat_map(|path| encode_entry(path)));
         if let Some(directory) =
-            self.list_path.parent().filter(|it| it.ends_with(SHARED_LIST_DIRECTORY))
+            self.list_path.parent().filter(|parent| parent.ends_with(SHARED_LIST_DIRECTORY))
         {
             let _ = DirBuilder::new().mode(0o700).create(directory);
         }

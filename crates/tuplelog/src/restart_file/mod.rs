@@ -199,8 +199,10 @@ impl RestartFiles {
     }
 
     pub(crate) fn is_private(&self, target: &Path) -> bool {
-        let directory =
-            self.private_directory.as_ref().and_then(|it| it.path().canonicalize().ok());
+        let directory = self
+            .private_directory
+            .as_ref()
+            .and_then(|directory| directory.path().canonicalize().ok());
         directory.is_some_and(|directory| target.starts_with(directory))
     }
 

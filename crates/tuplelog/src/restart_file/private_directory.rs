@@ -23,7 +23,9 @@ impl PrivateDirectory {
         let user_id = rustix::process::geteuid().as_raw();
         for entry in fs::read_dir(&parent)?.flatten() {
             if entry.file_name().to_string_lossy().starts_with(&prefix)
-                && entry.metadata().is_ok_and(|it| it.is_dir() && it.uid() == user_id)
+                && entry
+                    .metadata()
+                    .is_ok_and(|metadata| metadata.is_dir() && metadata.uid() == user_id)
             {
                 drop(Self::lock(entry.path()));
             }

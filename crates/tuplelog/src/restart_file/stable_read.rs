@@ -220,7 +220,8 @@ fn list_written_files() -> io::Result<HashSet<(u64, u64)>> {
     let mut files = HashSet::new();
     for process in fs::read_dir("/proc")?.flatten().map(|entry| entry.path()) {
         let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
-        files.extend(descriptors.filter(is_writable).filter_map(|it| get_identity(it.path())));
+        files
+            .extend(descriptors.filter(is_writable).filter_map(|entry| get_identity(entry.path())));
         let mappings = fs::read(process.join("maps")).unwrap_or_default();
         files.extend(String::from_utf8_lossy(&mappings).lines().filter_map(parse_mapping));
     }

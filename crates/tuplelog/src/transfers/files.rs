@@ -130,8 +130,10 @@ impl StagingFile {
     ) -> io::Result<()> {
         for entry in fs::read_dir(self.get_directory())? {
             let path = entry?.path();
-            let suffix = path.file_name().and_then(|it| it.to_str()?.strip_prefix(process_prefix));
-            let owner = suffix.and_then(|it| it.split_once('-')?.0.parse().ok()).map(Incarnation);
+            let suffix =
+                path.file_name().and_then(|name| name.to_str()?.strip_prefix(process_prefix));
+            let owner =
+                suffix.and_then(|suffix| suffix.split_once('-')?.0.parse().ok()).map(Incarnation);
             if owner.is_some_and(|owner| owner < incarnation) {
                 crate::publish::ignore_not_found(fs::remove_file(path))?;
             }

@@ -45,7 +45,8 @@ impl Selection {
         let (start, count, step) = match self {
             Self::Strided { start, count, step } => (start, count, step),
             Self::Clipped { start, stop, step } => {
-                let [start, stop] = [start, stop].map(|it| convert(it).unwrap_or(0).min(extent));
+                let [start, stop] =
+                    [start, stop].map(|bound| convert(bound).unwrap_or(0).min(extent));
                 (start, stop.saturating_sub(start).div_ceil(step), step)
             }
             Self::Index(index) => (convert(index)?, 1, 1),
@@ -124,7 +125,7 @@ impl SlicePlan {
             }
             (0..count)
                 .map(move |index| offset + index * distance)
-                .map(move |it| it..it + run_length)
+                .map(move |offset| offset..offset + run_length)
         })
     }
 }

@@ -68,7 +68,8 @@ impl Observations {
     fn record_poll(&mut self, duration: Duration, status: Option<ClusterStatus>, rack: &str) {
         self.longest_poll = self.longest_poll.max(duration);
         let Some(ClusterStatus { servers, shards, .. }) = status else { return };
-        let (lost, others): (Vec<_>, _) = servers.iter().partition(|it| it.descriptor.rack == rack);
+        let (lost, others): (Vec<_>, _) =
+            servers.iter().partition(|server| server.descriptor.rack == rack);
         let evicted = others.iter().filter(|server| server.eviction.is_some());
         self.evicted_servers.extend(evicted.map(|server| server.descriptor.name.clone()));
         for shard in shards {

@@ -21,9 +21,11 @@ impl WorkerMachines {
     /// Looks up where the workers of the space run now.
     pub async fn find(target: &Target) -> Result<Self> {
         let agents = target.admin.get_cluster_status().await?.agents.into_iter();
-        let agents: BTreeMap<_, _> = agents.map(|it| (it.descriptor.id, it.descriptor)).collect();
+        let agents: BTreeMap<_, _> =
+            agents.map(|agent| (agent.descriptor.id, agent.descriptor)).collect();
         let processes = target.list_processes().await?.into_iter();
-        let entries = processes.filter_map(|it| Some((it.name, agents.get(&it.agent?)?.clone())));
+        let entries = processes
+            .filter_map(|process| Some((process.name, agents.get(&process.agent?)?.clone())));
         Ok(Self(entries.collect()))
     }
 
@@ -64,7 +66,12 @@ pub async fn add_recovery_table(
     recoveries: impl Iterator<Item = &Recovery>,
 ) -> Result<()> {
     let mut workers: BTreeMap<_, _> = recoveries
-        .map(|it| (it.worker_name.clone(), (it.worker_name.clone(), it.timeline.clone())))
+        .map(|recovery| {
+            (
+                recovery.worker_name.clone(),
+                (recovery.worker_name.clone(), recovery.timeline.clone()),
+            )
+        })
         .collect();
     let job = target.admin.find_newest_job(&target.space.name).await?;
     // The oldest event of each kind is applied last.

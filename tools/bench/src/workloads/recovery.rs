@@ -288,7 +288,8 @@ pub async fn finish_job(
     let (start_time, starts) = (run.start_time, run.ready.clone());
     let results = run.finish(schedule).await?;
     let mut report = results.create_report();
-    let recoveries = fault.find_recoveries(&results.recoveries).into_iter().map(|(_, it)| it);
+    let recoveries =
+        fault.find_recoveries(&results.recoveries).into_iter().map(|(_, recovery)| recovery);
     add_recovery_table(&mut report, &bench.target, fault.time, recoveries).await?;
     if let Some(monitor) = &fault.monitor {
         let repairs = monitor.add_details(&mut report);
@@ -355,10 +356,15 @@ fn add_recovery_details(
     ] {
         add_figure(name, &|_, recovery| recovery.timeline.get_end_seconds(phase, fault.time));
     }
-    let get_scheduling = |it: &Recovery| it.timeline.get_scheduling(Phase::FirstNewCall);
+    let get_scheduling =
+        |recovery: &Recovery| recovery.timeline.get_scheduling(Phase::FirstNewCall);
     add_figure("replay", &|_, recovery| recovery.replay_time.as_secs_f64());
-    add_figure("recovery_cpu", &|_, it| get_scheduling(it).processor_time.as_secs_f64());
-    add_figure("run_queue_delay", &|_, it| get_scheduling(it).run_queue_delay.as_secs_f64());
+    add_figure("recovery_cpu", &|_, recovery| {
+        get_scheduling(recovery).processor_time.as_secs_f64()
+    });
+    add_figure("run_queue_delay", &|_, recovery| {
+        get_scheduling(recovery).run_queue_delay.as_secs_f64()
+    });
     add_figure("checkpoint_age", &|_, recovery| {
         recovery.checkpoint.map_or(0.0, |(time, _)| get_seconds(fault.time, time))
     });

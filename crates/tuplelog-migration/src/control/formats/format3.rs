@@ -17,7 +17,10 @@ impl ControlState {
     /// Lists the processes of `job`, and those that its workers have opened.
     pub(in crate::control) fn list_format_3_handles(&self, job: JobId) -> Vec<ProcessId> {
         let processes = self.tables.processes.iter();
-        processes.filter(|(_, it)| it.get_format_3_job() == Some(job)).map(|(&id, _)| id).collect()
+        processes
+            .filter(|(_, row)| row.get_format_3_job() == Some(job))
+            .map(|(&id, _)| id)
+            .collect()
     }
 
     pub(in crate::control) fn set_format_3_worker(
@@ -73,7 +76,8 @@ impl ControlState {
             agent.get_slot_kind(agent.count_used_slots()) == Some(SlotKind::Ordinary)
         });
         let mut awaited = job.format_3_hold.iter().filter_map(|&id| self.get_process(id));
-        let can_start = |it: &Process| it.job == Some(id) && (it.agent.is_some() || has_free_slot);
+        let can_start =
+            |row: &Process| row.job == Some(id) && (row.agent.is_some() || has_free_slot);
         if self.cluster().settings().is_none()
             || job.resume_count != resume_count
             || !job.is_active()
@@ -82,11 +86,12 @@ impl ControlState {
             return;
         }
         let is_child_replaying =
-            awaited.any(|it| it.job.is_none() && it.incarnation > it.stopped_incarnation);
+            awaited.any(|row| row.job.is_none() && row.incarnation > row.stopped_incarnation);
         let mut suspects =
             if is_child_replaying { &job.remaining } else { &job.format_3_hold }.iter();
-        let has_crashed = |it: &Process| it.job.is_some() && it.failures.has_reached(1);
-        if let Some(&suspect) = suspects.find(|&&it| self.get_process(it).is_some_and(has_crashed))
+        let has_crashed = |row: &Process| row.job.is_some() && row.failures.has_reached(1);
+        if let Some(&suspect) =
+            suspects.find(|&&other| self.get_process(other).is_some_and(has_crashed))
         {
             return self.fail_job(suspect);
         }
@@ -112,13 +117,14 @@ impl ControlState {
             let is_held = !std::mem::take(&mut record.format_3_hold).is_empty();
             held_jobs.extend((is_held && record.is_active()).then_some(job));
             let processes = &mut self.tables.processes;
-            let is_launched = |it: &Process| it.launch.is_some() && !it.is_finished();
+            let is_launched = |row: &Process| row.launch.is_some() && !row.is_finished();
             let member = record.remaining.iter().copied().find(|id| is_launched(&processes[id]));
-            for process in processes.values_mut().filter(|it| it.job.is_none()) {
+            for process in processes.values_mut().filter(|row| row.job.is_none()) {
                 let is_of_format_2 = process.space == record.space
                     && process.open_token.is_some()
                     && process.last_format_2_call.is_none();
-                if process.format_3_worker_job.take_if(|it| *it == job).is_some() || is_of_format_2
+                if process.format_3_worker_job.take_if(|other| *other == job).is_some()
+                    || is_of_format_2
                 {
                     process.worker = process.worker.or(member);
                 }

@@ -279,8 +279,9 @@ fn draining_server_gets_replicas_only_while_no_other_server_can_restore_redundan
 fn no_shard_has_its_majority_in_one_of_three_racks() {
     let assert_tolerates_any_rack = |model: &Model| {
         for (shard, record) in model.cluster.placements() {
-            let racks =
-                Vec::from_iter(record.stores().map(|it| &model.get_server(it).descriptor.rack));
+            let racks = Vec::from_iter(
+                record.stores().map(|store| &model.get_server(store).descriptor.rack),
+            );
             let count_members = |rack| racks.iter().filter(|&other| other == rack).count();
             assert!(
                 racks.iter().all(|rack| 2 * count_members(rack) < racks.len()),
@@ -422,8 +423,8 @@ proptest! {
         let up = model.servers.iter().filter(|server| server.health == Health::Up);
         let up_count = up.clone().count();
         let rack_count = model.count_racks(up.clone().map(|server| server.descriptor.store));
-        let count_rack_servers = |server: &ServerView| up.clone().filter(|it| it.descriptor.rack == server.descriptor.rack).count();
-        let has_two_single_servers = rack_count == 3 && up.clone().filter(|it| count_rack_servers(it) == 1).count() >= 2;
+        let count_rack_servers = |server: &ServerView| up.clone().filter(|other| other.descriptor.rack == server.descriptor.rack).count();
+        let has_two_single_servers = rack_count == 3 && up.clone().filter(|server| count_rack_servers(server) == 1).count() >= 2;
         for (shard, record) in model.cluster.placements() {
             let target_count = if *shard == ShardId::CONTROL && up_count >= 5 && !has_two_single_servers { 5 } else { 3 };
             prop_assert_eq!(record.stores().count(), target_count);

@@ -157,7 +157,10 @@ fn holder_learns_the_other_holder_once_the_machine_of_the_process_is_silent() {
 fn r8_checkpoints_of_a_replay_replace_the_checked_copy_of_no_holder() {
     let (mut harness, plans) = Harness::start_full_job();
     let (&process, (owner, holders)) = plans.first_key_value().unwrap();
-    let assignment = harness.list_assignments(*owner).into_iter().find(|it| it.process == process);
+    let assignment = harness
+        .list_assignments(*owner)
+        .into_iter()
+        .find(|assignment| assignment.process == process);
     let assignment = assignment.unwrap();
     let report = ExitReport {
         process,
@@ -330,7 +333,12 @@ impl Harness {
             panic!("expected a control response");
         };
         let ControlResponse::Holders(locations) = *response else { panic!("{response:?}") };
-        Some(locations.iter().filter_map(|it| it.reported_id.and(Some(it.holder.agent))).collect())
+        Some(
+            locations
+                .iter()
+                .filter_map(|location| location.reported_id.and(Some(location.holder.agent)))
+                .collect(),
+        )
     }
 }
 

@@ -131,7 +131,8 @@ fn count_moves_in_short_terms(term_seconds: f64) -> usize {
     harness.live_holders.remove(&LeaseHolder::Agent(AgentId(1)));
     for _ in 0..(45.0 / term_seconds) as u32 {
         harness.change_leader();
-        let agents = harness.live_holders.iter().filter(|it| matches!(it, LeaseHolder::Agent(_)));
+        let agents =
+            harness.live_holders.iter().filter(|holder| matches!(holder, LeaseHolder::Agent(_)));
         harness.send_heartbeats(agents.copied().collect());
         harness.run_for_seconds(term_seconds);
     }

@@ -258,7 +258,7 @@ fn member_is_retired_after_it_has_failed_on_other_agents_and_leaves_no_quarantin
     let mut agents = BTreeSet::new();
 
     while let Some((agent, worker)) =
-        harness.list_workers().into_iter().find(|(_, it)| it.rank == 1)
+        harness.list_workers().into_iter().find(|(_, worker)| worker.rank == 1)
     {
         if worker.incarnation.0 == 0 {
             harness.call_control(build_stream_open(worker.get_id(), 0, worker.epoch.0));

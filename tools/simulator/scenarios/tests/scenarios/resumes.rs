@@ -111,7 +111,7 @@ fn r26_process_without_a_slot_borrows_that_of_a_verified_one() {
     cluster.put_tuple(second, &make_item(1));
     assert_eq!((get_job(&mut cluster).unverified_count, count_tuples(&mut cluster)), (0, 1));
     let assignments = poll_agent(&mut cluster, AGENT, 1);
-    assert_eq!(Vec::from_iter(assignments.iter().map(|it| &it.name)), ["worker-0"]);
+    assert_eq!(Vec::from_iter(assignments.iter().map(|assignment| &assignment.name)), ["worker-0"]);
 }
 
 #[test]

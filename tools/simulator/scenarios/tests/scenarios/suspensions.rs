@@ -98,7 +98,12 @@ fn worker_that_has_called_suspend_is_not_started_again_by_a_drain_or_a_restart()
         wait_for_seconds(&mut cluster, 1, 2);
 
         let current = [AGENT, AgentId(2)].map(|agent| poll_agent(&mut cluster, agent, 2)).concat();
-        assert!(current.iter().all(|it| it.process != process || it.epoch == epoch), "{current:?}");
+        assert!(
+            current
+                .iter()
+                .all(|assignment| assignment.process != process || assignment.epoch == epoch),
+            "{current:?}"
+        );
     }
 }
 
