@@ -38,6 +38,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Cold and warm standbys, spares, and proof of death](early-replacements.md)
 - [What outlives a restore of the servers](restored-backups.md)
 - [Restart directories, and `tuplelog exec`](restart-directories.md)
+- [Whose files a restore may delete](restart-path-owners.md)
 - [Checkpoints in parts](checkpoint-parts.md)
 - [Gangs: one worker on several machines](gangs.md)
 - [Upgrades of one node at a time](rolling-upgrades.md)

@@ -84,6 +84,13 @@ def test_restart_file_that_is_truncated_at_sigkill_is_restored(
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"state" * 1_000_000]
 
 
+def get_replay_variables(writable_directory: Path) -> dict[str, Any]:
+    return {
+        "TUPLELOG_READ_ONLY_REPLAY": "1",
+        "TUPLELOG_REPLAY_WRITABLE_DIRECTORIES": str(writable_directory),
+    }
+
+
 @pytest.mark.parametrize("is_private", [False, True])
 def test_replay_cannot_replace_the_restart_file_of_the_live_worker(
     cluster: Path, space: str, process: Process, tmp_path: Path, is_private: bool
@@ -95,7 +102,7 @@ def test_replay_cannot_replace_the_restart_file_of_the_live_worker(
 
     replay_path = "process.restart_path" if is_private else repr(str(path))
     program = f"process.restore_file({replay_path}); print(open({replay_path}).read())"
-    output = run_worker(cluster, space, program, TUPLELOG_READ_ONLY_REPLAY="1")
+    output = run_worker(cluster, space, program, **get_replay_variables(tmp_path))
     process.checkpoint_file(path, wait=True)
 
     with tuplelog.open(cluster, space, "worker") as successor:
@@ -116,9 +123,8 @@ def test_restore_into_a_directory_that_the_worker_has_emptied_is_not_committed(
     write_step(2)
     process.checkpoint_file(path, wait=True)
     write_step(4)
-    run_worker(
-        cluster, space, f"process.restore_file({str(path)!r})", TUPLELOG_READ_ONLY_REPLAY="1"
-    )
+    program = f"process.restore_file({str(path)!r})"
+    run_worker(cluster, space, program, **get_replay_variables(tmp_path))
 
     for _ in range(2):
         with pytest.raises(ValueError, match="another handle uses it"):

@@ -1,7 +1,7 @@
 //! Runs a program against the log of a process, and reports whether it repeated every call.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
@@ -28,10 +28,16 @@ pub async fn replay_process(
     admin: &Admin,
     cluster_path: &Path,
     process: &ProcessSummary,
+    writable_directories: &[PathBuf],
     arguments: &[String],
 ) -> anyhow::Result<()> {
     check_job_stopped(admin, process).await?;
     let (variables, input) = load_job_context(admin, process).await?;
+    let mut writable_paths = Vec::new();
+    for path in writable_directories {
+        let result = path.canonicalize();
+        writable_paths.push(result.with_context(|| format!("cannot use --writable-dir {path:?}"))?);
+    }
     let result_file = tempfile::NamedTempFile::new()?;
     let mut command = Command::new(&arguments[0]);
     command
@@ -45,6 +51,7 @@ pub async fn replay_process(
         .env(environment::STREAM_COUNT, process.stream.count.to_string())
         .env(environment::READ_ONLY_REPLAY, "1")
         .env(environment::REPLAY_RESULT_FILE, result_file.path())
+        .env(environment::REPLAY_WRITABLE_DIRECTORIES, std::env::join_paths(writable_paths)?)
         .env_remove(environment::ASSIGNMENT)
         .env_remove(environment::EARLY_START);
     if !input.is_empty() {

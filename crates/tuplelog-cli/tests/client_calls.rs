@@ -194,38 +194,39 @@ fn replaced_incarnation_does_not_overwrite_a_newer_file() {
 }
 
 #[test]
-fn read_only_replay_overwrites_only_its_own_files() {
+fn read_only_replay_writes_only_in_its_own_directories() {
     let (space, directory) = (TestSpace::new("replayed-files"), tempfile::tempdir().unwrap());
-    let (live_path, replay_path) = (directory.path().join("live"), directory.path().join("replay"));
+    let get_path = |name| directory.path().canonicalize().unwrap().join(name);
     let (template, mut live) = (template!["file"], space.open("worker"));
     let mut producer = space.open("producer");
+    live.checkpoint_and_wait("state").unwrap();
     for contents in ["1", "2", "3", "4"] {
         producer.put(tuple!["file", contents.as_bytes()]).unwrap();
-        live.take_file(&template, &live_path, None).unwrap();
+        live.take_file(&template, get_path("live"), None).unwrap();
     }
     let options = space.options.clone().name("worker").mode(OpenMode::ReadOnlyReplay);
     let mut replay = options.open().unwrap();
-    let assert_refused = |replay: &mut Process, path: &Path| {
-        let error = replay.take_file(&template, path, None).unwrap_err();
-        assert!(error.to_string().contains("another directory"), "{error}");
-        assert_eq!(fs::read(path).unwrap(), b"4");
-    };
+    fs::create_dir(get_path("writable")).unwrap();
+    std::os::unix::fs::symlink("../missing", get_path("writable/link")).unwrap();
+    replay.add_writable_directory(&get_path("writable")).unwrap();
 
-    assert_refused(&mut replay, &live_path);
-    for expected in [b"1", b"2"] {
-        replay.take_file(&template, &replay_path, None).unwrap();
-        assert_eq!(fs::read(&replay_path).unwrap(), expected);
+    for name in ["live", "missing", "new/missing", "writable/link", "writable/../missing"] {
+        let download = replay.take_file(&template, get_path(name), None).map(drop);
+        for result in [download, replay.restore_file(get_path(name)).map(drop)] {
+            let error = result.unwrap_err();
+            assert!(error.to_string().contains("--writable-dir"), "{name}: {error}");
+        }
     }
-    fs::rename(&live_path, &replay_path).unwrap();
-    assert_refused(&mut replay, &replay_path);
 
-    // The claim on a restart directory excludes the live worker.
-    let state_directory = directory.path().join("state");
-    fs::create_dir(&state_directory).unwrap();
-    assert!(!replay.restore_directory(&state_directory).unwrap());
-    fs::write(state_directory.join("input"), "old").unwrap();
-    replay.take_file(&template, state_directory.join("input"), None).unwrap();
-    assert_eq!(fs::read(state_directory.join("input")).unwrap(), b"3");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+    assert_eq!(fs::read(get_path("live")).unwrap(), b"4");
+    assert!(replay.restore_file(get_path("writable/new/state")).unwrap());
+    let (writable_path, private_path) = (get_path("writable/file"), replay.restart_path().unwrap());
+    for (path, expected) in [(&writable_path, b"1"), (&writable_path, b"2"), (&private_path, b"3")]
+    {
+        replay.take_file(&template, path, None).unwrap();
+        assert_eq!(fs::read(path).unwrap(), expected);
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tuplelog_protocol::ensemble::EnsemblePosition;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
+use tuplelog_protocol::job::environment;
 use tuplelog_session::{
     Call, CallOutput, CheckpointData, Durability, OpenMode, Session, SessionOptions,
 };
@@ -92,6 +93,7 @@ impl AsyncProcess {
     ) -> Result<Self> {
         let cluster_id = dialer.cluster().cluster_id().to_owned();
         let is_read_only = options.mode != OpenMode::Recover;
+        let is_replay = options.mode == OpenMode::ReadOnlyReplay;
         let shared_list_directory = (dialer.cluster().get_rendezvous_directory())
             .filter(|_| options.mode == OpenMode::Recover)
             .map(|directory| directory.join(SHARED_LIST_DIRECTORY));
@@ -140,8 +142,16 @@ impl AsyncProcess {
             true => RestartFiles::new(is_writable.then_some((id, incarnation))),
             false => RestartFiles::for_standby((id, incarnation)),
         };
-        let mut restart_files =
-            restart_files.with_worker(driver.lock().session().options().assignment);
+        // A restored backup can give the id of a process to another one.
+        let mut restart_files = restart_files
+            .with_worker(driver.lock().session().options().assignment)
+            .with_owner(&format!("{cluster_id}\n{id}\n{}\n{}", identity.space, identity.name));
+        if is_replay {
+            let list = std::env::var_os(environment::REPLAY_WRITABLE_DIRECTORIES);
+            let paths = list.iter().flat_map(std::env::split_paths);
+            restart_files
+                .restrict_writes(paths.filter_map(|path| path.canonicalize().ok()).collect());
+        }
         for directory in get_agent_directory().into_iter().chain(shared_list_directory) {
             restart_files = restart_files.with_lock_list(id, &directory);
         }

@@ -95,6 +95,12 @@ impl Process {
         self.check_fork().and_then(|()| self.process.check_no_exchange())
     }
 
+    /// Lets a read-only replay write below the canonical `directory`, which no other handle uses.
+    #[doc(hidden)]
+    pub fn add_writable_directory(&self, directory: &std::path::Path) -> Result<()> {
+        self.process.add_writable_directory(directory)
+    }
+
     /// Deletes the directory of `restart_path` and unlocks the other paths, as a drop does.
     #[doc(hidden)]
     pub fn release_restart_files(&mut self) -> Result<()> {

@@ -51,6 +51,9 @@ pub enum Arguments {
     Replay {
         #[command(flatten)]
         reference: ProcessReference,
+        /// A directory that no worker uses, in which the replay may restore and download files. Repeatable
+        #[arg(long, value_name = "DIR")]
+        writable_dir: Vec<PathBuf>,
         /// The program and its arguments
         #[arg(last = true, required = true)]
         command: Vec<String>,
@@ -192,9 +195,10 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 &export_checkpoint(&admin, &cluster_path, &process, format, &file).await?,
             )?;
         }
-        Arguments::Replay { reference, command } => {
+        Arguments::Replay { reference, writable_dir, command } => {
             let process = reference.find_logged_stream(&admin, 0).await?;
-            replay_process(&admin, &global.get_cluster_path()?, &process, &command).await?;
+            replay_process(&admin, &global.get_cluster_path()?, &process, &writable_dir, &command)
+                .await?;
             print_notice!("tuplelog: the program repeated every logged call of {:?}", process.name);
         }
         Arguments::Restart(reference) => {

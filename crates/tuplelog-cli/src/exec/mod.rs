@@ -6,6 +6,7 @@
 mod calls;
 mod connection;
 mod marker;
+mod owner_file;
 mod workspace;
 
 use std::ffi::OsString;
@@ -102,6 +103,7 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
     let exit_code = match result? {
         Some(status) if status.success() => {
             supervisor.process.finish().await?;
+            workspace.record_finish()?;
             0
         }
         Some(status) => {

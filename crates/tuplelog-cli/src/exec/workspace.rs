@@ -3,25 +3,28 @@
 //! Nothing can stop a paused model from writing to its paths when it wakes up. So its successor either uses
 //! other paths, or waits until all its OS processes have ended.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Seek};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Component, Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
-use tuplelog::restart_directory::{copy_tree, displace_directory, remove_tree};
+use tuplelog::restart_directory::{copy_tree, remove_tree};
 use tuplelog::{AsyncProcess, Incarnation};
 use tuplelog_protocol::job::environment;
-use tuplelog_protocol::timing::POLLING;
 use tuplelog_transport::ClusterFile;
 
+use super::owner_file::{OwnerFile, check_initial_state};
 use crate::in_worker::is_in_replay;
-use crate::report::print_notice;
 
-const REMEDY: &str = "pass --scratch-dir, which gives each incarnation a directory of its own";
+pub(super) const REMEDY: &str =
+    "pass --scratch-dir, which gives each incarnation a directory of its own";
+
+pub(super) struct Cluster {
+    pub id: String,
+    pub path: PathBuf,
+}
 
 pub(super) struct Workspace {
     pub working_directory: PathBuf,
@@ -31,7 +34,7 @@ pub(super) struct Workspace {
 
 enum Protection {
     /// The command inherits the locked file.
-    Lock(File),
+    Lock(OwnerFile),
     Scratch(ScratchDirectories),
 }
 
@@ -43,22 +46,24 @@ impl Workspace {
         state_path: &Path,
         scratch_parent: Option<PathBuf>,
     ) -> anyhow::Result<Self> {
-        let cluster_id = ClusterFile::load(cluster_path)?.cluster_id().to_owned();
+        let id = ClusterFile::load(cluster_path)?.cluster_id().to_owned();
+        let cluster = Cluster { id, path: cluster_path.to_owned() };
         match scratch_parent {
-            Some(parent) => Self::prepare_scratch(process, &cluster_id, state_path, parent).await,
-            None => Self::prepare_in_place(process, &cluster_id, state_path).await,
+            Some(parent) => Self::prepare_scratch(process, &cluster, state_path, parent).await,
+            None => Self::prepare_in_place(process, &cluster, state_path).await,
         }
     }
 
     async fn prepare_in_place(
         process: &mut AsyncProcess,
-        cluster_id: &str,
+        cluster: &Cluster,
         state_path: &Path,
     ) -> anyhow::Result<Self> {
         ensure!(
             std::env::var(environment::MACHINE_COUNT).ok().is_none_or(|count| count == "1"),
             "no lock keeps a paused rank on another machine from writing to {state_path:?}; {REMEDY}"
         );
+        process.check_writable(state_path)?;
         fs::create_dir_all(state_path).with_context(|| format!("cannot create {state_path:?}"))?;
         let (working_directory, state_directory) =
             (std::env::current_dir()?, state_path.canonicalize()?);
@@ -66,7 +71,7 @@ impl Workspace {
             !working_directory.starts_with(&state_directory),
             "a restore replaces --state-dir {state_path:?}, so it must not contain the working directory"
         );
-        let lock = lock_state_directory(process, cluster_id, &state_directory).await?;
+        let lock = OwnerFile::acquire(process, cluster, &state_directory).await?;
         // A replay from the start would find the initial state overwritten.
         if !process.restore_directory(&state_directory).await? {
             process.checkpoint_directory_and_wait(&state_directory).await?;
@@ -76,7 +81,7 @@ impl Workspace {
 
     async fn prepare_scratch(
         process: &mut AsyncProcess,
-        cluster_id: &str,
+        cluster: &Cluster,
         state_path: &Path,
         parent: PathBuf,
     ) -> anyhow::Result<Self> {
@@ -86,10 +91,11 @@ impl Workspace {
             names.peek().is_some() && names.all(|name| matches!(name, Component::Normal(_))),
             "with --scratch-dir, --state-dir must be a path below the working directory, not {state_path:?}"
         );
-        let prefix = format!("tuplelog-{cluster_id}-{}-", process.process_id());
+        let prefix = format!("tuplelog-{}-{}-", cluster.id, process.process_id());
         let scratch = ScratchDirectories { parent, prefix, incarnation: process.incarnation() };
         let working_directory = (scratch.create_directory())
             .with_context(|| format!("cannot create a directory in {:?}", scratch.parent))?;
+        process.add_writable_directory(&working_directory)?;
         if !process.is_standby() {
             let scratch = scratch.clone();
             spawn_blocking(move || scratch.remove_predecessors()).await?;
@@ -98,7 +104,8 @@ impl Workspace {
         if !process.restore_directory(&state_directory).await? {
             fs::create_dir_all(&state_directory)?;
             if state_path.try_exists()? {
-                let (source, destination) = (state_path.to_owned(), state_directory.clone());
+                let (source, destination) = (state_path.canonicalize()?, state_directory.clone());
+                check_initial_state(process, cluster, &source).await?;
                 (spawn_blocking(move || copy_tree(&source, &destination)).await?)
                     .with_context(|| format!("cannot copy the initial state {state_path:?}"))?;
             }
@@ -109,7 +116,7 @@ impl Workspace {
     pub fn configure_command(&self, command: &mut Command) -> io::Result<()> {
         command.env(environment::ORIGINAL_DIRECTORY, std::env::current_dir()?);
         match &self.protection {
-            Protection::Lock(file) => fcntl_setfd(file, FdFlags::empty())?,
+            Protection::Lock(owner_file) => fcntl_setfd(&owner_file.file, FdFlags::empty())?,
             Protection::Scratch(_) => {
                 command.current_dir(&self.working_directory).env("PWD", &self.working_directory);
             }
@@ -119,6 +126,14 @@ impl Workspace {
 
     pub fn get_scratch_directory(&self) -> Option<PathBuf> {
         matches!(self.protection, Protection::Scratch(_)).then(|| self.working_directory.clone())
+    }
+
+    /// Must follow the `finish` of the process.
+    pub fn record_finish(&self) -> io::Result<()> {
+        match &self.protection {
+            Protection::Lock(owner_file) if !is_in_replay() => owner_file.record_finish(),
+            _ => Ok(()),
+        }
     }
 
     /// After a failure the directory stays for inspection, until the successor starts.
@@ -156,79 +171,5 @@ impl ScratchDirectories {
                 let _ = remove_tree(&entry.path());
             }
         }
-    }
-}
-
-/// Keeps the files that a process of another space has left in `directory` from a restore.
-fn take_over_directory(process: &AsyncProcess, directory: &Path) -> anyhow::Result<()> {
-    if process.restored_checkpoint().is_none() {
-        print_notice!("tuplelog: the initial state in {directory:?} was left by another job");
-    } else if fs::read_dir(directory)?.next().is_some() {
-        let displaced_path = displace_directory(directory)
-            .with_context(|| format!("cannot rename {directory:?}"))?;
-        // The rename must be durable before the lock file names this process.
-        File::open(directory.parent().unwrap_or(directory))?.sync_all()?;
-        print_notice!(
-            "tuplelog: {directory:?} had the files of another job; they are now in {displaced_path:?}"
-        );
-    }
-    Ok(())
-}
-
-/// The lock file stays, and names the last process that has had the directory.
-async fn lock_state_directory(
-    process: &mut AsyncProcess,
-    cluster_id: &str,
-    directory: &Path,
-) -> anyhow::Result<File> {
-    let name = directory.file_name().unwrap_or_default();
-    let path = directory.with_file_name(std::ffi::OsString::from_iter([
-        ".".as_ref(),
-        name,
-        ".tuplelog-owner".as_ref(),
-    ]));
-    let mut options = File::options();
-    options.read(true).write(true).create(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
-    let mut file = options.open(&path).with_context(|| format!("cannot open {path:?}"))?;
-    let space_line = format!("{cluster_id} {}\n", process.space());
-    let own_text = format!("{space_line}{}\n", process.name());
-    let mut has_warned = false;
-    loop {
-        let is_locked = match file.try_lock() {
-            Err(TryLockError::WouldBlock) => false,
-            result => {
-                result.map(|()| true).with_context(|| format!("cannot lock {path:?}; {REMEDY}"))?
-            }
-        };
-        let mut text = String::new();
-        file.rewind().and_then(|()| file.read_to_string(&mut text))?;
-        // The state of another worker of this run would pass for the initial one.
-        ensure!(
-            text.is_empty() || text == own_text || (is_locked && !text.starts_with(&space_line)),
-            "{directory:?} belongs to process {:?}, as {path:?} says; give each worker its own \
-             --state-dir, or {REMEDY}",
-            text.lines().last().unwrap_or_default()
-        );
-        if is_locked {
-            // A successor may have finished, and released the lock, while this incarnation was paused.
-            process.confirm_incarnation().await?;
-            if text != own_text {
-                if !text.is_empty() {
-                    take_over_directory(process, directory)?;
-                }
-                file.set_len(0).and_then(|()| file.write_all_at(own_text.as_bytes(), 0))?;
-                file.sync_all()?;
-            }
-            return Ok(file);
-        }
-        ensure!(!is_in_replay(), "the worker uses {directory:?}; suspend its job, or {REMEDY}");
-        if !std::mem::replace(&mut has_warned, true) {
-            print_notice!(
-                "tuplelog: waiting until the earlier incarnation that uses {directory:?} has ended; to \
-                 avoid that, {REMEDY}"
-            );
-        }
-        tokio::time::sleep(POLLING.retry_interval).await;
-        process.check_failure().and_then(|()| process.record_activity())?;
     }
 }

@@ -131,6 +131,50 @@ fn fenced_incarnation_does_not_restore_over_the_file_of_a_finished_successor() {
 }
 
 #[test]
+fn restore_deletes_only_what_its_own_process_has_left() {
+    let (cluster, directory) = (start_cluster(0), TempDir::new().unwrap());
+    for (is_file, name) in [(true, "file"), (false, "tree")] {
+        let get_path = |suffix: &str| directory.path().join(format!("{name}{suffix}"));
+        let get_step_path =
+            |suffix| if is_file { get_path(suffix) } else { get_path(suffix).join("step") };
+        let read_step = |suffix| fs::read_to_string(get_step_path(suffix)).ok();
+        let write_step = |step| {
+            fs::create_dir_all(get_step_path("").parent().unwrap()).unwrap();
+            fs::write(get_step_path(""), step).unwrap();
+        };
+        let restore_process = |role| {
+            let mut process = cluster.open_process(&format!("{name}-{role}"));
+            match is_file {
+                true => process.restore_file(get_path("")).unwrap(),
+                false => process.restore_directory(get_path("")).unwrap(),
+            };
+            process
+        };
+        for role in ["original", "branch"] {
+            let mut process = restore_process(role);
+            write_step("saved");
+            match is_file {
+                true => process.checkpoint_file_and_wait(get_path("")).unwrap(),
+                false => process.checkpoint_directory_and_wait(get_path("")).unwrap(),
+            }
+        }
+
+        // An equal path, and then one that the process has left in a crash, are replaced.
+        drop(restore_process("original"));
+        write_step("torn");
+        let mut original = restore_process("original");
+        assert_eq!((read_step("").unwrap().as_str(), read_step(".displaced-1")), ("saved", None));
+        write_step("result");
+        original.finish().unwrap();
+        drop(original);
+        drop(restore_process("branch"));
+
+        assert_eq!(read_step("").unwrap(), "saved");
+        assert_eq!(read_step(".displaced-1").unwrap(), "result");
+    }
+}
+
+#[test]
 fn file_in_a_restart_directory_cannot_be_published() {
     let (cluster, directory) = (start_cluster(0), TempDir::new().unwrap());
     let path = directory.path().join("RESTART");

@@ -6,6 +6,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use serde_json::json;
@@ -55,13 +56,27 @@ impl Fixture {
     }
 
     fn start_job(&self, run_options: &str, exec_options: &str) -> Background {
+        self.start_job_in_space("test", run_options, exec_options)
+    }
+
+    fn start_job_in_space(&self, space: &str, run_options: &str, exec_options: &str) -> Background {
         let mut command = self.cluster.build_command(&format!(
-            "run --space test --name member --env PATH --env TUPLELOG_SYNC_OUTPUT=false {run_options} -- \
+            "run --space {space} --name member --env PATH --env TUPLELOG_SYNC_OUTPUT=false {run_options} -- \
              tuplelog exec --state-dir RESTART {exec_options} -- ./cycle.sh"
         ));
+        self.spawn_command(&mut command)
+    }
+
+    fn spawn_command(&self, command: &mut Command) -> Background {
         let directory = Path::new(EXECUTABLE).parent().unwrap().display();
         command.env("PATH", format!("{directory}:{}", std::env::var("PATH").unwrap()));
         Background::spawn(command.current_dir(&self.directory))
+    }
+
+    fn wait_for_unlocked_state_directory(&self) {
+        wait_until("the state directory is unlocked", || {
+            fs::File::open(self.get_path(".RESTART.tuplelog-owner")).unwrap().try_lock().ok()
+        });
     }
 
     fn list_results(&self) -> Vec<Tuple> {
@@ -264,15 +279,61 @@ fn restore_keeps_all_files_of_a_job_in_another_space() {
     cluster.expect_exit("job suspend test", 0);
     cluster.expect_exit("job branch test copy", 0);
     for space in ["test", "copy"] {
-        wait_until("the state directory is unlocked", || {
-            fs::File::open(fixture.get_path(".RESTART.tuplelog-owner")).unwrap().try_lock().ok()
-        });
+        fixture.wait_for_unlocked_state_directory();
         fixture.write_file("name", space);
         cluster.expect_exit(&format!("job resume {space}"), 0);
         cluster.expect_exit(&format!("job attach {space}"), 0);
     }
     assert_eq!(fixture.read_file("RESTART/state"), "copy");
     assert_eq!(fixture.read_file("RESTART.displaced-1/state"), "test");
+}
+
+#[test]
+fn new_job_starts_from_the_state_of_another_only_once_that_has_ended() {
+    let script = r#"echo $TUPLELOG_SPACE >> RESTART/state
+    [ $TUPLELOG_SPACE = test ] || exit 0
+    until tuplelog suspend-requested; do touch polling; sleep 0.05; done
+    tuplelog checkpoint --suspend"#;
+    let fixture = Fixture::create(1, script);
+    fixture.start_job("--detach", "").expect_exit(0);
+    fixture.wait_for_file("polling");
+    fixture.cluster.expect_exit("job suspend test", 0);
+    fixture.wait_for_unlocked_state_directory();
+
+    for (space, options) in [("in-place", ""), ("copying", "--scratch-dir scratch")] {
+        let job = fixture.start_job_in_space(space, "--max-failures 1", options);
+        let (output, error) = job.expect_exit(1);
+        assert!(format!("{output}{error}").contains("has not finished"), "{output}{error}");
+    }
+
+    fixture.cluster.expect_exit("job cancel test", 0);
+    fixture.start_job_in_space("second", "", "").expect_exit(0);
+    let fixture = Fixture { cluster: Fixture::create(1, "").cluster, ..fixture };
+    fixture.start_job_in_space("third", "", "").expect_exit(0);
+    assert_eq!(fixture.read_file("RESTART/state"), "test\nsecond\nthird\n");
+}
+
+#[test]
+fn replay_restores_only_into_a_scratch_directory_or_a_writable_one() {
+    let script =
+        "tuplelog tuple take --file input data; touch $home/taken; tuplelog tuple take stop";
+    let fixture = Fixture::create(1, script);
+    fixture.cluster.open_process("loader").put(tuple!["data", &b"contents"[..]]).unwrap();
+    fixture.start_job("--detach", "--scratch-dir scratch").expect_exit(0);
+    fixture.wait_for_file("taken");
+    let run_replay = |replay_options, exec_options, exit_code| {
+        let mut command = fixture.cluster.build_command(&format!(
+            "process replay member-0 {replay_options} -- tuplelog exec --state-dir RESTART \
+             {exec_options} -- ./cycle.sh"
+        ));
+        fixture.spawn_command(&mut command).expect_exit(exit_code).1
+    };
+
+    assert!(run_replay("", "", 1).contains("--writable-dir"));
+    run_replay("", "--scratch-dir scratch", 0);
+    assert!(!fixture.get_path("RESTART").exists() && !fixture.get_path("input").exists());
+    run_replay("--writable-dir .", "", 0);
+    assert_eq!(fixture.read_file("input"), "contents");
 }
 
 #[test]

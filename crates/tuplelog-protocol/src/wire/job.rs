@@ -64,6 +64,8 @@ pub mod environment {
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
     /// A file to which each stream appends its progress in a replay; see [`crate::replay_report`].
     pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
+    /// The directories in which a read-only replay may restore and download files, joined as in `PATH`.
+    pub const REPLAY_WRITABLE_DIRECTORIES: &str = "TUPLELOG_REPLAY_WRITABLE_DIRECTORIES";
     /// The abstract socket on which `tuplelog exec` takes the calls of its command.
     pub const EXEC_SOCKET: &str = "TUPLELOG_EXEC_SOCKET";
     /// The working directory of `tuplelog exec` itself.
@@ -111,6 +113,7 @@ pub mod environment {
         LAUNCH,
         READ_ONLY_REPLAY,
         REPLAY_RESULT_FILE,
+        REPLAY_WRITABLE_DIRECTORIES,
         EXEC_SOCKET,
     ];
 

@@ -39,8 +39,6 @@ pub(crate) struct StagedFiles {
     cleaned_directories: BTreeSet<PathBuf>,
     /// The same, for the files that they were downloading.
     pub download_directories: BTreeSet<PathBuf>,
-    /// The file that a read-only replay has last downloaded to each destination.
-    pub replayed_downloads: BTreeMap<PathBuf, crate::transfers::FileIdentity>,
     /// Where a replay may have left markers, which the `finish` deletes.
     marker_roots: BTreeSet<PathBuf>,
 }
@@ -60,7 +58,6 @@ impl StagedFiles {
             staging_directories: BTreeMap::new(),
             cleaned_directories: BTreeSet::new(),
             download_directories: BTreeSet::new(),
-            replayed_downloads: BTreeMap::new(),
             marker_roots: BTreeSet::new(),
         }
     }

@@ -11,6 +11,7 @@ use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT};
 
 use super::index::{Entry, EntryKind, Index};
 use super::name_path;
+use crate::restart_file::displace_path;
 use crate::session_driver::report_warning;
 
 /// A tree that has yet to get its name. A drop deletes it.
@@ -81,7 +82,7 @@ impl StagedTree {
         if !self.destination.try_exists()? {
             return self.create_destination();
         }
-        let displaced_path = displace_directory(&self.destination)?;
+        let displaced_path = displace_path(&self.destination)?;
         fs::rename(&self.path, &self.destination)?;
         if remove_replaced(&displaced_path, &self.destination).is_err() {
             report_warning(&format!(
@@ -130,29 +131,6 @@ fn set_attributes(path: &Path, entry: &Entry) -> io::Result<()> {
     match entry.kind {
         EntryKind::SymbolicLink { .. } | EntryKind::HardLink { .. } => Ok(()),
         _ => fs::set_permissions(path, Permissions::from_mode(entry.mode)),
-    }
-}
-
-/// Renames the directory `path` to an unused `PATH.displaced-N`, and returns that.
-pub fn displace_directory(path: &Path) -> io::Result<PathBuf> {
-    let displaced_path = create_displaced_directory(path)?;
-    if let Err(cause) = fs::rename(path, &displaced_path) {
-        let _ = fs::remove_dir(displaced_path);
-        return Err(cause);
-    }
-    Ok(displaced_path)
-}
-
-fn create_displaced_directory(destination: &Path) -> io::Result<PathBuf> {
-    let mut number = 0_u64;
-    loop {
-        number += 1;
-        let mut path = destination.as_os_str().to_owned();
-        path.push(format!(".displaced-{number}"));
-        match fs::create_dir(&path) {
-            Err(cause) if cause.kind() == ErrorKind::AlreadyExists => {}
-            result => return result.map(|()| path.into()),
-        }
     }
 }
 

@@ -23,11 +23,11 @@ use tuplelog_session::{CheckpointData, Durability, Session};
 use self::capture::Capture;
 pub use self::capture::{ChangeTime, read_change_time};
 use self::extraction::StagedTree;
-pub use self::extraction::{displace_directory, remove_tree};
+pub use self::extraction::remove_tree;
 pub(crate) use self::index::MAGIC;
 use crate::host_program::run_blocking;
 use crate::limits::CHUNK_BYTES;
-use crate::restart_file::{PredecessorWait, describe_error};
+use crate::restart_file::{PredecessorWait, describe_error, displace_foreign_path};
 use crate::{AsyncProcess, Result};
 
 /// The longest tree that is kept in memory, where a worker has up to three.
@@ -131,6 +131,7 @@ impl AsyncProcess {
         if path.metadata().is_ok_and(|metadata| !metadata.is_dir()) {
             return refuse("it is not a directory");
         }
+        self.check_writable(path)?;
         PredecessorWait::new(self, path).run().await?;
         if self.restored_checkpoint().is_none() {
             return self.lock_restart_files()?.claim_restore_path(path).map(|()| false);
@@ -140,7 +141,12 @@ impl AsyncProcess {
         if destination.try_exists().map_err(describe)? {
             self.confirm_incarnation().await?;
         }
-        let tree = self.extract_restored_tree(destination).await?.map_err(describe)?;
+        let tree = self.extract_restored_tree(destination.clone()).await?.map_err(describe)?;
+        if !self.lock_restart_files()?.is_owner().map_err(describe)? {
+            let staged_path = tree.path().to_owned();
+            (run_blocking(move || displace_foreign_path(&destination, &staged_path)).await)
+                .map_err(describe)?;
+        }
         self.lock_restart_files()?.record_restore(tree.path()).map_err(describe)?;
         run_blocking(|| tree.replace_destination()).await.map_err(describe)?;
         Ok(true)

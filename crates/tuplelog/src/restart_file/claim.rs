@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::SystemTime;
@@ -16,7 +16,7 @@ use tuplelog_protocol::job::AssignmentId;
 use tuplelog_transport::touch_file;
 
 use super::file_lock::{COMMON_OFFSET, FileLock, LockHolder};
-use super::mark::RestoreMark;
+use super::mark::{MARK_BYTES, RestoreMark};
 use crate::fork::{ProcessLocal, defer_fork};
 
 const REMEDY: &str = "use the restart path of the process, which is private to its handle";
@@ -100,7 +100,7 @@ impl Claimant {
 pub(super) struct DirectoryClaim {
     path: PathBuf,
     claimant: Claimant,
-    /// Whether the lock file has a mark that the live incarnation, if that is another handle, must see.
+    /// Whether another handle needs the lock file: the live incarnation for its mark, or a successor for its owner.
     keeps_lock_file: bool,
 }
 
@@ -171,6 +171,24 @@ impl DirectoryClaim {
         let mark = RestoreMark::new(self.claimant.token, restored_file);
         let _guard = defer_fork();
         FileLock::open_file(&get_lock_path(&self.path))?.write_all(&mark.encode())
+    }
+
+    /// Returns the process that has last used the path, if the lock file has stayed since then.
+    pub fn read_owner(&self) -> io::Result<Option<u64>> {
+        let _guard = defer_fork();
+        let bytes = fs::read(get_lock_path(&self.path))?;
+        Ok(bytes.get(MARK_BYTES..).and_then(|id| id.try_into().ok()).map(u64::from_le_bytes))
+    }
+
+    /// Lets a later restore by the process `owner_id` delete what the path has then.
+    pub fn record_owner(&mut self, owner_id: u64, is_restore: bool) -> io::Result<()> {
+        self.keeps_lock_file |= is_restore && self.claimant.is_writable();
+        if self.read_owner()? == Some(owner_id) {
+            return Ok(());
+        }
+        let _guard = defer_fork();
+        let file = FileLock::open_file(&get_lock_path(&self.path))?;
+        file.write_all_at(&owner_id.to_le_bytes(), MARK_BYTES as u64)
     }
 
     /// Records that the handle is the live incarnation, so that no other needs its mark.

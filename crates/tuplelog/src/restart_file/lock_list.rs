@@ -51,6 +51,8 @@ impl LockList {
         if self.added_count == 1 {
             let _ = self.inherit_paths();
         }
+        // The handle takes that lock file over, with its owner.
+        self.inherited_paths.remove(path);
         self.remove_inherited_lock_files();
         // A successor restores into this path too, and so finds its lock file without a list.
         if self.added_count == 1 && is_restore {

@@ -4,6 +4,9 @@ use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+/// The length of a mark, which is at the start of its file. Zeros are a mark that is older than any handle.
+pub(super) const MARK_BYTES: usize = 40;
+
 pub(super) struct RestoreMark {
     /// Identifies the handle that restored the file.
     pub token: u64,
@@ -24,7 +27,7 @@ impl RestoreMark {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let fields = <[[u8; 8]; 5]>::try_from(bytes.as_chunks().0).ok()?;
+        let fields = <[[u8; 8]; 5]>::try_from(bytes.get(..MARK_BYTES)?.as_chunks().0).ok()?;
         let [token, unix_nanoseconds, file_version @ ..] = fields.map(u64::from_le_bytes);
         Some(Self { token, unix_nanoseconds, file_version })
     }

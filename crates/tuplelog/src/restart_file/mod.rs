@@ -2,13 +2,18 @@
 //!
 //! A standby, a read-only replay and a fenced incarnation run the same program beside the live
 //! incarnation. So a handle uses a path only while it holds the [`claim`] on it.
+//!
+//! Another job, such as a branch, may use the path before or after. So a restore deletes only what its own
+//! process has left there, which the lock file records, and [displaces](displacement) anything else.
 
 mod claim;
+mod displacement;
 mod file_lock;
 mod lock_list;
 mod mark;
 mod predecessor_wait;
 mod private_directory;
+mod replay_paths;
 mod restore;
 mod stable_read;
 #[cfg(test)]
@@ -23,6 +28,7 @@ use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_protocol::job::AssignmentId;
 
 use self::claim::{Claimant, DirectoryClaim};
+pub(crate) use self::displacement::{displace_foreign_path, displace_path};
 use self::lock_list::LockList;
 pub(crate) use self::lock_list::SHARED_LIST_DIRECTORY;
 pub(crate) use self::predecessor_wait::PredecessorWait;
@@ -48,6 +54,10 @@ pub struct RestartFiles {
     /// They are dropped after the lock files that they list.
     lock_lists: Vec<LockList>,
     private_directory: Option<PrivateDirectory>,
+    /// Identifies the process in its lock files, among those of all clusters.
+    owner_id: u64,
+    /// Present in a read-only replay. They are canonical.
+    writable_directories: Option<Vec<PathBuf>>,
 }
 
 impl RestartFiles {
@@ -58,6 +68,8 @@ impl RestartFiles {
             claims: VecDeque::new(),
             lock_lists: Vec::new(),
             private_directory: None,
+            owner_id: 0,
+            writable_directories: None,
         }
     }
 
@@ -70,6 +82,11 @@ impl RestartFiles {
     pub(crate) fn with_worker(mut self, worker: Option<AssignmentId>) -> Self {
         self.claimant = worker.map_or(self.claimant, |worker| self.claimant.with_worker(worker));
         self
+    }
+
+    /// `identity` is the same in every incarnation of the process, and in no other process.
+    pub(crate) fn with_owner(self, identity: &str) -> Self {
+        Self { owner_id: xxhash_rust::xxh3::xxh3_64(identity.as_bytes()), ..self }
     }
 
     /// Makes the handle remove the lock files that crashes of `process` have left, if those incarnations
@@ -115,6 +132,7 @@ impl RestartFiles {
         use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
         match resolve_links(path, |_| Ok(()))
             .and_then(|target| self.claim_target(&target, is_restore))
+            .and_then(|()| self.record_owner(is_restore))
         {
             // No restore can replace a file in such a directory either.
             Err(cause)
@@ -150,6 +168,9 @@ impl RestartFiles {
                 file.as_file().set_permissions(metadata.permissions())?;
             }
             file.write_all(data)?;
+            if !self.is_owner()? {
+                displace_foreign_path(&target, file.path())?;
+            }
             self.record_restore(file.path())?;
             file.persist(&target)?;
             Ok(())
@@ -166,7 +187,19 @@ impl RestartFiles {
     /// Must precede the rename of `staged_path` to the last claimed destination.
     pub(crate) fn record_restore(&mut self, staged_path: &Path) -> io::Result<()> {
         let metadata = fs::metadata(staged_path)?;
-        self.claims.back_mut().map_or(Ok(()), |claim| claim.record_restore(&metadata))
+        self.claims.back_mut().map_or(Ok(()), |claim| claim.record_restore(&metadata))?;
+        self.record_owner(true)
+    }
+
+    /// Returns whether the process is known to be the last one that has used the last claimed path.
+    pub(crate) fn is_owner(&self) -> io::Result<bool> {
+        let Some(claim) = self.claims.back() else { return Ok(false) };
+        Ok(self.is_private(claim.path()) || claim.read_owner()? == Some(self.owner_id))
+    }
+
+    fn record_owner(&mut self, is_restore: bool) -> io::Result<()> {
+        let owner_id = self.owner_id;
+        self.claims.back_mut().map_or(Ok(()), |claim| claim.record_owner(owner_id, is_restore))
     }
 
     /// `target` is canonical, so that all names of a file have one claim.
@@ -204,12 +237,6 @@ impl RestartFiles {
             .as_ref()
             .and_then(|directory| directory.path().canonicalize().ok());
         directory.is_some_and(|directory| target.starts_with(directory))
-    }
-
-    /// Returns whether the canonical `target` is private, or is at or below a path that the handle has claimed.
-    pub(crate) fn is_exclusive(&self, target: &Path) -> bool {
-        self.is_private(target)
-            || self.claims.iter().any(|claim| target.starts_with(claim.path()) && claim.is_held())
     }
 
     /// Removes the lock files from the directory, if any, that has just lost its last recent claim.

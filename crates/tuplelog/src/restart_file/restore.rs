@@ -7,6 +7,7 @@ use crate::{AsyncProcess, Result};
 
 impl AsyncProcess {
     pub(crate) async fn run_file_restore(&mut self, path: &Path) -> Result<bool> {
+        self.check_writable(path)?;
         PredecessorWait::new(self, path).run().await?;
         let Some(data) = self.share_restored_checkpoint() else {
             return self.lock_restart_files()?.claim_restore_file(path).map(|()| false);

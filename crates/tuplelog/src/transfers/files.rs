@@ -3,14 +3,12 @@
 //! A download goes to a *staging file* beside its destination, and is renamed when it is complete. An
 //! incarnation that has been replaced must not rename an older file over a newer one. So it creates the
 //! staging file before it confirms that it is current, and a successor deletes that before its own rename.
-//! A read-only replay runs beside the live incarnation, so it replaces only its own files.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use tempfile::NamedTempFile;
 use tuplelog_protocol::call::Access;
@@ -68,31 +66,11 @@ impl FileEncoding {
     }
 }
 
-/// The device, the inode, and a time that distinguishes the files that reuse that inode.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct FileIdentity(u64, u64, SystemTime);
-
-impl FileIdentity {
-    fn new(metadata: &fs::Metadata) -> io::Result<Self> {
-        let time = metadata.created().or_else(|_| metadata.modified())?;
-        Ok(Self(metadata.dev(), metadata.ino(), time))
-    }
-}
-
-/// Which existing file a download may replace.
-#[derive(Clone, Copy)]
-enum Overwrite {
-    Any,
-    /// The one, if any, that this read-only replay has written to the destination.
-    Only(Option<FileIdentity>),
-}
-
 /// A file that is being downloaded. A drop deletes it.
 struct StagingFile {
     file: NamedTempFile,
     /// It is canonical, so a symbolic link stays.
     destination: PathBuf,
-    overwrite: Overwrite,
 }
 
 impl StagingFile {
@@ -115,7 +93,7 @@ impl StagingFile {
             .tempfile_in(destination.parent().expect("a file has a directory"))?;
         // The creation has applied the umask.
         permissions.map_or(Ok(()), |permissions| file.as_file().set_permissions(permissions))?;
-        Ok(Self { file, destination, overwrite: Overwrite::Any })
+        Ok(Self { file, destination })
     }
 
     fn get_directory(&self) -> &Path {
@@ -141,30 +119,12 @@ impl StagingFile {
         Ok(())
     }
 
-    /// Returns whether the rename may replace a file. Fails if `overwrite` excludes the existing one.
-    fn check_overwrite(&self) -> io::Result<bool> {
-        let Overwrite::Only(own_file) = self.overwrite else { return Ok(true) };
-        match fs::symlink_metadata(&self.destination) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(false),
-            Err(cause) => Err(cause),
-            Ok(metadata) if Some(FileIdentity::new(&metadata)?) == own_file => Ok(true),
-            Ok(_) => Err(io::Error::other(
-                "this read-only replay has not written it, and the worker may be using it; run the \
-                 replay in another directory",
-            )),
-        }
-    }
-
     /// The file is durable before its name is, and both before the tuple can be freed.
-    fn replace_destination(self) -> io::Result<FileIdentity> {
+    fn replace_destination(self) -> io::Result<()> {
         let directory = File::open(self.get_directory())?;
         self.file.as_file().sync_all()?;
-        let file = match self.check_overwrite()? {
-            true => self.file.persist(&self.destination)?,
-            false => self.file.persist_noclobber(&self.destination)?,
-        };
-        directory.sync_all()?;
-        FileIdentity::new(&file.metadata()?)
+        self.file.persist(&self.destination)?;
+        directory.sync_all()
     }
 }
 
@@ -233,52 +193,44 @@ impl AsyncProcess {
         let field_count = template.0.len();
         check_field_count(field_count)?;
         let describe = |cause: io::Error| format!("cannot write the file {path:?}: {cause}");
+        self.check_writable(&path)?;
         let staging_file = self.create_staging_file(path.clone()).await?;
         let mut staging_file =
             staging_file.map_err(|cause| ArgumentError::Other(describe(cause)))?;
         let is_replayed = self.is_replaying() && !self.is_read_only;
         let template = Template([&template.0[..], &[FieldType::Bytes.into()]].concat());
-        let destination = staging_file.destination.clone();
-        let (fields, identity) = {
-            let Some(mut reader) = MatchReader::locate(self, template, access, wait).await? else {
-                return Ok(None);
-            };
-            let download = async {
-                let fail = |cause| Error::Configuration(describe(cause));
-                let mut fields = Vec::new();
-                for _ in 0..field_count {
-                    // The tuple may have been taken, so no error may leave the handle usable.
-                    fields.push(reader.read_field(&[]).await.map_err(
-                        |cause| match cause.is_fatal() {
-                            true => cause,
-                            false => Error::InvalidResponse(cause.to_string()),
-                        },
-                    )?);
-                }
-                reader.request_last_field().await?;
-                while let Some(piece) = reader.read_piece().await? {
-                    let write = move || staging_file.file.write_all(&piece).map(|()| staging_file);
-                    staging_file = run_blocking(write).await.map_err(fail)?;
-                }
-                if is_replayed {
-                    reader.transfer.run_call(Transfer::CheckIncarnation).await?;
-                }
-                match run_blocking(move || staging_file.replace_destination()).await {
-                    Ok(identity) => Ok((Tuple(fields), identity)),
-                    Err(cause) => {
-                        // A successor may have deleted the staging file.
-                        reader.transfer.run_call(Transfer::CheckIncarnation).await?;
-                        Err(fail(cause))
-                    }
-                }
-            };
-            let result = download.await;
-            reader.transfer.complete(result)?
+        let Some(mut reader) = MatchReader::locate(self, template, access, wait).await? else {
+            return Ok(None);
         };
-        if self.is_read_only {
-            self.staged_files.get_mut()?.replayed_downloads.insert(destination, identity);
-        }
-        Ok(Some(fields))
+        let download = async {
+            let fail = |cause| Error::Configuration(describe(cause));
+            let mut fields = Vec::new();
+            for _ in 0..field_count {
+                // The tuple may have been taken, so no error may leave the handle usable.
+                fields.push(reader.read_field(&[]).await.map_err(
+                    |cause| match cause.is_fatal() {
+                        true => cause,
+                        false => Error::InvalidResponse(cause.to_string()),
+                    },
+                )?);
+            }
+            reader.request_last_field().await?;
+            while let Some(piece) = reader.read_piece().await? {
+                let write = move || staging_file.file.write_all(&piece).map(|()| staging_file);
+                staging_file = run_blocking(write).await.map_err(fail)?;
+            }
+            if is_replayed {
+                reader.transfer.run_call(Transfer::CheckIncarnation).await?;
+            }
+            if let Err(cause) = run_blocking(move || staging_file.replace_destination()).await {
+                // A successor may have deleted the staging file.
+                reader.transfer.run_call(Transfer::CheckIncarnation).await?;
+                return Err(fail(cause));
+            }
+            Ok(Some(Tuple(fields)))
+        };
+        let result = download.await;
+        reader.transfer.complete(result)
     }
 
     /// The outer error is that of the handle.
@@ -286,7 +238,7 @@ impl AsyncProcess {
         let incarnation = self.identity.incarnation;
         let process_prefix = format!("{}download-", self.staged_files.get()?.process_prefix);
         let name_prefix = format!("{process_prefix}{incarnation}-");
-        let mut file = match run_blocking(move || StagingFile::create(&path, &name_prefix)).await {
+        let file = match run_blocking(move || StagingFile::create(&path, &name_prefix)).await {
             Ok(file) => file,
             Err(cause) => return Ok(Err(cause)),
         };
@@ -296,12 +248,6 @@ impl AsyncProcess {
             self.fail_session(Error::Fenced { process, current });
         }
         self.inspect_session(|session: &Session| session.failure().cloned()).map_or(Ok(()), Err)?;
-        if self.is_read_only && !self.lock_restart_files()?.is_exclusive(&file.destination) {
-            let own_file =
-                self.staged_files.get()?.replayed_downloads.get(&file.destination).copied();
-            file.overwrite = Overwrite::Only(own_file);
-            return Ok(run_blocking(move || file.check_overwrite().map(|_| file)).await);
-        }
         let directory = file.get_directory().to_owned();
         if incarnation == Incarnation(1)
             || self.is_read_only

@@ -8,7 +8,6 @@ mod slices;
 
 use tuplelog_session::{Call, CallOutput, Transfer, TransferOutput};
 
-pub(crate) use self::files::FileIdentity;
 pub use self::slices::Selection;
 use crate::{AsyncProcess, Error, Result};
 
