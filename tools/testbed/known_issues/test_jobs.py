@@ -5,7 +5,6 @@ import shutil
 import signal
 import subprocess
 import textwrap
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from testbed.processes import send_signal
@@ -97,41 +96,6 @@ def test_mismatch_in_several_groups_can_be_corrected(space: Space, is_control: b
     space.control_job("update", "--env", "IS_CORRECTED=1")
     space.control_job("resume")
     assert space.wait_for_job_end(150) == "finished"
-
-
-def test_retried_suspension_stops_a_group_in_one_step(space: Space, is_control: bool) -> None:
-    """A cooperative stop times out while rank 1 saves, and is retried during its replay."""
-    program = """
-    import os, time, tuplelog
-    def append_line(name):
-        with open(name, "a") as file:
-            print(file=file)
-    with tuplelog.open() as process:
-        while not process.allreduce(int(process.is_suspend_requested()), "max"):
-            append_line("steps")
-            time.sleep(0.2)
-        append_line(f"stops-{process.rank}")
-        while process.rank == 1 and not os.path.exists("saved"):
-            time.sleep(0.05)
-        process.suspend(b"state")
-    """
-    saved_path = space.cluster.directory.with_name("saved")
-    space.submit_job("-n", "2", *create_command(program))
-    wait_until(lambda: space.read_lines("steps"))
-    space.control_job("suspend", "--timeout", "5s")
-    step_count = len(space.read_lines("steps"))
-    space.control_job("resume")
-    wait_until(lambda: len(space.read_lines("stops-1")) == 2)
-    wait_until(lambda: not space.cluster.get_status()["replay_barriers"])
-    if is_control:
-        saved_path.touch()
-        wait_until(lambda: len(space.read_lines("steps")) > step_count)
-    with ThreadPoolExecutor() as executor:
-        executor.submit(space.control_job, "suspend", "--timeout", "15s")
-        wait_until(lambda: space.get_job_state() != "running")
-        saved_path.touch()
-    result = space.cluster.run("job", "branch", space.name, "copy")
-    assert result.returncode == 0, result.stderr
 
 
 def test_closed_restart_file_is_accepted_beside_a_forked_pool(

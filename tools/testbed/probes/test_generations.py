@@ -8,6 +8,7 @@ from itertools import pairwise
 
 from testbed.processes import kill_processes
 from testbed.space import Space, create_command
+from testbed.waiting import wait_until
 
 #: Tuples are in flight at every stop: each rank lags three steps behind the queue that it fills.
 #: `constants` records each change.
@@ -160,3 +161,34 @@ with tuplelog.open() as process:
         assert any(cause in event["cause"] for event in own), own
         assert any(1 <= (event.get("seconds_lost") or 0) < 60 for event in own), own
     assert not any(event.get("process") == "worker-0" for event in events), events
+
+
+def test_retried_suspension_stops_a_group_in_one_step(space: Space) -> None:
+    """A cooperative stop times out while rank 1 saves, and is retried during its replay."""
+    program = """
+    import os, time, tuplelog
+    def append_line(name):
+        with open(name, "a") as file:
+            print(file=file)
+    with tuplelog.open() as process:
+        while not process.allreduce(int(process.is_suspend_requested()), "max"):
+            append_line("steps")
+            time.sleep(0.2)
+        append_line(f"stops-{process.rank}")
+        while process.rank == 1 and not os.path.exists("saved"):
+            time.sleep(0.05)
+        process.suspend(b"state")
+    """
+    saved_path = space.cluster.directory.with_name("saved")
+    space.submit_job("-n", "2", *create_command(program))
+    wait_until(lambda: space.read_lines("steps"))
+    space.control_job("suspend", "--timeout", "5s")
+    space.control_job("resume")
+    wait_until(lambda: len(space.read_lines("stops-1")) == 2)
+    wait_until(lambda: not space.cluster.get_status()["replay_barriers"])
+    with ThreadPoolExecutor() as executor:
+        executor.submit(space.control_job, "suspend", "--timeout", "15s")
+        wait_until(lambda: space.get_job_state() != "running")
+        saved_path.touch()
+    result = space.cluster.run("job", "branch", space.name, "copy")
+    assert result.returncode == 0, result.stderr

@@ -374,9 +374,13 @@ impl ControlService {
 
     fn check_suspensions(&mut self, leader: &mut impl Leader<Self>) {
         let (state, now) = (leader.state(), self.clock.now());
-        for (job, revision) in
-            self.suspensions.take_ended(state, &self.flushes, &self.holders, &self.progress, now)
-        {
+        let ended =
+            self.suspensions.take_ended(state, &self.flushes, &self.holders, &self.progress, now);
+        let blocking_workers = self.suspensions.take_blocking_workers(state, &self.progress, now);
+        if !blocking_workers.is_empty() {
+            leader.propose(ControlCommand::RestartStoppedWorkers(blocking_workers), None);
+        }
+        for (job, revision) in ended {
             leader.propose(ControlCommand::EndSuspension { job, revision }, None);
         }
     }

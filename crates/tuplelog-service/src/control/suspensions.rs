@@ -29,6 +29,10 @@ struct Progress {
     /// The awaited members without a slot, and when their number last changed.
     pending_count: usize,
     pending_changed_at: Uptime,
+    /// The workers that were started again after their `suspend`.
+    restarted: BTreeSet<ProcessId>,
+    /// When the workers that block the others were last searched for.
+    partners_checked_at: Uptime,
 }
 
 impl Progress {
@@ -63,6 +67,29 @@ impl Progress {
 pub(super) struct Suspensions(BTreeMap<(JobId, u64), Progress>);
 
 impl Suspensions {
+    /// Returns the workers that have stopped while members of their groups still need them, as after a `suspend`
+    /// that answered an earlier suspension. Each is returned once, because a worker can also be blocked for good.
+    pub fn take_blocking_workers(
+        &mut self,
+        state: &ControlState,
+        workers: &ProgressMonitor,
+        now: Uptime,
+    ) -> Vec<ProcessId> {
+        let (interval, mut blocking) = (SUPERVISION.max_renewal_interval, Vec::new());
+        for (&(job, _), progress) in &mut self.0 {
+            let awaited = state.get_awaited_processes(job).expect("the job is suspending");
+            if now - progress.last_progress_at.max(progress.partners_checked_at) >= interval
+                && now < progress.timeout_at
+                && awaited.iter().all(|&id| workers.get_blocked_time(state, id) >= interval)
+            {
+                progress.partners_checked_at = now;
+                let partners = state.list_stopped_partners(job).into_iter();
+                blocking.extend(partners.filter(|&id| progress.restarted.insert(id)));
+            }
+        }
+        blocking
+    }
+
     /// Returns the job and the revision of each suspension that should end now.
     pub fn take_ended(
         &mut self,
@@ -86,6 +113,8 @@ impl Suspensions {
                 timeout_at,
                 pending_count: 0,
                 pending_changed_at: now,
+                restarted: BTreeSet::new(),
+                partners_checked_at: now,
             });
             if std::mem::replace(&mut progress.timeout, timeout) > timeout {
                 progress.timeout_at = progress.timeout_at.min(timeout_at);

@@ -104,6 +104,8 @@ pub enum ControlCommand {
     },
     /// Suspends the job of this stalled stream at once.
     SuspendForCapacity(ProcessId, Shortfall),
+    /// Starts those of these workers again that have stopped in the current suspension of their job.
+    RestartStoppedWorkers(Vec<ProcessId>),
     /// Stops a job that is still suspending at `revision`, because its timeout has passed.
     EndSuspension {
         job: JobId,

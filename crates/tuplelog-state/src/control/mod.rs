@@ -202,6 +202,7 @@ impl ControlState {
             Command::SuspendForCapacity(process, shortfall) => {
                 self.suspend_for_capacity(process, shortfall)
             }
+            Command::RestartStoppedWorkers(workers) => self.restart_stopped_workers(workers),
             Command::EndSuspension { job, revision } => self.end_suspension(job, revision),
             Command::SetSpaceLimits { space, limits } => {
                 self.tables.spaces.set_limits(space, limits)?

@@ -1,5 +1,6 @@
 //! The wait for checkpoints before a job is suspended, or fails.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -102,6 +103,35 @@ impl ControlState {
             self.stop_awaiting_checkpoint(self.tables.workers[&id].job, id);
         }
         is_stopping
+    }
+
+    /// Lists the workers that have stopped in the suspension of `job`, and share a group with one that it awaits.
+    pub fn list_stopped_partners(&self, job: JobId) -> Vec<ProcessId> {
+        let list_groups = |id: ProcessId| {
+            let streams = self.list_streams(id).into_iter();
+            let memberships = streams.flat_map(|id| &self.tables.logs[&id].groups.memberships);
+            let formed = memberships.flat_map(|all| all.values().map(|own| own.group));
+            formed.chain(self.get_ensemble_position(id).map(|position| position.id))
+        };
+        let awaited = self.get_awaited_processes(job).filter(|_| !self.is_failing(job));
+        let groups: BTreeSet<_> = awaited
+            .into_iter()
+            .flat_map(|ids| ids.iter())
+            .flat_map(|&id| list_groups(id))
+            .collect();
+        let mut workers = self.list_workers_in(job, &[WorkerState::Suspended]);
+        workers.retain(|&id| list_groups(id).any(|group| groups.contains(&group)));
+        workers
+    }
+
+    pub(super) fn restart_stopped_workers(&mut self, workers: Vec<ProcessId>) {
+        for id in workers {
+            let worker = self.tables.workers.get(&id);
+            if let Some(worker) = worker.filter(|worker| worker.state == WorkerState::Suspended) {
+                self.await_checkpoint(worker.job, id);
+                self.requeue_worker(id);
+            }
+        }
     }
 
     pub(super) fn end_suspension(&mut self, job: JobId, revision: u64) {

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use tuplelog_protocol::control::{AgentChange, ControlRequest, JobChange, SuspensionRequester};
+use tuplelog_protocol::group::GroupSpec;
 use tuplelog_protocol::ids::{AgentId, ShardId};
 use tuplelog_protocol::job::{Assignment, JobSpec, JobState};
+use tuplelog_protocol::join::MemberList;
 use tuplelog_scenarios::{Client, Cluster};
+use tuplelog_session::Call;
 
 use crate::jobs::*;
 use crate::resumes::{suspend_worker, wait_for_seconds};
@@ -104,6 +107,40 @@ fn worker_that_has_called_suspend_is_not_started_again_by_a_drain_or_a_restart()
                 .all(|assignment| assignment.process != process || assignment.epoch == epoch),
             "{current:?}"
         );
+    }
+}
+
+#[test]
+fn stopped_worker_is_started_once_more_if_a_member_of_its_group_is_blocked() {
+    for has_group in [true, false] {
+        let (mut cluster, workers @ [first, second], assignments) = start_job();
+        for (rank, worker) in (0..).zip(workers).filter(|_| has_group) {
+            let names = ["worker-0", "worker-1"].map(String::from);
+            let (name, members) = ("pair".into(), MemberList::new(&names, rank as usize, 0));
+            cluster.start_call(
+                worker,
+                Call::JoinGroup(GroupSpec { name, rank, size: 2 }, Some(members)),
+            );
+        }
+        for worker in workers {
+            cluster.poll_output(worker);
+            cluster.run_call(worker, Call::IsSuspendRequested).unwrap();
+        }
+        cluster.start_call(first, make_take(item_template()));
+        change_job(&mut cluster, SUSPEND);
+
+        stop_worker(&mut cluster, second, &assignments[1]);
+        wait_for_seconds(&mut cluster, 10, 2);
+
+        let restarted = poll_agent(&mut cluster, AGENT, 2)
+            .into_iter()
+            .find(|own| own.process == assignments[1].process);
+        assert_eq!(restarted.is_some(), has_group);
+        let Some(assignment) = restarted else { continue };
+        let second = open_worker(&mut cluster, &assignment);
+        stop_worker(&mut cluster, second, &assignment);
+        wait_for_seconds(&mut cluster, 10, 2);
+        assert_eq!(poll_agent(&mut cluster, AGENT, 2).len(), 1);
     }
 }
 
