@@ -307,7 +307,7 @@ A model that wrote none of these features read each hunk since d6af04a5 that rem
 | `assert_processes_are_kept` compares in format 9. | As strict, and it asserts that no old manifest is streamed. |
 | Six tests of the limit of a tuple or a collective name 4 GiB. | They follow the limit, and still exceed it by the least amount or more. |
 | `test_largest_tuple_is_accepted`, `large_values_arrive_intact_and_are_replayed` | **Narrower.** They sent a tuple of exactly the limit through a cluster, and now send 64 MiB and a little. Only validation is tested at 4 GiB. Such an array was [put, sliced, taken and replayed](fault-check-of-scale.md) once. |
-| `allgather_counts_only_the_contents_of_its_values`, now `allgather_spans_several_rounds` | **Narrower.** No test gathers exactly the limit. |
+| `allgather_counts_only_the_contents_of_its_values`, now `allgather_spans_several_rounds` | It was narrower. The first is restored, in a space whose limit is 64 MiB. |
 | Three cases that refused a masked array | It is now a value. A masked array of strings, `numpy.ma.masked` and a view of the data are still refused. |
 | The simulator inspects forwarded requests too. | Stricter: the check of the replay barrier now sees relayed fences. |
 | The model of the scheduler in the tests of the control state places gangs. | The same order for other workers. |
@@ -317,7 +317,7 @@ A model that wrote none of these features read each hunk since d6af04a5 that rem
 | Four tests of queries in `retries.rs` use a chunk shard, and the test of a blocked take has the new times. | They follow the product: a call to a tuple shard now asks its leader only every 2 s. A new test requires that it still finds an unknown successor. |
 | `slow_server_gets_no_query_within_its_usual_latency` allows messages to the followers. | It follows the product, and still forbids any to the slow server. |
 | The tests of collectives and the simulator use version 5. | The calls of version 4 are now pinned by digests, and its bits are compared with those of version 5. **The simulator no longer runs version 4.** |
-| `promoted_result_that_exceeds_a_message_is_aborted_by_every_member` | **Narrower.** The promotion now refuses the result, so no test reaches the last KiB of a message. |
+| `promoted_result_that_exceeds_a_message_is_aborted_by_every_member` | It was narrower, because the promotion now refuses the result. `promoted_result_leaves_the_last_kibibyte…` covers that KiB again, in a space whose limit is 1 MiB. |
 | The simulator has a class of gangs. | The other classes keep their draws and rules. For a gang, the silence of one agent for the lease excuses a restart even if its shim is heard, which is **looser** than for other workers. The harness kills agents under gangs, and has no such excuse. |
 | The property test of arrays refuses `U2` instead of `m8[s]`. | It follows the product, which now accepts times. |
 | The Slurm scenario of gangs links its own `MPI_Finalize`, and uses TCP. | Its assertions are unchanged. It no longer runs that call of the library. |

@@ -67,6 +67,15 @@ A replay that diverges and crashes before any comparison is still a crash.
 such a worker would come after the logs were freed. So the control shard must know who is admitted. A group of one process already is a stored fact that a replay
 does not repeat and a branch copies, so an admitted worker joins one.
 
+## Mismatches and outside lists
+
+A mismatch is aborted as in a fixed group, with two rounds of votes. The first shows that every member has found it: otherwise one that gave up for a retirement would
+repeat the collective, while the others had skipped it. The second follows the record of the abort, and replaces the collective that a fixed group makes there.
+
+An analysis that selects members with `list_members` deadlocks under `job scale`. No answer of that call can fix it, because the analysis may ask before the members decide.
+Refusing `job scale` would break a dispatcher, for which any list is right. The manual now sends the agreed list with each state. Its earlier pattern, in which the lowest rank
+puts the list, hung if that rank was retired first.
+
 ## Measured
 
 Milliseconds for each call from Python: the range of three alternating runs, each a median of 40 calls, or of 5 with 1 MiB. Three servers and all members shared 4 cores of a

@@ -1,5 +1,6 @@
 """Elastic groups: retirement, `job scale`, and the model time in `status`."""
 
+import itertools
 import json
 import sys
 import time
@@ -7,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import numpy
 import pytest
 from conftest import list_tuples, run_command, run_job, run_tuplelog, write_program
 
@@ -79,6 +81,29 @@ with tuplelog.open() as process:
     if process.rank == 1 and not marker.exists():
         marker.touch()
         os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+# Rank 1 calls another operation until the program is corrected.
+MISMATCHED_PROGRAM = """
+import os, tuplelog
+
+with tuplelog.open() as process:
+    group = tuplelog.Group("ensemble", process.update_members())
+    is_wrong = process.rank == 1 and "IS_CORRECTED" not in os.environ
+    process.put(("total", process.allreduce(1, "max" if is_wrong else "sum", group)))
+"""
+
+# The pattern of the manual. The members cycle until the analysis sends a negative increment.
+CYCLING_PROGRAM = """
+import numpy, tuplelog
+
+with tuplelog.open() as process:
+    cycle = 0
+    while process.rank in (ranks := process.update_members()):
+        cycle = process.allreduce(cycle + 1, "max", tuplelog.Group("ensemble", ranks))
+        process.put(("state", process.rank, cycle, numpy.array(ranks)))
+        if process.take(("increment", process.rank, int))[2] < 0:
+            break
 """
 
 # The two submitted members crash after they have admitted the given number of workers.
@@ -241,6 +266,45 @@ def test_added_workers_replace_retired_members_only_once_they_are_admitted(
 
     wait_until(lambda: get_job_state(job_cluster, space) in ("failed", "finished"))
     assert get_job_state(job_cluster, space) == state
+
+
+def test_mismatch_retires_no_member_and_can_be_corrected(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    command = [sys.executable, str(write_program(tmp_path, MISMATCHED_PROGRAM))]
+
+    result = run_tuplelog(job_cluster, "run", "--space", space, "-n3", *ELASTIC, "--", *command)
+
+    assert result.returncode == 1
+    assert "correct the program and resume" in result.stdout
+    run_command("--cluster", job_cluster, "job", "update", space, "--env", "IS_CORRECTED=1")
+    run_command("--cluster", job_cluster, "job", "resume", space)
+    wait_until(lambda: get_job_state(job_cluster, space) in ("failed", "finished"))
+    assert list_tuples(job_cluster, space, "total", int) == [("total", 3)] * 3
+    assert list_messages(job_cluster, space) == []
+
+
+def test_analysis_follows_the_list_of_each_cycle_while_the_job_is_scaled(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    def run_cycle(increment: int) -> list[int]:
+        cycle = next(cycles)
+        ranks: list[int] = analysis.read(("state", int, cycle, numpy.ndarray))[3].tolist()
+        for rank in ranks:
+            assert analysis.take_from(f"member-{rank}", ("state", rank, cycle, numpy.ndarray))
+        analysis.put_many([("increment", rank, increment) for rank in ranks])
+        return ranks
+
+    program, cycles = write_program(tmp_path, CYCLING_PROGRAM), itertools.count(1)
+    run_job(job_cluster, space, "-n3", *ELASTIC, "--detach", "--", sys.executable, program)
+    with tuplelog.open(job_cluster, space, "analysis") as analysis:
+        assert run_cycle(0) == [0, 1, 2]
+        get_json(job_cluster, "job", "scale", space, "2")
+        wait_until(lambda: run_cycle(0) == [0, 1])
+        get_json(job_cluster, "job", "scale", space, "4")
+        wait_until(lambda: run_cycle(0) == [0, 1, 3, 4])
+        run_cycle(-1)
+    wait_until(lambda: get_job_state(job_cluster, space) == "finished")
 
 
 def test_default_group_of_an_elastic_worker_is_refused(job_cluster: Path, space: str) -> None:

@@ -33,7 +33,8 @@ impl<S: TupleSpace> Member<'_, S> {
             true => value.content_length(),
             false => codec::measure_encoded_length(&vec![&value]),
         };
-        check_total_length(limited_length).map_err(ArgumentError::Other)?;
+        let limit = self.space.get_max_tuple_bytes();
+        check_total_length(limited_length, limit).map_err(ArgumentError::Other)?;
         let mut collective =
             self.start_encoded_collective("allgather()", &[], Some(&value)).await?;
         if is_current {
@@ -50,7 +51,7 @@ impl<S: TupleSpace> Member<'_, S> {
         let measure_item = |item: &Result<Value, usize>| {
             item.as_ref().map_or_else(|&length| length, codec::measure_encoded_length)
         };
-        let total_check = check_total_length(items.iter().map(measure_item).sum());
+        let total_check = check_total_length(items.iter().map(measure_item).sum(), limit);
         collective.resolve_outcome(total_check.map_err(Failure::Aborted)).await?;
         collective.concatenate_items(value).await
     }
@@ -71,7 +72,8 @@ impl<S: TupleSpace> Collective<'_, S> {
             item.as_ref().map_or_else(|&lengths| lengths, |value| (value.content_length(), 0))
         });
         let (content_lengths, encoded_lengths): (Vec<_>, Vec<_>) = lengths.unzip();
-        let total_check = check_total_length(content_lengths.iter().sum());
+        let total_check =
+            check_total_length(content_lengths.iter().sum(), self.space.get_max_tuple_bytes());
         self.resolve_outcome(total_check.map_err(Failure::Aborted)).await?;
         let rank = self.envelope.group.rank() as usize;
         let offset: usize = encoded_lengths.iter().take(rank).sum();

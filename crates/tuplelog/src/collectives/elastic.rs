@@ -4,6 +4,7 @@
 //! A collective of such members is an *attempt*, whose waits time out when one of them has ended, and then
 //! an [agreement](super::agreement) on whether every member has its result.
 
+use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ensemble::{ADMISSION_GROUP, EnsemblePosition, split_member_name};
@@ -31,12 +32,27 @@ pub(crate) struct ElasticAttempt {
     /// Takes the place of the id of a formed group. Each list has its own, so no formation is needed.
     pub id: GroupId,
     senders: Senders,
-    own_rank: u32,
     group: BoundGroup,
     version: Version,
 }
 
+/// The list of a collective, as the record of its abort stores it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ElasticGroup {
+    pub name: String,
+    id: GroupId,
+    ranks: Vec<u32>,
+}
+
 impl ElasticAttempt {
+    fn describe_group(&self) -> ElasticGroup {
+        ElasticGroup {
+            name: self.group.name().into(),
+            id: self.id,
+            ranks: self.senders.ranks.to_vec(),
+        }
+    }
+
     /// Returns `None` unless `process` is a member of an elastic group.
     pub(super) fn new(process: &Identity, group: &BoundGroup, version: Version) -> Option<Self> {
         let (position, ranks) = process.ensemble.as_ref().zip(group.elastic_ranks.clone())?;
@@ -45,7 +61,6 @@ impl ElasticAttempt {
         Some(Self {
             id: GroupId(u128::from_le_bytes(digest.0) as u64),
             senders: Senders { group: position.group.clone(), ranks },
-            own_rank: position.rank,
             group: group.clone(),
             version,
         })
@@ -139,14 +154,51 @@ impl AsyncProcess {
         }
     }
 
+    /// Returns the group of an `attempt` that has found a mismatch, once every member is known to have found it.
+    pub(super) async fn agree_on_abort(&mut self, attempt: ElasticAttempt) -> Result<ElasticGroup> {
+        let is_complete = self.agree_on_attempt(&attempt, true).await?;
+        if is_complete { Ok(attempt.describe_group()) } else { Err(attempt.build_error()) }
+    }
+
+    /// Waits until every member of `group` has logged its abort or has ended, and returns the highest
+    /// `resume_count` of those that have logged it.
+    pub(super) async fn confirm_elastic_abort(
+        &mut self,
+        group: &ElasticGroup,
+        resume_count: Option<u64>,
+    ) -> Result<Option<u64>> {
+        let get_count =
+            |value: &Value| if let Value::Int(count) = *value { Some(count) } else { None };
+        let (channel, vote) = (self.create_vote_channel(group), resume_count.map(u64::cast_signed));
+        let count = match self
+            .submit_vote(&channel, &group.ranks, vote.map_or(NO_VALUE, Value::Int))
+            .await?
+        {
+            Role::Follower(decision) => get_count(&decision),
+            Role::Coordinator(votes) => {
+                let count = votes.values().filter_map(get_count).max();
+                let requests = votes.into_keys().map(|rank| (Kind::Vote, rank)).collect();
+                let decision = count.map_or(NO_VALUE, Value::Int);
+                self.publish_decision(&channel, requests, &decision, Default::default()).await?;
+                count
+            }
+        };
+        Ok(count.map(|count| count as u64))
+    }
+
+    fn create_vote_channel(&self, ElasticGroup { name, id, .. }: &ElasticGroup) -> Channel {
+        let position = self.identity.ensemble.as_ref().expect("only a member votes");
+        let routing_key = format!("{name}/votes/group-{id}");
+        Channel { group: position.group.clone(), routing_key, own_rank: position.rank }
+    }
+
     async fn agree_on_attempt(
         &mut self,
         attempt: &ElasticAttempt,
         has_result: bool,
     ) -> Result<bool> {
-        let ElasticAttempt { id, senders: Senders { group, ranks }, own_rank, .. } = attempt;
-        let routing_key = format!("{}/votes/group-{id}", attempt.group.name());
-        let channel = Channel { group: group.clone(), routing_key, own_rank: *own_rank };
+        let (channel, ranks) =
+            (self.create_vote_channel(&attempt.describe_group()), &attempt.senders.ranks);
         let votes = match self.submit_vote(&channel, ranks, has_result.into()).await? {
             Role::Follower(decision) => return Ok(decision == Value::Bool(true)),
             Role::Coordinator(votes) => votes,

@@ -95,6 +95,10 @@ pub trait TupleSpace {
     async fn abort_attempt(&mut self, group: &BoundGroup, cause: &str) -> Result<()>;
     /// Makes every later call return `error`.
     fn fail_handle(&mut self, error: Error);
+    /// Returns the limit of the contents of a tuple.
+    fn get_max_tuple_bytes(&self) -> usize {
+        MAX_TUPLE_BYTES
+    }
 }
 
 /// One member of a group, for the duration of one collective.
@@ -276,17 +280,17 @@ fn fold_operands(
     operands.try_fold(first, |left, (rank, right)| combine(left, rank, right))
 }
 
-fn check_total_length(length: usize) -> Result<(), String> {
-    if length > MAX_TUPLE_BYTES {
+fn check_total_length(length: usize, limit: usize) -> Result<(), String> {
+    if length > limit {
         return Err(format!(
-            "the values have at least {length} bytes; the limit is {MAX_TUPLE_BYTES}; split them"
+            "the values have at least {length} bytes; the limit is {limit}; split them"
         ));
     }
     Ok(())
 }
 
 fn encode_value(contents: &impl Serialize) -> Result<Value, String> {
-    check_total_length(codec::measure_encoded_length(contents))?;
+    check_total_length(codec::measure_encoded_length(contents), MAX_TUPLE_BYTES)?;
     Ok(Value::Bytes(codec::encode(contents)))
 }
 

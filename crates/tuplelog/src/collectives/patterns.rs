@@ -9,11 +9,10 @@ use super::{
     TupleSpace, Version,
 };
 use crate::host_program::run_in_program_float_mode;
-use crate::limits::MAX_TUPLE_BYTES;
 use crate::{Error, Result, Tuple, Value};
 
-/// The longest result of a combination. The rest of a tuple is for the header of the message.
-const MAX_COMBINED_BYTES: usize = MAX_TUPLE_BYTES - (1 << 10);
+/// The result of a combination leaves this much of a tuple for the header of the message.
+const HEADER_BYTES: usize = 1 << 10;
 
 /// Follows the cause of a collective that was aborted.
 pub(super) const ABORT_REMEDY: &str = "; it was aborted, so correct the program and resume";
@@ -112,6 +111,7 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
     ) -> Result<Outcome> {
         // A promoted value may exceed a message, whose refusal the other members would not learn.
         let is_limited = self.envelope.version >= Version::V3 && self.envelope.group.size() > 1;
+        let limit = self.space.get_max_tuple_bytes() - HEADER_BYTES;
         // A replay combines again, and the logs of earlier versions hold results in the program's mode.
         let uses_program_mode = self.envelope.version < Version::V3;
         let combine = |values: Outcome<_>| {
@@ -123,11 +123,9 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
             };
             let value = value.map_err(Failure::Aborted)?;
             match value.content_length() {
-                length if is_limited && length > MAX_COMBINED_BYTES => {
-                    Err(Failure::Aborted(format!(
-                        "the values combine to {length} bytes; the limit is {MAX_COMBINED_BYTES}; split them"
-                    )))
-                }
+                length if is_limited && length > limit => Err(Failure::Aborted(format!(
+                    "the values combine to {length} bytes; the limit is {limit}; split them"
+                ))),
                 _ => Ok(value),
             }
         };

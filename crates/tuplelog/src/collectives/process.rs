@@ -9,6 +9,7 @@ use tuplelog_protocol::ids::{GroupId, JobId};
 use tuplelog_protocol::space::SpaceVersion;
 use tuplelog_session::{Call, CallOutput, OpenMode, Session};
 
+use super::elastic::ElasticGroup;
 use super::message::{Envelope, Failure};
 use super::patterns::{ABORT_REMEDY, Collective};
 use super::{
@@ -22,7 +23,7 @@ use crate::{AsyncProcess, Error, Result, Template, Tuple, Value};
 struct AbortRecord<G = GroupSpec> {
     /// That of the job when the collective failed, or `None` outside a job.
     resume_count: Option<u64>,
-    /// Only the name in version 2.
+    /// Only the name in version 2, and an [`ElasticGroup`] in a member of one.
     group: G,
     cause: String,
 }
@@ -62,7 +63,14 @@ impl AsyncProcess {
     /// Makes the calls that follow the abort record `value`, of which version 2 has none.
     async fn complete_abort(&mut self, value: &Value) -> Result<AbortRecord<String>> {
         let is_version_2 = self.inspect_session(Session::get_group_origin).is_some();
+        let is_elastic = self.identity.ensemble.is_some();
         let mut report_invalid = |cause| self.report_failure(Error::InvalidResponse(cause));
+        if is_elastic {
+            let AbortRecord::<ElasticGroup> { resume_count, group, cause } =
+                decode_value(value).map_err(report_invalid)?;
+            let resume_count = Box::pin(self.confirm_elastic_abort(&group, resume_count)).await?;
+            return Ok(AbortRecord { resume_count, group: group.name, cause });
+        }
         if is_version_2 {
             return decode_value(value).map_err(report_invalid);
         }
@@ -159,16 +167,13 @@ impl TupleSpace for AsyncProcess {
     }
 
     async fn abort_attempt(&mut self, group: &BoundGroup, cause: &str) -> Result<()> {
-        if self.elastic_attempt.is_some() {
-            let cause =
-                format!("{cause}; in an elastic group that cannot be corrected by a resume");
-            return Err(
-                self.report_failure(Error::Collective { group: group.name().into(), cause })
-            );
-        }
         let resume_count = self.inspect_session(Session::resume_count);
         let cause = format!("{cause}{ABORT_REMEDY}");
         let value = match self.inspect_session(Session::get_group_origin) {
+            _ if let Some(attempt) = self.elastic_attempt.take() => {
+                let group = Box::pin(self.agree_on_abort(attempt)).await?;
+                encode_value(&AbortRecord { resume_count, group, cause })
+            }
             Some(_) => encode_value(&AbortRecord { resume_count, group: group.name(), cause }),
             None => encode_value(&AbortRecord { resume_count, group: &group.spec, cause }),
         };

@@ -39,6 +39,7 @@ struct MemorySpace {
     commit_count: usize,
     /// What an earlier execution has sent in each of the next calls.
     logged_values: VecDeque<Value>,
+    max_tuple_bytes: usize,
 }
 
 fn format_queue_key(fields: &[impl ToString]) -> Vec<String> {
@@ -125,6 +126,10 @@ impl TupleSpace for MemorySpace {
     }
 
     fn fail_handle(&mut self, _: Error) {}
+
+    fn get_max_tuple_bytes(&self) -> usize {
+        self.max_tuple_bytes
+    }
 }
 
 struct TestProcess(MemorySpace, BoundGroup);
@@ -148,6 +153,7 @@ fn run_group(size: u32, program: impl AsyncFn(&mut TestProcess, u32) + Copy + 's
         for rank in 0..size {
             let space = MemorySpace {
                 store: store.clone(),
+                max_tuple_bytes: MAX_TUPLE_BYTES,
                 commit_count: 0,
                 logged_values: VecDeque::new(),
             };
@@ -638,6 +644,38 @@ fn allgather_spans_several_rounds() {
             let values = process.create_member().allgather(create_value(rank)).await.unwrap();
             assert!(values.into_iter().eq((0..4).map(create_value)));
         });
+    }
+}
+
+#[test]
+fn allgather_counts_only_the_contents_of_its_values() {
+    // As in the product, a round is shorter than a tuple.
+    const LIMIT: usize = ROUND_BYTES;
+    for lengths in [[LIMIT / 4; 4], [0, LIMIT - 5, 0, 5], [1, LIMIT - 5, 0, 5]] {
+        run_group(4, async move |process, rank| {
+            process.0.max_tuple_bytes = LIMIT;
+            let create_value = |rank: u32| Value::from(vec![rank as u8; lengths[rank as usize]]);
+            let values = process.create_member().allgather(create_value(rank)).await;
+            let is_within_limit = lengths.iter().sum::<usize>() <= LIMIT;
+            assert!(values.ok() == is_within_limit.then(|| (0..4).map(create_value).collect()));
+        });
+    }
+}
+
+#[test]
+fn promoted_result_leaves_the_last_kibibyte_of_a_message_to_its_header() {
+    const LIMIT: usize = 1 << 20;
+    for (length, abort_count) in [(LIMIT - 1024, 0), (LIMIT - 1016, 3), (LIMIT, 3)] {
+        let store = run_group(3, async move |process, rank| {
+            process.0.max_tuple_bytes = LIMIT;
+            let value =
+                if rank == 0 { create_vector(&vec![0_f32; length / 8]) } else { 0.1.into() };
+            match process.create_member().allreduce(value, Reduction::Sum).await {
+                Ok(total) => assert_eq!(total.content_length(), length),
+                Err(error) => assert!(error.to_string().contains("split them")),
+            }
+        });
+        assert_eq!(store.abort_count, abort_count);
     }
 }
 
