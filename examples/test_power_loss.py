@@ -41,11 +41,18 @@ def list_lost_steps(directory):
     ]
 
 
-@pytest.mark.parametrize("method", ["publish", "rename"])
-def test_files_from_before_a_power_loss_are_complete(faulty_cluster, tmp_path, method):
+def list_sync_options(directory, is_declared):
+    return ["--env", f"TUPLELOG_SYNC_OUTPUT={directory}"] if is_declared else []
+
+
+@pytest.mark.parametrize(
+    ("method", "is_declared"), [("publish", False), ("rename", False), ("rename", True)]
+)
+def test_files_from_before_a_power_loss_are_complete(faulty_cluster, tmp_path, method, is_declared):
     directory, gate = faulty_cluster.create_directory("output"), tmp_path / "gate"
     command = [sys.executable, "-c", WORKER, directory, method, gate]
-    faulty_cluster.run_command("run", "--detach", "--space", "test", "--", *command)
+    options = list_sync_options(directory, is_declared)
+    faulty_cluster.run_command("run", "--detach", "--space", "test", *options, "--", *command)
     faulty_cluster.wait_until(gate.exists)
     faulty_cluster.cut_power()
     last_durable_step = 20 if method == "publish" else 15
@@ -55,9 +62,11 @@ def test_files_from_before_a_power_loss_are_complete(faulty_cluster, tmp_path, m
     assert list_lost_steps(directory) == []
 
 
-def test_files_of_a_finished_job_are_complete(faulty_cluster, tmp_path):
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_files_of_a_finished_job_are_complete(faulty_cluster, tmp_path, is_declared):
     directory = faulty_cluster.create_directory("output")
     command = [sys.executable, "-c", WORKER, directory, "after finish", tmp_path]
-    faulty_cluster.run_command("run", "--space", "test", "--", *command)
+    options = list_sync_options(directory, is_declared)
+    faulty_cluster.run_command("run", "--space", "test", *options, "--", *command)
     faulty_cluster.cycle_power()
     assert list_lost_steps(directory) == []

@@ -43,7 +43,7 @@ The other took late servers for dead ones. Now a sender leaves one home a second
 **The first version fenced survivors earlier in one case.** An agent that alone is cut off still restarts its watchdog, and its workers no longer send heartbeats, so hot standbys replaced them. I had judged that unrealistic,
 and had loosened the invariant of the simulator. A second reader objected. Such an agent now lets its watchdog expire. Other jobs are left out, because an outage of all servers would start a thread in every shim.
 That still missed a worker with another network than its shim, so a worker with hot standbys renews each second, and a promotion waits 1.8 s after the last renewal from its machine. With the usual
-2 s, that wait would have exceeded the target of 3 s. The invariant of the simulator is the old one again.
+2 s, that wait would have exceeded the target of 3 s. The invariant of the simulator is the old one again. One lost renewal could still promote the standby of such a worker. So it repeats a renewal that is not confirmed within an eighth of the interval, once. Sending each to both servers would double their cost, and waiting for two would add a second to every promotion.
 
 ## Probes
 

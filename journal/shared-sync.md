@@ -36,3 +36,9 @@ Now all processes of a user share two counters in a System V segment: the last s
 If another user has taken the key, each process syncs alone. The wait for a sync now prints the usual warning after 5 s.
 
 With one sync for each agent, 1,600 paced workers spent 0.10 cores on them, or 4 µs for each call. The shared sync was not timed by itself. A sync still waits for the dirty data of every other program on the machine, and a checkpoint ages meanwhile.
+
+## Declared file systems
+
+A machine with a server, or with a hung mount that the job does not use, still delayed every checkpoint. No default can be narrower and safe: [durable-output.md](durable-output.md#which-file-systems-to-sync) has the attempts, and a
+seccomp filter that reports the first write would forbid setuid programs below the worker. So `TUPLELOG_SYNC_OUTPUT` now also takes directories. The worker calls `syncfs` on each by itself, which needs no new message to the agent, and also
+reports write errors. Those calls are not shared, since a machine has about one worker for each core. A missing directory is an error and not replaced by its parent, because a misspelled one would leave the output unsynced.

@@ -1,12 +1,15 @@
-# A kill below a launcher voids the checkpoints of a replay
+# A kill below a launcher voided the checkpoints of a replay
 
-**Open.** Found by a model that tested the C and Fortran clients, and did not write them.
+**Found by** a model that tested the C and Fortran clients, and did not write them.
 
 **How it showed.** An MPI rank got SIGKILL near the end of a replay. The successor repeated the whole replay. After a SIGKILL of `mpiexec` itself, it did not.
 
-**Cause.** `mpiexec` reports the kill as exit code 9. Only the 137 of a shell counts as a kill. A replay that fails may have diverged, so its checkpoints are void (R8).
+**Cause.** `mpiexec` reports the kill as exit code 9. Only the 137 of a shell counted as a kill. A replay that fails may have diverged, so its checkpoints are void (R8).
 
-**Not attempted.** Counting 9 as a kill would keep the state of a diverged replay that exits with it, as after `MPI_Abort(comm, 9)`.
-That trades a delay for wrong state. The [recovery estimate](second-start-misses-deadline.md) counts a repeated replay, so the verdict of `status` holds.
+**Fix.** Every program reports its `exit` to the shim. So exit code 9 is a kill if a program with an open stream has ended without that report, and none has exited with 9.
 
-**Test.** `tools/known_issues/killed_child_voids_replay.py`, expected to fail.
+**Rejected.** Counting every 9 as a kill would hide the failure of a program that exits with it. The status from a pidfd needs Linux 6.15, and the launcher kills the other ranks after any failure anyway.
+
+**What remains.** After `MPI_Abort(comm, 9)` the launcher may kill the rank before its `exit`. That looks like a kill, as `exit(137)` does.
+
+**Test.** `kill_below_a_launcher_counts_as_a_kill`.

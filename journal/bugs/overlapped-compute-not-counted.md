@@ -16,8 +16,9 @@ worker of the script now resumes after 7 s. Two tests asserted that waiting make
 **Rejected.** CPU time misses GPUs and child programs. Counting waits in the estimate of `status` would list every process that is
 blocked in `take` for half a minute, which a session cannot tell from one that computes in a thread.
 
-**What remains.** So `status` still misses such a program if it ignores `is_checkpoint_due`, or if a single step exceeds the limit.
-`long_step_in_a_thread_during_a_take_is_reported_as_a_slow_recovery` shows that, and is expected to fail.
+**The warning.** `status` still missed such a program if it ignored `is_checkpoint_due`, or if a single step exceeded the limit. Now a worker reads its processor clock at each renewal during
+a call, and an interval in which it used half a core counts as computation. A lower share would add up to a false warning in a worker that is blocked for hours beside a polling thread. A thread that spins still causes one, and
+GPUs and child programs are still missed. The test is `long_step_in_a_thread_during_a_take_is_reported_as_a_slow_recovery`.
 
 **Cost.** A process that mostly waits saves about one checkpoint for each replay limit in which it completes a call.
 

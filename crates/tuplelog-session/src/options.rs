@@ -1,5 +1,6 @@
 //! What to open, and how.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub struct SessionOptions {
     pub syncs_output: bool,
     /// Whether the program saves checkpoints at intervals of its own, and not when they are due.
     pub has_fixed_intervals: bool,
+    /// The directories whose file systems those syncs cover. If there is none, they cover all, as those of an agent do.
+    pub output_directories: Vec<PathBuf>,
     /// Whether its syncs cover every machine of a gang, which its agent cannot do for it.
     pub syncs_gang: bool,
     /// Present if the session writes a branch.
@@ -97,6 +100,7 @@ impl SessionOptions {
             standby: None,
             program: None,
             syncs_output: false,
+            output_directories: Vec::new(),
             has_fixed_intervals: false,
             syncs_gang: false,
             copy_target: None,

@@ -1,6 +1,6 @@
 //! The life of an incarnation after its open has committed: restore, calls, and finish.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, RecoveryProgress};
@@ -385,6 +385,18 @@ impl Process {
         }
     }
 
+    /// Calls `read_total_time` if the program waits, and a renewal has been sent since the last reading.
+    pub fn sample_processor_time(
+        &mut self,
+        now: Instant,
+        read_total_time: impl FnOnce() -> Duration,
+    ) {
+        let schedule = &mut self.checkpointer.schedule;
+        if std::mem::take(&mut self.supervision.has_renewed_in_call) && !schedule.is_computing() {
+            schedule.record_processor_time(now, read_total_time());
+        }
+    }
+
     pub fn is_sharing_checkpoints(&self) -> bool {
         self.checkpointer.is_sharing()
     }
@@ -489,6 +501,7 @@ impl Process {
                 let Response::LeaseRenewed { suspension_revision, handover_step } = response else {
                     return Ok(());
                 };
+                self.supervision.confirm_renewal();
                 self.is_suspend_requested = suspension_revision >= Some(self.job_revision);
                 if let Some(revision) =
                     suspension_revision.filter(|_| context.options.stream_index == 0)

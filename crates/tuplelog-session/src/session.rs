@@ -1,7 +1,7 @@
 //! The entry point of the crate: it takes the inputs, and turns a fatal error into the last event.
 
 use std::fmt;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::control::GroupOrigin;
@@ -308,6 +308,14 @@ impl Session {
         self.context.now = now;
         if let Some(process) = self.process.as_mut().filter(|_| self.failure.is_none()) {
             process.set_computing(&mut self.context, is_computing);
+        }
+    }
+
+    /// Lets a worker notice that other threads compute during a long call. The driver calls this after each
+    /// timeout. `read_total_time` returns the processor time of the OS process, and is rarely called.
+    pub fn sample_processor_time(&mut self, read_total_time: impl FnOnce() -> Duration) {
+        if let Some(process) = &mut self.process {
+            process.sample_processor_time(self.context.now, read_total_time);
         }
     }
 

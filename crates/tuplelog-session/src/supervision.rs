@@ -23,6 +23,12 @@ pub(crate) struct Supervision {
     /// The mean interval. A quarter of it is the range of the jitter, and the time
     /// by which a call sends a renewal early, which spares the process a wakeup.
     renewal_interval: Duration,
+    /// Whether the lack of one renewal could promote a standby.
+    has_hot_standbys: bool,
+    /// When the last renewal is repeated at another server, unless it is confirmed before.
+    repeat_at: Option<Instant>,
+    /// Set by each renewal whose timer expires during a call.
+    pub has_renewed_in_call: bool,
     /// When an external consumer next tells the control leader that it is not blocked.
     report_at: Option<Instant>,
     /// When the program last got control back, or `None` during the open or a call.
@@ -45,6 +51,9 @@ impl Supervision {
             job,
             renew_at: may_renew.then_some(context.now),
             renewal_interval: max_interval.min(opened.lease / MIN_RENEWALS_PER_LEASE),
+            has_hot_standbys: opened.standby_mode == StandbyMode::Hot,
+            repeat_at: None,
+            has_renewed_in_call: false,
             report_at: None,
             call_ended_at: None,
             call_started_at: None,
@@ -60,12 +69,16 @@ impl Supervision {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.renew_at.into_iter().chain(self.report_at).min()
+        [self.renew_at, self.repeat_at, self.report_at].into_iter().flatten().min()
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.discount_pause(context.now);
-        self.renew_lease_due_by(context, context.now);
+        self.has_renewed_in_call |=
+            self.renew_lease_due_by(context, context.now) && self.is_in_call();
+        if self.repeat_at.take_if(|due_at| *due_at <= context.now).is_some() {
+            self.send_renewal(context);
+        }
         let Context { now, process, .. } = *context;
         if self.report_at.take_if(|due_at| *due_at <= now).is_some() {
             self.report_at = Some(now + CALLS.progress_report_interval);
@@ -76,6 +89,11 @@ impl Supervision {
                     .send_control(ControlRequest::ReportProgress(process), Purpose::ReportProgress);
             }
         }
+    }
+
+    /// Learns that a server which reaches the control leader has the last renewal.
+    pub fn confirm_renewal(&mut self) {
+        self.repeat_at = None;
     }
 
     pub fn handle_call_start(&mut self, context: &mut Context) {
@@ -124,10 +142,17 @@ impl Supervision {
         self.time_usage
     }
 
-    fn renew_lease_due_by(&mut self, context: &mut Context, deadline: Instant) {
-        let Some(due_at) = self.renew_at.filter(|due_at| *due_at <= deadline) else { return };
+    /// Returns whether a renewal was due.
+    fn renew_lease_due_by(&mut self, context: &mut Context, deadline: Instant) -> bool {
+        let Some(due_at) = self.renew_at.filter(|due_at| *due_at <= deadline) else { return false };
         let jitter = (self.renewal_interval / 4).mul_f64(context.random.f64());
         self.renew_at = Some(due_at.max(context.now) + self.renewal_interval * 7 / 8 + jitter);
+        self.repeat_at = self.has_hot_standbys.then(|| context.now + self.renewal_interval / 8);
+        self.send_renewal(context);
+        true
+    }
+
+    fn send_renewal(&mut self, context: &mut Context) {
         let time_since_call = context.now - self.call_ended_at.unwrap_or(context.now);
         context.cancel(|purpose| matches!(purpose, Purpose::Lease));
         let holder = LeaseHolder::Process(context.process, context.incarnation);

@@ -14,6 +14,11 @@ pub fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("the clock starts at zero")
 }
 
+/// Returns the processor time that all threads of this process have used.
+pub fn read_process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("the clock starts at zero")
+}
+
 /// Returns the output of `future`, and the processor time of its polls.
 pub async fn measure_cpu_time<T>(future: impl Future<Output = T>) -> (T, Duration) {
     let (mut future, mut cpu_time) = (pin!(future), Duration::ZERO);

@@ -36,6 +36,7 @@ mod handshake;
 mod listener;
 mod local_socket;
 mod machine_sync;
+mod output_scope;
 mod publication;
 mod rendezvous;
 mod restricted;
@@ -51,7 +52,9 @@ pub use backoff::Backoff;
 pub use cluster_client::{ClusterClient, RequestError};
 pub use cluster_file::{ClusterFile, ClusterPaths, create_cluster_files};
 pub use connection::{Connection, initialize_read_buffer};
-pub use cpu_time::{StarvationMeter, measure_cpu_time, read_thread_cpu_time};
+pub use cpu_time::{
+    StarvationMeter, measure_cpu_time, read_process_cpu_time, read_thread_cpu_time,
+};
 pub use credential_files::renew_credentials;
 pub use datagram::{DatagramRequest, DatagramServer};
 pub use dialer::Dialer;
@@ -66,6 +69,7 @@ pub use handshake::{NodeId, Purpose};
 pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
 pub use machine_sync::{sync_machine, sync_machine_in_background};
+pub use output_scope::OutputScope;
 pub use publication::Publication;
 pub use restricted::Restriction;
 pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};

@@ -18,7 +18,7 @@ use tuplelog_protocol::shim::WorkerIdentity;
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_protocol::timing::COMMANDS;
 use tuplelog_session::{CopyTarget, OpenMode, PeerCheckpointConfig, SessionOptions};
-use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
+use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer, OutputScope};
 
 use crate::agent_directory::{check_agent_directory, get_agent_directory};
 use crate::fork::ProcessLocal;
@@ -402,6 +402,8 @@ impl OpenOptions {
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let assignment =
             parse_variable::<AssignmentId>(&worker_variables, environment::ASSIGNMENT)?;
+        let output_scope: OutputScope =
+            parse_variable(variables, environment::SYNC_OUTPUT)?.unwrap_or_default();
         let options = SessionOptions {
             location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
@@ -420,10 +422,11 @@ impl OpenOptions {
             copy_target: self.copy_target,
             syncs_gang: stream.index == 0 && machine_count > Some(1),
             has_fixed_intervals: self.has_fixed_intervals,
-            syncs_output: self
-                .sync_output
-                .or(parse_variable(variables, environment::SYNC_OUTPUT)?)
-                .unwrap_or(true),
+            syncs_output: self.sync_output.unwrap_or(!output_scope.is_empty()),
+            output_directories: match output_scope {
+                OutputScope::Machine => Vec::new(),
+                OutputScope::Directories(directories) => directories,
+            },
             time_since_launch: now.saturating_sub(launch_time.map_or(now, Duration::from_millis)),
             ..SessionOptions::new(space, name, seed)
         };

@@ -1,13 +1,13 @@
 //! Makes the file writes of the program durable, before a checkpoint or a `finish` counts (R32).
 //!
-//! Any descendant of a worker may have written to any file system, so this syncs them all. Stream 0 of a gang also
-//! syncs the other machines, which may have no stream.
+//! Stream 0 of a gang also syncs the other machines, which may have no stream.
 
 use std::sync::mpsc;
 use std::task::Waker;
 use std::time::Instant;
 
 use tuplelog_session::Session;
+use tuplelog_transport::OutputScope;
 
 use crate::shim_connection::sync_gang;
 use crate::spawn_isolated_thread;
@@ -29,12 +29,13 @@ impl OutputSync {
     pub fn start(&self, session: &mut Session) {
         let (sender, waker) = (self.sender.clone(), self.waker.clone());
         let syncs_gang = session.options().syncs_gang;
+        let scope = match session.options().output_directories.as_slice() {
+            [] => OutputScope::Machine,
+            directories => OutputScope::Directories(directories.to_vec()),
+        };
         let sync = move || {
-            let sync_machine = || {
-                tuplelog_transport::sync_machine();
-                Ok(())
-            };
-            let _ = sender.send(if syncs_gang { sync_gang() } else { sync_machine() });
+            let sync_scope = || scope.sync_file_systems().map_err(|cause| cause.to_string());
+            let _ = sender.send(if syncs_gang { sync_gang() } else { sync_scope() });
             waker.wake();
         };
         if let Err(cause) = spawn_isolated_thread(|builder| builder.spawn(sync)) {

@@ -102,6 +102,7 @@ impl State {
             Err(ConnectError::Authentication(cause)) => session.fail(Error::Authentication(cause)),
             Err(cause) => session.fail(Error::Configuration(cause.to_string())),
         }
+        session.sample_processor_time(tuplelog_transport::read_process_cpu_time);
         if session.poll_isolation()
             && let Some(assignment) = session.options().assignment
             && let Some(directory) = std::env::var_os(environment::ISOLATION_DIRECTORY)

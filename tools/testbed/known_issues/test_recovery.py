@@ -105,29 +105,6 @@ def test_throttled_worker_completes_its_call_in_time(cluster: Cluster, is_contro
         assert poll_until(lambda: space.read_lines("read"), 60)
 
 
-def test_replay_is_kept_when_a_launcher_hides_the_kill(cluster: Cluster, is_control: bool) -> None:
-    """A shell exits with the signal number, as `mpiexec` does."""
-    program = """
-    import os, signal, time, tuplelog
-    with tuplelog.open() as process:
-        first_step = int(bytes(process.restored_checkpoint or b"0"))
-        with open("starts", "a") as file:
-            print(first_step, file=file)
-        for step in range(first_step, 12):
-            if (process.incarnation, step) in [(1, 10), (2, 8)]:
-                os.kill(os.getpid(), signal.SIGKILL)
-            process.put(("result", step))
-            if process.incarnation == 2:
-                time.sleep(1)
-                process.checkpoint(str(step + 1).encode())
-    """
-    cluster.start("--agents", "3")
-    space = Space(cluster, "job")
-    script = 'exec "$@"' if is_control else '"$@"; exit $(($? % 128))'
-    space.submit_job("--", "sh", "-c", script, "sh", *create_command(program)[1:])
-    assert wait_until(lambda: space.read_lines("starts")[2:], 150)[0] != "0"
-
-
 def test_copy_over_a_slow_link_sends_its_data_once(cluster: Cluster, is_control: bool) -> None:
     """At 15 Mbit/s, a copy of 80 MiB needs 45 s."""
     shards = ["--tuple-shards", "1", "--chunk-shards", "1"]

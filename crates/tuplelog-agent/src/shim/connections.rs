@@ -199,6 +199,9 @@ impl StreamServer {
                 self.connections.insert(connection, (socket, pid));
             }
             Err(_) => {
+                if self.streams.iter_unfinished_pids().any(|holder| holder == pid) {
+                    self.programs.record_disconnect(pid);
+                }
                 let reason = format!("its OS process {pid} ended before its `finish`");
                 self.streams.fail_stream(connection, reason);
                 self.fence_streams(false);

@@ -41,6 +41,7 @@ use nix::sys::signal::SigSet;
 use rustix::process::{getpid, getppid};
 use tuplelog_protocol::job::{ExitCause, StandbyMode, environment};
 use tuplelog_protocol::timing::{POLLING, SUPERVISION};
+use tuplelog_transport::OutputScope;
 
 use self::connections::StreamServer;
 use self::descendants::{kill_all_at_once, list_descendants};
@@ -105,7 +106,7 @@ pub fn run_shim() -> io::Result<()> {
             (events.agent_pid, events.early_signals) = (agent_pid, early_signals);
             let mut monitor = AgentMonitor::new(watchdog);
             priority.extend();
-            let cause = wait_for_worker(
+            let mut cause = wait_for_worker(
                 worker,
                 &mut events,
                 &mut server,
@@ -120,10 +121,12 @@ pub fn run_shim() -> io::Result<()> {
             kill_descendants(&mut events);
             drop(listener);
             // This exit may finish the worker, and then nothing writes its files again (R32).
+            let scope = metadata.get_variable(environment::SYNC_OUTPUT);
+            let scope: OutputScope = scope.and_then(|it| it.parse().ok()).unwrap_or_default();
             if cause == ExitCause::Code(0)
-                && metadata.get_variable(environment::SYNC_OUTPUT) != Some("false")
+                && let Err(error) = scope.sync_file_systems()
             {
-                tuplelog_transport::sync_machine();
+                cause = ExitCause::MachineFault(error.to_string());
             }
             // Whoever signals every process may have reached the worker before the shim.
             match cause {
@@ -317,6 +320,9 @@ fn wait_for_worker(
         }
         (None | Some(ExitCause::Code(_)), _) if server.programs.is_stopped() => ExitCause::Stopped,
         _ if let Some(cause) = server.get_library_error() => cause.clone(),
+        (Some(ExitCause::Code(code)), _) if server.programs.is_reported_kill(code) => {
+            ExitCause::Signal(code)
+        }
         // Any other status of the worker says more, as for a kill from outside.
         (
             None | Some(ExitCause::Code(0) | ExitCause::EndedWithGang),

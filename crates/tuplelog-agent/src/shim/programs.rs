@@ -1,7 +1,7 @@
 //! The *programs* of a worker: the OS processes that open a stream. Exit code 0 of the worker does not show that
 //! none was refused, signalled or killed, because a thread, a handler or a pipeline hides that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustix::process::RawPid;
 use tuplelog_protocol::job::ExitCause;
@@ -13,6 +13,8 @@ pub(super) struct ProgramMonitor {
     /// A stream that each program has finished.
     finished_streams: BTreeMap<RawPid, u32>,
     exit_codes: BTreeMap<RawPid, i32>,
+    /// The programs whose connection has closed while they held a stream.
+    disconnected_pids: BTreeSet<RawPid>,
     is_stopped: bool,
     first_refusal: Option<ExitCause>,
 }
@@ -24,6 +26,7 @@ impl ProgramMonitor {
             worker_pid: 0,
             finished_streams: BTreeMap::new(),
             exit_codes: BTreeMap::new(),
+            disconnected_pids: BTreeSet::new(),
             is_stopped: false,
             first_refusal: None,
         }
@@ -35,6 +38,19 @@ impl ProgramMonitor {
 
     pub fn record_exit(&mut self, pid: RawPid, code: i32) {
         self.exit_codes.insert(pid, code);
+    }
+
+    pub fn record_disconnect(&mut self, pid: RawPid) {
+        self.disconnected_pids.insert(pid);
+    }
+
+    /// Returns whether `exit_code` of the worker is the report of a launcher, such as `mpiexec`, that a program got
+    /// SIGKILL. Then one has ended without `exit`, and none has exited with that code.
+    pub fn is_reported_kill(&self, exit_code: i32) -> bool {
+        exit_code == libc::SIGKILL
+            && !self.exit_codes.values().any(|code| *code == exit_code)
+            && (self.disconnected_pids.iter())
+                .any(|pid| *pid != self.worker_pid && !self.exit_codes.contains_key(pid))
     }
 
     /// Records that a handler of the program `pid` has received `signal`.
@@ -76,5 +92,25 @@ impl ProgramMonitor {
     /// A pool, such as that of Python's `multiprocessing`, sends SIGTERM to children whose work is complete.
     fn may_be_end_of_pool(&self, pid: RawPid, signal: i32) -> bool {
         signal == libc::SIGTERM && self.stream_count > 1 && pid != self.worker_pid
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exit_code_9_is_a_kill_only_if_a_launched_program_has_ended_without_exit() {
+        let mut monitor = ProgramMonitor { worker_pid: 1, ..ProgramMonitor::new(2) };
+        monitor.record_disconnect(1);
+        monitor.record_disconnect(2);
+        monitor.record_exit(2, 1);
+        assert!(!monitor.is_reported_kill(9));
+        monitor.record_disconnect(3);
+        assert!(monitor.is_reported_kill(9));
+        assert!(!monitor.is_reported_kill(11));
+        // The launcher kills the other ranks after this exit.
+        monitor.record_exit(4, 9);
+        assert!(!monitor.is_reported_kill(9));
     }
 }

@@ -239,17 +239,31 @@ fn checkpoint_whose_buffer_an_abandoned_one_has_overwritten_is_flushed() {
     });
 }
 
-/// It is expected to fail; see journal/bugs/lost-holders-restore-older-checkpoint.md.
 #[test]
-#[should_panic(expected = "an older checkpoint was restored")]
-fn process_that_is_lost_with_its_holders_resumes_from_its_newest_checkpoint() {
+fn process_that_is_lost_with_its_holders_resumes_from_its_durable_checkpoint() {
     let fixture = Fixture::start("");
     (1..=2).for_each(|sum| fixture.increment_sum(sum));
     let cluster = &fixture.cluster;
     for name in list_agents().filter(|name| count_copies(cluster, name) > 0).collect::<Vec<_>>() {
         cluster.0.kill_machine(&name).unwrap();
     }
-    assert_eq!(fixture.wait_for_restored_sum(2), 2, "an older checkpoint was restored");
+    assert_eq!(fixture.wait_for_restored_sum(2), 0);
+    fixture.finish_job(3);
+}
+
+/// The shell exits with the signal number, as `mpiexec` does. Only a kill keeps the checkpoints of a replay (R8).
+#[test]
+fn kill_below_a_launcher_counts_as_a_kill() {
+    let launcher = ["sh", "-c", r#""$@"; exit $(($? % 128))"#, "sh"];
+    let fixture = Fixture::start_with_wrapper("--max-failures 1", &launcher);
+    fixture.increment_sum(1);
+    let pid = fixture.cluster.find_worker("worker-0").handle.pid();
+    let children = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap();
+    let program = rustix::process::Pid::from_raw(children.trim().parse().unwrap()).unwrap();
+    rustix::process::kill_process(program, rustix::process::Signal::KILL).unwrap();
+
+    assert_eq!(fixture.wait_for_restored_sum(2), 1);
+    fixture.finish_job(2);
 }
 
 #[test]

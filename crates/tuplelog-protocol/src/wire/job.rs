@@ -54,7 +54,7 @@ pub mod environment {
     pub const AGENT_SOCKET: &str = "TUPLELOG_AGENT_SOCKET";
     /// `false` if that agent only relays a `finish`, and every checkpoint goes to the servers.
     pub const PEER_CHECKPOINTS: &str = "TUPLELOG_PEER_CHECKPOINTS";
-    /// The user sets it to `false` if checkpoints and exits need not wait for the file writes of the worker.
+    /// The user lists the directories whose file systems checkpoints and exits wait for, or sets it to `false` for none.
     pub const SYNC_OUTPUT: &str = "TUPLELOG_SYNC_OUTPUT";
     /// The local IP address to connect from.
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";

@@ -110,6 +110,8 @@ pub(crate) struct CheckpointSchedule {
     /// Since when the program has been computing; `None` while it waits for the session.
     computing_since: Option<Instant>,
     waiting_since: Option<Instant>,
+    /// The last reading of the processor clock of the OS process during a wait, and when it was taken.
+    processor_sample: Option<(Instant, Duration)>,
     /// When the program was last told that a checkpoint is due, if it has made no call since.
     due_answered_at: Cell<Option<Instant>>,
     /// The retained bytes of `usage` at the last answer, if that was that no checkpoint is due.
@@ -160,6 +162,7 @@ impl CheckpointSchedule {
             start_time: StartTime::new(context.options.time_since_launch),
             computing_since: None,
             waiting_since: None,
+            processor_sample: None,
             due_answered_at: Cell::new(None),
             declined_bytes: Cell::new(0),
             started_usage: Usage::default(),
@@ -208,6 +211,20 @@ impl CheckpointSchedule {
         self.computing_since = None;
         self.waiting_since.get_or_insert(now);
         self.due_answered_at.set(None);
+    }
+
+    /// Counts the time since the last sample as computation if it lies within one wait, and other threads have kept
+    /// a core busy for most of it. Less is housekeeping, which a replay does not repeat.
+    pub fn record_processor_time(&mut self, now: Instant, total_time: Duration) {
+        let previous = self.processor_sample.replace((now, total_time));
+        if let (Some((sampled_at, previous_time)), Some(since)) =
+            (previous, &mut self.waiting_since)
+            && *since <= sampled_at
+            && 2 * total_time.saturating_sub(previous_time) >= now - sampled_at
+        {
+            self.usage.compute_time += now - sampled_at;
+            *since += now - sampled_at;
+        }
     }
 
     /// Learns that the program has waited since the newest checkpoint started. That must not make the

@@ -1,7 +1,7 @@
 //! The checkpoints that wait for a sync of the output of the program, before they count (R32).
 //!
 //! An idle agent gets such a checkpoint at once, and syncs for all its workers together. The process syncs
-//! by itself if it has no such agent, if the agent fails or hangs, and if something waits for a flush.
+//! by itself if it has declared its file systems or has no such agent, if the agent fails or hangs, and if something waits for a flush.
 
 use std::time::Instant;
 
@@ -22,6 +22,7 @@ impl Checkpointer {
     pub(super) fn add_checkpoint(&mut self, context: &mut Context, checkpoint: SavedCheckpoint) {
         let is_delegated = context.options.syncs_output
             && !context.options.syncs_gang
+            && context.options.output_directories.is_empty()
             && self.unsynced.is_empty()
             && self.offer_checkpoint(context, Some(&checkpoint));
         let own_sync = (!is_delegated).then(|| context.request_output_sync());

@@ -305,17 +305,20 @@ fn program_that_follows_the_schedule_waits_at_the_retention_limit() {
     complete_take(&mut script, 1);
 }
 
-/// It is expected to fail; see journal/bugs/overlapped-compute-not-counted.md.
 #[test]
-#[should_panic(expected = "no slow recovery was reported")]
 fn long_step_in_a_thread_during_a_take_is_reported_as_a_slow_recovery() {
-    let mut script = Script::open();
-    start_take(&mut script);
-    // Another thread computes, of which the session learns nothing.
-    script.advance_time(Duration::from_secs(70));
-    complete_take(&mut script, 1);
-    script.advance_time(Duration::from_secs(20));
-    let has_report = (script.take_requests().iter())
-        .any(|sent| matches!(sent.get_control_request(), ControlRequest::ReportSlowRecovery(_)));
-    assert!(has_report, "no slow recovery was reported");
+    for (processor_share, expected) in [(0.9, true), (0.1, false)] {
+        let opened = Opened { job: Some(JobId(1)), ..create_opened(1) };
+        let mut script = Script::open_with(create_options(), opened);
+        start_take(&mut script);
+        for second in 1..=70 {
+            script.advance_time(Duration::from_secs(1));
+            let total_time = Duration::from_secs(second).mul_f64(processor_share);
+            script.session.sample_processor_time(|| total_time);
+        }
+        let has_report = script.take_requests().iter().any(|sent| {
+            matches!(&sent.request, Request::Control(request) if matches!(**request, ControlRequest::ReportSlowRecovery(_)))
+        });
+        assert_eq!(has_report, expected, "processor_share is {processor_share}");
+    }
 }

@@ -129,6 +129,19 @@ fn process_syncs_before_its_flush_if_its_agent_fails_or_hangs() {
 }
 
 #[test]
+fn worker_with_declared_directories_asks_its_agent_for_no_sync() {
+    let output_directories = vec!["/scratch".into()];
+    let mut script =
+        open_with_sync(SessionOptions { output_directories, ..create_worker_options(0) });
+    save_checkpoint(&mut script, "a", Durability::Eventual);
+    assert_eq!(script.session.poll_agent_request(), None);
+
+    answer_sync(&mut script);
+
+    assert_eq!(take_save(&mut script).1, OutputState::Synced);
+}
+
+#[test]
 fn sync_of_the_agent_does_not_cover_a_later_checkpoint() {
     let mut script = open_with_sync(create_worker_options(0));
     save_checkpoint(&mut script, "a", Durability::Eventual);

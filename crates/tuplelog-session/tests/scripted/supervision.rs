@@ -5,7 +5,7 @@ use std::time::Duration;
 use tuplelog_protocol::cluster::WorkerActivity;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{AssignmentEpoch, JobId, ProcessId, StoreId};
-use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::job::{AssignmentId, StandbyMode};
 use tuplelog_protocol::message::{Channel, ClientMessageBody, Response, ServerRequest};
 use tuplelog_protocol::tuple;
 use tuplelog_router::Endpoint;
@@ -126,6 +126,26 @@ fn renewals_follow_the_lease_whether_or_not_they_are_forwarded() {
         assert_eq!(script.lease_renewals.len(), 0);
         script.advance_time(lease / 4 - lease / 10);
         assert_eq!(script.lease_renewals.len(), 1);
+    }
+}
+
+#[test]
+fn unconfirmed_renewal_of_a_worker_with_hot_standbys_is_repeated_once() {
+    for (standby_mode, is_confirmed, expected_count) in
+        [(StandbyMode::Hot, false, 1), (StandbyMode::Hot, true, 0), (StandbyMode::Cold, false, 0)]
+    {
+        let opened = Opened { job: Some(JobId(1)), standby_mode, ..create_opened(1) };
+        let mut script = Script::open_with(create_options(), opened);
+        script.assert_no_request();
+        let renewal = script.lease_renewals.pop().unwrap();
+        if is_confirmed {
+            let renewed = Response::LeaseRenewed { suspension_revision: None, handover_step: None };
+            script.deliver(renewal, Ok(renewed));
+        }
+        for duration_ms in [150, 700] {
+            script.advance_time(Duration::from_millis(duration_ms));
+            assert_eq!(script.lease_renewals.len(), expected_count, "{standby_mode:?}");
+        }
     }
 }
 
