@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy
 import pytest
-from conftest import list_tuples, run_command, run_job, run_tuplelog, write_program
+from conftest import list_tuples, run_command, run_job, run_tuplelog, start_cluster, write_program
 
 import tuplelog
 
@@ -104,6 +104,24 @@ with tuplelog.open() as process:
         process.put(("state", process.rank, cycle, numpy.array(ranks)))
         if process.take(("increment", process.rank, int))[2] < 0:
             break
+"""
+
+# The array changes during its put, which therefore fails after most of its chunks are stored.
+INTERRUPTED_PROGRAM = """
+import threading, numpy, tuplelog
+
+def change_array():
+    while True:
+        array[0] += 1
+
+with tuplelog.open() as process:
+    if process.rank == 2:
+        process.put(("kept", bytes(1 << 20)))
+        array = numpy.zeros(40 << 17)
+        threading.Thread(target=change_array, daemon=True).start()
+        while True:
+            process.put(("changed", array))
+            process.take(("changed", numpy.ndarray))
 """
 
 # The two submitted members crash after they have admitted the given number of workers.
@@ -305,6 +323,17 @@ def test_analysis_follows_the_list_of_each_cycle_while_the_job_is_scaled(
         wait_until(lambda: run_cycle(0) == [0, 1, 3, 4])
         run_cycle(-1)
     wait_until(lambda: get_job_state(job_cluster, space) == "finished")
+
+
+def test_chunks_of_the_interrupted_put_of_a_retired_member_are_freed(tmp_path: Path) -> None:
+    with start_cluster(1, agent_count=1) as cluster:
+        command = [sys.executable, write_program(tmp_path, INTERRUPTED_PROGRAM)]
+
+        output = run_job(cluster, "job", "-n3", *ELASTIC, "--", *map(str, command))
+
+        assert "changed during the call" in output
+        wait_until(lambda: get_json(cluster, "status")["chunk_count"] == 1)
+        assert list_tuples(cluster, "job", "kept", bytes) == [("kept", bytes(1 << 20))]
 
 
 def test_default_group_of_an_elastic_worker_is_refused(job_cluster: Path, space: str) -> None:

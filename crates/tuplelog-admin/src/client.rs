@@ -73,11 +73,16 @@ impl Admin {
     /// Creates a client whose requests time out after 20 s. Must be called within a tokio runtime.
     pub fn connect(cluster_path: &Path) -> Result<Self, ClusterFileError> {
         let dialer = Dialer::new(ClusterFile::load(cluster_path)?, None).with_inherited_addresses();
-        Ok(Self {
+        Ok(Self::new(dialer))
+    }
+
+    /// Like [`Self::connect`], with the credential of `dialer`.
+    pub fn new(dialer: Dialer) -> Self {
+        Self {
             client: ClusterClient::new(dialer.clone()),
             dialer,
             timeout: COMMANDS.unavailable_timeout,
-        })
+        }
     }
 
     /// Returns a clone with another timeout. With `Duration::MAX` it waits through any outage.

@@ -169,6 +169,11 @@ pub trait Service: Send + Sized + 'static {
         Vec::new()
     }
 
+    /// Returns the space and the number of retired members of each job that has any.
+    fn list_retirements(_state: &Self::Machine) -> Vec<(String, u32)> {
+        Vec::new()
+    }
+
     /// Returns the background work that the shard needs, or `None` for the control shard.
     fn get_backlog(_state: &Self::Machine) -> Option<Backlog> {
         None

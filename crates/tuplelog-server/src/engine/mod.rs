@@ -113,6 +113,8 @@ pub struct EngineReport {
     pub backlogs: Vec<(ShardId, Backlog)>,
     /// The counters of the same shards.
     pub statistics: BTreeMap<ShardId, ShardStatistics>,
+    /// As in [`Service::list_retirements`](tuplelog_service::Service::list_retirements), if it leads the control shard.
+    pub retirements: Vec<(String, u32)>,
     /// The bytes that it has written to its log or returned to fetches since it opened.
     pub transferred_bytes: u64,
     /// The bytes that repairs, moves and catch-ups have copied to it since it opened.

@@ -262,6 +262,9 @@ impl<S: Service> ShardEngine<S> {
             },
             backlogs: self.services.keys().filter_map(get_backlog).collect(),
             statistics: self.services.keys().filter_map(get_statistics).collect(),
+            retirements: (self.services.keys().filter_map(|&shard| host.get_state(shard)))
+                .flat_map(S::list_retirements)
+                .collect(),
             transferred_bytes: usage.written_bytes + self.fetched_bytes,
             copied_bytes: host.get_copied_bytes(),
             disk_used_bytes: usage.used_bytes,

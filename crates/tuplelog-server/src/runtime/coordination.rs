@@ -12,6 +12,7 @@ use std::time::Instant;
 
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::watch;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::{PlacementVersion, ShardId};
 use tuplelog_protocol::message::Channel;
@@ -19,6 +20,7 @@ use tuplelog_protocol::timing::POLLING;
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
+use super::abandoned_chunks::{Retirements, free_chunks_of_retired_members};
 use super::abandoned_store::{describe_abandoned_replica, describe_history_conflict};
 use super::bootstrap::{claim_founding, complete_founding};
 use super::data_directory::DataDirectory;
@@ -72,6 +74,8 @@ impl Coordination<'_> {
             mailboxes,
             Rc::clone(&connection_count),
         ));
+        let (retirements, receiver) = watch::channel(Retirements::new());
+        tokio::task::spawn_local(free_chunks_of_retired_members(self.dialer.clone(), receiver));
         let mut bootstrap = pin!(async {
             let claim = claim_founding(&self.dialer, store, &self.directory.get_store_path()).await;
             if claim.map_err(ServerError::from_io("claim the bootstrap token"))? {
@@ -114,6 +118,7 @@ impl Coordination<'_> {
                     &mut dispatcher,
                     &mut publication,
                     &mut inbox,
+                    &retirements,
                 )
             });
             let discovered = tokio::select! {
@@ -139,6 +144,7 @@ impl Coordination<'_> {
         dispatcher: &mut Dispatcher,
         publication: &mut Publication,
         inbox: &mut UnboundedReceiver<CoordinatorMessage>,
+        retirements: &watch::Sender<Retirements>,
     ) -> Poll<()> {
         let (now, coordinator) = (Instant::now(), driver.endpoint_mut());
         coordinator.history.stored_length = self.history_file.get_stored_length();
@@ -146,6 +152,11 @@ impl Coordination<'_> {
             match message {
                 Some(CoordinatorMessage::Report(report)) => {
                     self.metrics.record_report(&report);
+                    if report.engine == self.mailboxes.layout.get_engine(ShardId::CONTROL)
+                        && *retirements.borrow() != report.retirements
+                    {
+                        retirements.send_replace(report.retirements.clone());
+                    }
                     dispatcher.handle_report(now, coordinator, report);
                 }
                 Some(CoordinatorMessage::Request(origin, request, _permit)) => {

@@ -8,6 +8,7 @@
 //! Imports point one way: `event_loop` drives `clients` and `engine_driver`, which, like the other
 //! threads, communicate only through `mailboxes`.
 
+mod abandoned_chunks;
 mod abandoned_store;
 mod bootstrap;
 mod busy_poll;

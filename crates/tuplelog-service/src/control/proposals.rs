@@ -102,6 +102,10 @@ impl Service for ControlLeader {
         });
     }
 
+    fn list_retirements(machine: &ControlMachine) -> Vec<(String, u32)> {
+        machine.get_state().list_retirements()
+    }
+
     fn list_servers(machine: &ControlMachine) -> Vec<ServerDescriptor> {
         let servers = machine.get_state().cluster().servers().values();
         servers.map(|server| server.descriptor.clone()).collect()

@@ -179,6 +179,16 @@ impl ControlState {
                 .is_some_and(|id| self.tables.logs[&id].get_membership(ADMISSION_GROUP).is_some())
     }
 
+    /// Returns the space and the number of retired members of each job that has any.
+    pub fn list_retirements(&self) -> Vec<(String, u32)> {
+        let describe_job = |job: &Job| {
+            let counts = job.ensembles.values().map(|own| own.count_departures(Departure::Retired));
+            let count = Some(counts.sum()).filter(|&count| count > 0)?;
+            Some((self.tables.spaces.get(job.space).ok()?.space.name.clone(), count))
+        };
+        self.tables.jobs.records.values().filter_map(describe_job).collect()
+    }
+
     /// Returns whether the stream `id` has ended with the retirement of its worker.
     pub fn is_retired(&self, id: ProcessId) -> bool {
         let departure = self.tables.finished.get(&id).and_then(|process| {
