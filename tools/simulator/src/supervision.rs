@@ -71,6 +71,14 @@ struct MachineHistory {
     loan: Option<(ProcessId, Instant)>,
 }
 
+/// One machine of a gang. Its lease counts by itself. Its agent or its shim renews that, and no stream.
+#[derive(Clone, Copy)]
+struct GangMachine {
+    silence: Silence,
+    /// Whether its agent has lost its data directory. The agent that replaces it renews nothing.
+    is_wiped: bool,
+}
+
 /// How far a worker has come. It renews its own lease once it is `Open`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum WorkerPhase {
@@ -82,8 +90,8 @@ enum WorkerPhase {
 struct ExitCredentials {
     assignment: AssignmentId,
     machine_index: usize,
-    /// All machines of a gang. The lease of each counts by itself, and no stream renews that.
-    gang_machines: Vec<usize>,
+    /// All machines of a gang, by their index.
+    gang_machines: BTreeMap<usize, GangMachine>,
     phase: WorkerPhase,
     executions: Range<usize>,
     /// The streams that renew the lease: those that have opened, and not ended.
@@ -106,7 +114,7 @@ struct ExitCredentials {
 
 impl ExitCredentials {
     fn runs_on(&self, machine_index: usize) -> bool {
-        self.machine_index == machine_index || self.gang_machines.contains(&machine_index)
+        self.machine_index == machine_index || self.gang_machines.contains_key(&machine_index)
     }
 }
 
@@ -172,7 +180,7 @@ impl SupervisionHistory {
         let worker = ExitCredentials {
             assignment,
             machine_index,
-            gang_machines: Vec::new(),
+            gang_machines: BTreeMap::new(),
             phase,
             executions: executions.clone(),
             open_executions: BTreeSet::new(),
@@ -193,8 +201,16 @@ impl SupervisionHistory {
     /// The cause of a move may precede the start of the command, which waits for every machine.
     pub fn record_gang(&mut self, worker_id: usize, machines: &[usize]) {
         let worker = self.workers.get_mut(&worker_id).expect("the worker has just started");
-        worker.gang_machines = machines.into();
+        worker.gang_machines.extend(machines.iter().map(|&index| {
+            (index, GangMachine { silence: self.machines[index].agent_silence, is_wiped: false })
+        }));
         worker.lost_at = machines.iter().filter_map(|&index| self.machines[index].expired_at).max();
+    }
+
+    pub fn record_wipe(&mut self, machine_index: usize) {
+        for worker in self.workers.values_mut() {
+            worker.gang_machines.entry(machine_index).and_modify(|own| own.is_wiped = true);
+        }
     }
 
     pub fn get_assignment(&self, worker_id: usize) -> Option<AssignmentId> {
@@ -318,9 +334,22 @@ impl SupervisionHistory {
                     worker.stoppable_at = Some(now);
                 }
                 let stall = now - worker.progressed_at;
-                let is_lease_over = match worker.gang_machines.is_empty() {
-                    true => worker.silence.add_sample(is_worker_silent, elapsed, lease),
-                    false => has_expired,
+                // A shim has the links of the first stream on its machine.
+                let mut streams = worker.executions.clone();
+                let is_shim_heard = is_halted(Node::Agent(index))
+                    && streams.find(|own| environment.worker_machines[own] == index).is_some_and(
+                        |own| {
+                            worker.open_executions.contains(&own)
+                                && !is_silent(Node::Worker(own), index)
+                        },
+                    );
+                let is_lease_over = match worker.gang_machines.get_mut(&index) {
+                    None => worker.silence.add_sample(is_worker_silent, elapsed, lease),
+                    Some(GangMachine { silence, is_wiped }) => {
+                        let is_silent =
+                            *is_wiped || is_silenced || is_agent_silent && !is_shim_heard;
+                        silence.add_sample(is_silent, elapsed, lease)
+                    }
                 };
                 if is_lease_over
                     || has_lost_link && stall >= lease.saturating_sub(MAX_RENEWAL_AGE)
@@ -492,7 +521,7 @@ mod tests {
             let worker = ExitCredentials {
                 assignment: AssignmentId { process: ProcessId(1), epoch: AssignmentEpoch(2) },
                 machine_index: 0,
-                gang_machines: Vec::new(),
+                gang_machines: BTreeMap::new(),
                 phase: WorkerPhase::Open,
                 executions: 0..1,
                 open_executions: BTreeSet::from([0]),
