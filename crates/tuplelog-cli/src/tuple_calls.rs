@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog::{AsyncProcess, Result, Selection, Template, Tuple};
 use tuplelog_protocol::call::Access;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct PutCall {
     pub tuple: Tuple,
     pub file: Option<OsString>,
@@ -25,7 +25,7 @@ impl PutCall {
 }
 
 /// A `slice` excludes `file` and `sender`, and a `sender` excludes `timeout`.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct MatchCall {
     pub template: Template,
     pub access: Access,

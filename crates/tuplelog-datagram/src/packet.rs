@@ -11,7 +11,7 @@ pub const MAX_DATAGRAM_BYTES: usize = 1452;
 /// congestion control.
 pub(crate) const WINDOW_CALL_COUNT: usize = 8;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Packet<T> {
     /// Padding up to the largest datagram of the path. The server echoes it.
     Probe(Payload),
@@ -35,7 +35,7 @@ impl<T: Serialize> Packet<T> {
 }
 
 /// The message in a datagram from the server.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TimedReply<M> {
     pub message: M,
     /// Absent if the server forbids forwarding.
@@ -43,9 +43,21 @@ pub(crate) struct TimedReply<M> {
 }
 
 /// What a client needs to tell a congested network from a slow server.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ServerLoad {
     /// How long the request was on the machine of the server.
     pub service_micros: u64,
     pub call_rate: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_wire_fixture::assert_compatible;
+
+    use super::*;
+
+    #[test]
+    fn packets_are_compatible() {
+        assert_compatible::<Packet<TimedReply<u8>>>("datagram");
+    }
 }

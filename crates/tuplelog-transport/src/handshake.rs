@@ -140,3 +140,16 @@ pub(crate) async fn receive_message<T: DeserializeOwned>(
     }
     Ok(codec::decode(&envelope.body.0).map_err(ConnectionError::from)?)
 }
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_wire_fixture::assert_compatible;
+
+    use super::*;
+
+    #[test]
+    fn hellos_are_compatible() {
+        assert_compatible::<Hello>("hello");
+        assert_compatible::<HelloReply>("hello-reply");
+    }
+}

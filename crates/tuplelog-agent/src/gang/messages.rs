@@ -88,3 +88,16 @@ pub(super) fn create_dialer(get_variable: impl Fn(&str) -> Option<String>) -> io
     let source_ip = get_variable(SOURCE_IP).and_then(|ip| ip.parse().ok());
     Ok(Dialer::new(cluster.map_err(io::Error::other)?, source_ip))
 }
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_wire_fixture::assert_compatible;
+
+    use super::*;
+
+    #[test]
+    fn launch_messages_are_compatible() {
+        assert_compatible::<LaunchRequest>("launch-request");
+        assert_compatible::<LaunchResponse>("launch-response");
+    }
+}

@@ -13,7 +13,7 @@ use tuplelog_protocol::call::Access;
 use super::Supervisor;
 use crate::tuple_calls::{MatchCall, PutCall};
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum CheckpointMode {
     Background,
     IfDue,
@@ -22,7 +22,7 @@ pub enum CheckpointMode {
 }
 
 /// The result of each is an optional tuple. Its paths are absolute, and need not be UTF-8.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Call {
     Put(PutCall),
     Match(MatchCall),

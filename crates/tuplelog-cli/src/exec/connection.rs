@@ -17,7 +17,7 @@ use tuplelog_protocol::job::environment;
 use super::Call;
 use crate::GlobalOptions;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Request {
     pub cluster_path: OsString,
     pub space: Option<String>,
@@ -114,4 +114,17 @@ async fn receive_message<T: DeserializeOwned>(stream: &mut UnixStream) -> anyhow
     let (length, mut encoded) = (stream.read_u64_le().await?, Vec::new());
     stream.take(length).read_to_end(&mut encoded).await?;
     Ok(codec::decode(&encoded.into())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_wire_fixture::assert_compatible;
+
+    use super::*;
+
+    #[test]
+    fn messages_of_exec_are_compatible() {
+        assert_compatible::<Request>("exec-request");
+        assert_compatible::<Reply>("exec-reply");
+    }
 }

@@ -1,6 +1,8 @@
 //! Continues jobs from the data directories of earlier releases. The program beside each archive shows
 //! what those jobs had done when their cluster stopped. It opens their further handles as external processes.
 
+#[path = "../../testdata/format-10/model.rs"]
+mod format_10_model;
 #[path = "../../testdata/format-3/model.rs"]
 mod format_3_model;
 #[path = "../../testdata/format-4/model.rs"]
@@ -88,14 +90,21 @@ fn run_format_8_model() {
     format_8_model::run_model();
 }
 
-/// Starts a cluster with `settings`, whose agent runs the ignored test `worker`, and replaces the data
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_format_10_model() {
+    format_10_model::run_model();
+}
+
+/// Starts a cluster with `settings`, whose agents run the ignored test `worker`, and replaces the data
 /// of its servers by `archive`, unmodified. The cluster gets credentials for the cluster id in it.
 fn start_from_archive(archive: &str, settings: ClusterSettings, worker: &str) -> TestCluster {
     let program = std::env::current_exe().unwrap().into_os_string().into_string().unwrap();
     let server_count = settings.initial_server_count;
     let mut cluster = TestCluster::start_with(LocalOptions {
         server_count,
-        agent_count: 1,
+        // Only the clusters with checkpoint shards have gangs.
+        agent_count: 1 + settings.checkpoint_shard_count,
         settings: Some(settings),
         agent_environment: vec![
             ("WORKER".into(), program),
@@ -347,4 +356,32 @@ fn every_job_of_format_8_runs_to_the_results_of_its_release() {
         assert_eq!(tuples.as_array().unwrap().len() as u32, 2 * key_count + 1, "{space}: {tuples}");
     }
     Background::spawn(&mut cluster.build_command("job attach plain")).expect_exit(0);
+}
+
+#[test]
+fn every_job_of_format_10_runs_to_the_results_of_its_release() {
+    let settings = ClusterSettings {
+        tuple_shard_count: 3,
+        chunk_shard_count: 2,
+        checkpoint_shard_count: 1,
+        ..ClusterSettings::new(3)
+    };
+    let cluster = start_from_archive("format-10/servers.tar.gz", settings, "run_format_10_model");
+    create_output_directories(&cluster);
+    let expected = read_results(&cluster, "reference", format_10_model::SURVIVOR_COUNT);
+    let checkpoint_bytes =
+        cluster.get_json("process inspect worker-1")["checkpoint_bytes"].as_u64();
+    assert!(checkpoint_bytes > Some(64 << 20));
+
+    // The running job has pinned the program that was linked with the earlier release.
+    Background::spawn(&mut cluster.build_command("job attach gang")).expect_exit(1);
+    for space in ["test", "gang"] {
+        cluster.expect_exit(&format!("job resume {space}"), 0);
+        cluster.get_json(&format!("tuple put --space {space} continue"));
+        Background::spawn(&mut cluster.build_command(&format!("job attach {space}")))
+            .expect_exit(0);
+        assert_eq!(read_results(&cluster, space, format_10_model::SURVIVOR_COUNT), expected);
+        let retired = cluster.get_json(&format!("process inspect --space {space} worker-2"));
+        assert_eq!(retired["state"], "retired");
+    }
 }

@@ -170,9 +170,17 @@ fn later_format_is_refused() {
 
 #[test]
 fn stored_logs_of_format_8_apply_to_their_stored_snapshots() {
-    let fixture = Bytes::from_static(include_bytes!("../../../testdata/format-8/control.bin"));
-    let logs: Vec<Vec<(codec::Payload, codec::Payload)>> = codec::decode(&fixture).unwrap();
-    assert_eq!(logs.len(), 24);
+    check_stored_logs(include_bytes!("../../../testdata/format-8/control.bin"), 24);
+}
+
+#[test]
+fn stored_logs_of_format_10_apply_to_their_stored_snapshots() {
+    check_stored_logs(include_bytes!("../../../testdata/format-10/control.bin"), 12);
+}
+
+fn check_stored_logs(fixture: &'static [u8], log_count: usize) {
+    let logs: Vec<Vec<(codec::Payload, codec::Payload)>> = codec::decode(&fixture.into()).unwrap();
+    assert_eq!(logs.len(), log_count);
     for (log_index, segments) in logs.into_iter().enumerate() {
         let mut machine = ControlMachine::default();
         for (segment_index, (entries, snapshot)) in segments.into_iter().enumerate() {

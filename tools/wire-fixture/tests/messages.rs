@@ -1,0 +1,28 @@
+//! The public messages. Each private one has such a test beside its type.
+
+use tuplelog_protocol::message::{ClientMessage, ServerMessage};
+use tuplelog_protocol::peer::{AgentMessage, HolderRequest, HolderResponse, WorkerMessage};
+use tuplelog_protocol::shim::{ShimReply, ShimRequest};
+use tuplelog_replication::PeerMessage;
+use tuplelog_wire_fixture::assert_compatible;
+
+#[test]
+fn requests_to_servers_are_compatible() {
+    assert_compatible::<ClientMessage>("client");
+}
+
+#[test]
+fn messages_of_servers_are_compatible() {
+    assert_compatible::<ServerMessage>("server");
+    assert_compatible::<PeerMessage>("replication");
+}
+
+#[test]
+fn messages_of_agents_and_shims_are_compatible() {
+    assert_compatible::<WorkerMessage>("worker");
+    assert_compatible::<AgentMessage>("agent");
+    assert_compatible::<HolderRequest>("holder-request");
+    assert_compatible::<HolderResponse>("holder-response");
+    assert_compatible::<ShimRequest>("shim-request");
+    assert_compatible::<ShimReply>("shim-reply");
+}
