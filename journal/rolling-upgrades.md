@@ -1,6 +1,6 @@
 # Upgrades of one node at a time
 
-**This is a design. Only the [restart with the same wire version](../docs/operating/runbook.md#one-node-at-a-time) exists.** That ran once, with 3 servers, 3 agents and 9 workers in a loop of
+**This is a design. Only the [restart with the same wire version](../docs/operating/runbook.md#upgrade) exists.** That ran once, with 3 servers, 3 agents and 9 workers in a loop of
 collectives, and a copy of the same executable: no worker restarted, and the longest step took 0.22 s. No two different builds have been mixed.
 
 The newer release can do all the work, because a listener already answers another wire version with its own.

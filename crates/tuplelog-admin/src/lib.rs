@@ -8,6 +8,7 @@ pub mod loss;
 mod peer_checkpoints;
 mod propagation;
 pub mod status;
+pub mod upgrade;
 
 pub use client::{Admin, AdminError};
 pub use propagation::DelayReporter;

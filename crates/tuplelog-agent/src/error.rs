@@ -33,6 +33,8 @@ pub enum AgentError {
     },
     #[error("cannot set up the event loop")]
     Runtime(#[source] io::Error),
+    #[error("cannot reload the agent; its workers continue, so start it again")]
+    Reload(#[source] io::Error),
     #[error("the cluster does not accept the agent")]
     Registration(#[source] RequestError),
     #[error(transparent)]

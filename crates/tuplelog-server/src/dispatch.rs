@@ -14,7 +14,7 @@ use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{
     BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedRequest, Refusal, Request,
-    RequestId, Role, ServerMessage, ServerRequest,
+    RequestId, Response, Role, ServerMessage, ServerRequest,
 };
 use tuplelog_service::{ConnectionId, Origin};
 
@@ -155,6 +155,11 @@ impl Dispatcher {
             let Some(response) = coordinator.handle_request(now, request) else { return };
             Ok(response)
         };
+        self.queue_reply(origin, result);
+    }
+
+    /// Answers the request of `origin`, after the earlier deliveries.
+    pub fn queue_reply(&mut self, origin: Origin, result: Result<Response, Refusal>) {
         let reply = ServerMessage::Reply {
             id: origin.request,
             reservation: Reservation::default(),

@@ -7,7 +7,8 @@ use futures_util::future::join_all;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{
-    Channel, ClientMessage, ClientMessageBody, RequestId, Response, ServerMessage, ServerRequest,
+    Channel, ClientMessage, ClientMessageBody, Refusal, RequestId, Response, ServerMessage,
+    ServerRequest,
 };
 use tuplelog_protocol::verification::{VerificationReport, describe_remedy};
 
@@ -39,22 +40,36 @@ impl Dialer {
         request: ServerRequest,
         timeout: Duration,
     ) -> Result<Vec<(StoreId, Response)>, ConnectError> {
+        let results = self.request_servers(self.discover_stores().await?, request, timeout).await;
+        Ok(results.into_iter().filter_map(|(store, result)| Some((store, result.ok()?))).collect())
+    }
+
+    /// Returns the answers of those of `stores` that answer `request` within `timeout`.
+    pub async fn request_servers(
+        &self,
+        stores: impl IntoIterator<Item = StoreId>,
+        request: ServerRequest,
+        timeout: Duration,
+    ) -> Vec<(StoreId, Result<Response, Refusal>)> {
         let id = RequestId(0);
         let message = ClientMessage { id, body: ClientMessageBody::Server(request) };
         let request_server = async |store| {
             let purpose = Purpose::Requests(Channel::Interactive);
             let mut connection = self.connect(store, purpose).await.ok()?;
+            if !connection.can_send(&message) {
+                return Some((store, Err(Refusal::Unsupported)));
+            }
             connection.queue(&message).ok()?;
             connection.flush().await.ok()?;
             loop {
                 let frame = connection.receive().await.ok()?;
                 if let ServerMessage::Reply { result, .. } = codec::decode(&frame).ok()? {
-                    return Some((store, result.ok()?));
+                    return Some((store, result));
                 }
             }
         };
-        let stores = self.discover_stores().await?.into_iter();
-        let requests = stores.map(|store| tokio::time::timeout(timeout, request_server(store)));
-        Ok(join_all(requests).await.into_iter().flatten().flatten().collect())
+        let requests =
+            stores.into_iter().map(|store| tokio::time::timeout(timeout, request_server(store)));
+        join_all(requests).await.into_iter().flatten().flatten().collect()
     }
 }

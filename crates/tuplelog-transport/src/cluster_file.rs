@@ -14,6 +14,7 @@ use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::limits::MAX_SHARD_COUNT;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::timing::SUPERVISION;
+use tuplelog_protocol::version::{OLDEST_WIRE_VERSION, WIRE_VERSION};
 
 use crate::config_value::{self, deserialize_path, expand_home};
 use crate::credential_files::{AUTHORITY_FILE, FileContents, generate_credential_files};
@@ -50,6 +51,8 @@ struct Document {
     seeds: Vec<String>,
     #[serde(default, deserialize_with = "deserialize_path")]
     client_file: Option<PathBuf>,
+    /// The active version with which the cluster was created. Only a server file has it, from release 0.9.0 on.
+    initial_wire_version: Option<u32>,
     settings: Option<SettingsTable>,
 }
 
@@ -92,6 +95,9 @@ impl Document {
             if !parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()) {
                 return Err(format!("seed {seed:?} must have the form HOST:PORT"));
             }
+        }
+        if let Some(version) = self.initial_wire_version {
+            validate_range("initial_wire_version", version, OLDEST_WIRE_VERSION..=WIRE_VERSION)?;
         }
         self.settings.as_ref().map_or(Ok(()), |table| validate_settings(&table.0))
     }
@@ -176,6 +182,7 @@ pub fn create_cluster_files(
             rendezvous_directory: Some(RENDEZVOUS_DIRECTORY.into()),
             seeds: seeds.to_vec(),
             client_file: (role != Role::Client).then(|| CLIENT_FILE.into()),
+            initial_wire_version: (role == Role::Server).then_some(WIRE_VERSION),
             settings: (role == Role::Server).then(|| SettingsTable(settings.clone())),
         };
         document.validate().map_err(|cause| describe_invalid(&path, cause))?;
@@ -297,6 +304,7 @@ impl ClusterFile {
             rendezvous_directory: self.get_rendezvous_directory(),
             seeds: self.seeds().to_vec(),
             client_file: None,
+            initial_wire_version: None,
             settings: None,
         };
         let path = directory.join(CLIENT_FILE);
@@ -338,6 +346,10 @@ impl ClusterFile {
     /// The settings of the cluster. A server file always has them.
     pub fn settings(&self) -> Option<&ClusterSettings> {
         self.document.settings.as_ref().map(|table| &table.0)
+    }
+
+    pub(crate) fn get_initial_wire_version(&self) -> u32 {
+        self.document.initial_wire_version.unwrap_or(OLDEST_WIRE_VERSION)
     }
 
     /// The `HOST:PORT` of the servers that are asked for the addresses of the others.

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::mem::{self, MaybeUninit};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::{fmt, io};
 
@@ -12,7 +13,8 @@ use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tuplelog_protocol::codec;
-use tuplelog_protocol::message::Role;
+use tuplelog_protocol::message::{ClientMessage, Role};
+use tuplelog_protocol::version::{OLDEST_WIRE_VERSION, Release};
 
 use crate::credentials;
 use crate::error::ConnectionError;
@@ -51,6 +53,8 @@ pub struct Connection {
     ciphertext: Vec<u8>,
     /// The bytes of `ciphertext` that the socket has accepted.
     ciphertext_offset: usize,
+    /// Present once the hellos have been exchanged.
+    pub(crate) peer_release: Option<Arc<Release>>,
 }
 
 impl fmt::Debug for Connection {
@@ -70,7 +74,33 @@ impl Connection {
             queue: FrameQueue::default(),
             ciphertext: Vec::new(),
             ciphertext_offset: 0,
+            peer_release: None,
         }
+    }
+
+    /// Runs the TLS handshake of a dialer. The next flush sends its last records.
+    pub(crate) async fn complete_handshake(&mut self) -> Result<(), ConnectionError> {
+        self.process_input(&mut [])?;
+        while self.tls.is_handshaking() {
+            self.flush().await?;
+            poll_fn(|context| self.poll_read(context)).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the TLS handshake has selected a protocol with ALPN.
+    pub(crate) fn has_application_protocol(&self) -> bool {
+        self.tls.has_application_protocol()
+    }
+
+    /// Returns the newest wire version that the peer decodes.
+    pub(crate) fn get_peer_wire_version(&self) -> u32 {
+        self.peer_release.as_ref().map_or(OLDEST_WIRE_VERSION, |release| release.wire_version)
+    }
+
+    /// Returns whether the server decodes `message`. Otherwise it would close the connection.
+    pub(crate) fn can_send(&self, message: &ClientMessage) -> bool {
+        message.body.get_wire_version() <= self.get_peer_wire_version()
     }
 
     /// Returns whether the handshake has resumed a TLS session, and so needed no signature.

@@ -21,6 +21,7 @@ use tuplelog_protocol::message::Role;
 
 use crate::agent_verifier::AgentVerifier;
 use crate::error::ClusterFileError;
+use crate::handshake::INTRODUCTION_PROTOCOL;
 use crate::restricted::{PeerVerifier, Restriction};
 use crate::ticketer::Ticketer;
 
@@ -173,6 +174,7 @@ fn build_configs(
         .with_root_certificates(roots.clone())
         .with_client_auth_cert(chain.clone(), key.clone_key())?;
     client.resumption = Resumption::in_memory_sessions(MAX_TICKET_COUNT);
+    client.alpn_protocols = vec![INTRODUCTION_PROTOCOL.into()];
     let ticketer = Arc::new(Ticketer::new(authority_id, &key));
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
     let mut agent_client = client.clone();
@@ -182,6 +184,7 @@ fn build_configs(
         .with_client_cert_verifier(Arc::new(PeerVerifier { authority: verifier, provider }))
         .with_single_cert(chain, key)?;
     server.ticketer = ticketer;
+    server.alpn_protocols = vec![INTRODUCTION_PROTOCOL.into()];
     Ok((client, agent_client, server))
 }
 

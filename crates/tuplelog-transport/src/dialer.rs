@@ -24,6 +24,7 @@ use crate::connection::Connection;
 use crate::error::{ConnectError, ConnectionError};
 use crate::handshake::{self, AddressList, Hello, HelloReply, NodeId, Purpose};
 use crate::tls::Tls;
+use crate::versions::Versions;
 use crate::{credentials, rendezvous, socket};
 
 /// The most addresses that an agent passes to a worker. Any one that answers names the others.
@@ -38,6 +39,7 @@ struct Shared {
     cluster: ClusterFile,
     source_ip: Option<IpAddr>,
     book: AddressBook,
+    versions: Versions,
     /// The limit of open files of each store that refused the last attempt because of it.
     refusals: Mutex<BTreeMap<StoreId, usize>>,
     /// When the last resolution ended. It is locked during one, so that callers share it.
@@ -51,6 +53,7 @@ impl Dialer {
     pub fn new(cluster: ClusterFile, source_ip: Option<IpAddr>) -> Self {
         let (book, refusals, resolved_at, host_lookups, directory_reads) = Default::default();
         Self(Arc::new(Shared {
+            versions: Versions::new(&cluster),
             cluster,
             source_ip,
             book,
@@ -64,6 +67,11 @@ impl Dialer {
     /// The cluster file.
     pub fn cluster(&self) -> &ClusterFile {
         &self.0.cluster
+    }
+
+    /// What this dialer, and the listeners that use it, know of versions.
+    pub fn versions(&self) -> &Versions {
+        &self.0.versions
     }
 
     /// Returns the last known address of `store`, without any I/O.
@@ -366,10 +374,12 @@ impl Dialer {
         let name = credentials::get_certificate_name(role);
         let tls = UnbufferedClientConnection::new(config, name).map_err(ConnectionError::from)?;
         let mut connection = Connection::new(socket, Tls::Client(tls));
-        handshake::queue_message(&mut connection, hello)?;
-        let reply =
-            timeout(NETWORK.dialer_handshake_timeout, handshake::receive_message(&mut connection))
-                .await?;
+        let exchange = async {
+            connection.complete_handshake().await?;
+            handshake::queue_message(&mut connection, self.versions(), hello)?;
+            handshake::receive_message(&mut connection, self.versions()).await
+        };
+        let reply = timeout(NETWORK.dialer_handshake_timeout, exchange).await?;
         match reply.map_err(|error| classify_tls_error(error, &connection))? {
             HelloReply::Accepted(list) => Ok((connection, list)),
             HelloReply::OtherNode(node) => Err(node.describe_mismatch()),
@@ -377,7 +387,9 @@ impl Dialer {
             HelloReply::TooManyConnections { descriptor_limit } => {
                 Err(ConnectError::TooManyConnections { descriptor_limit })
             }
-            HelloReply::OtherWireVersion => Err(ConnectionError::Closed.into()),
+            HelloReply::OtherWireVersion => {
+                Err(ConnectError::WireVersion { peer_version: connection.get_peer_wire_version() })
+            }
         }
     }
 }

@@ -57,7 +57,10 @@ pub enum ConnectionError {
 pub enum ConnectError {
     #[error("{0}; use the cluster file and the credential that were created with the cluster")]
     Authentication(String),
-    #[error("the peer has wire version {peer_version}, not {WIRE_VERSION}; install one release")]
+    #[error(
+        "the peer has wire version {peer_version} and this program {WIRE_VERSION}, which this cluster cannot \
+         combine; upgrade the older one"
+    )]
     WireVersion { peer_version: u32 },
     #[error("the address of store {0} is unknown")]
     UnknownAddress(StoreId),

@@ -7,10 +7,15 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::message::{Channel, Role};
-use tuplelog_protocol::version::WIRE_VERSION;
+use tuplelog_protocol::version::{OLDEST_WIRE_VERSION, WIRE_VERSION};
 
 use crate::connection::Connection;
 use crate::error::{ConnectError, ConnectionError};
+use crate::versions::{Introduction, Versions};
+
+/// The ALPN name with which both ends show that they exchange an [`Introduction`]. Release 0.8.0 ignores it, but
+/// would refuse any change of the first frame.
+pub(crate) const INTRODUCTION_PROTOCOL: &[u8] = b"tuplelog/12";
 
 /// A node that accepts connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,23 +127,45 @@ struct Envelope {
     body: Payload,
 }
 
+/// The TLS handshake must be complete.
 pub(crate) fn queue_message(
     connection: &mut Connection,
+    versions: &Versions,
     message: &impl Serialize,
 ) -> Result<(), ConnectionError> {
-    connection
-        .queue(&Envelope { wire_version: WIRE_VERSION, body: Payload(codec::encode(message)) })
+    let (wire_version, body) = match connection.has_application_protocol() {
+        true => (WIRE_VERSION, codec::encode(&(versions.build_introduction(), message))),
+        false => (OLDEST_WIRE_VERSION, codec::encode(message)),
+    };
+    connection.queue(&Envelope { wire_version, body: Payload(body) })
 }
 
+/// Queues the reply that makes any release report the mismatch.
+pub(crate) fn queue_version_refusal(
+    connection: &mut Connection,
+    versions: &Versions,
+) -> Result<(), ConnectionError> {
+    let body = codec::encode(&(versions.build_introduction(), HelloReply::OtherWireVersion));
+    connection.queue(&Envelope { wire_version: WIRE_VERSION, body: Payload(body) })
+}
+
+/// Also sets the release of `connection`.
 pub(crate) async fn receive_message<T: DeserializeOwned>(
     connection: &mut Connection,
+    versions: &Versions,
 ) -> Result<T, ConnectError> {
     let frame = connection.receive().await?;
-    let envelope: Envelope = codec::decode(&frame).map_err(ConnectionError::from)?;
-    if envelope.wire_version != WIRE_VERSION {
-        return Err(ConnectError::WireVersion { peer_version: envelope.wire_version });
-    }
-    Ok(codec::decode(&envelope.body.0).map_err(ConnectionError::from)?)
+    let Envelope { wire_version, body: Payload(body) } =
+        codec::decode(&frame).map_err(ConnectionError::from)?;
+    let (introduction, body) = match wire_version {
+        ..OLDEST_WIRE_VERSION => {
+            return Err(ConnectError::WireVersion { peer_version: wire_version });
+        }
+        OLDEST_WIRE_VERSION => (Introduction::get_oldest(), body),
+        _ => codec::decode_prefix(&body).map_err(ConnectionError::from)?,
+    };
+    connection.peer_release = Some(versions.admit_peer(connection.read_peer_role(), introduction)?);
+    Ok(codec::decode(&body).map_err(ConnectionError::from)?)
 }
 
 #[cfg(test)]
@@ -149,6 +176,7 @@ mod tests {
 
     #[test]
     fn hellos_are_compatible() {
+        assert_compatible::<Introduction>("introduction");
         assert_compatible::<Hello>("hello");
         assert_compatible::<HelloReply>("hello-reply");
     }

@@ -47,6 +47,7 @@ mod socket;
 mod ticketer;
 mod tls;
 mod trusted_directory;
+mod versions;
 
 pub use backoff::Backoff;
 pub use cluster_client::{ClusterClient, RequestError};
@@ -77,3 +78,4 @@ pub use shim_socket::{STOP_SIGNALS, ShimListener, ShimSocket};
 pub use short_record::{create_short_record, read_short_record};
 pub use socket::bind_launch_socket;
 pub use trusted_directory::{create_trusted_directory, touch_file};
+pub use versions::Versions;

@@ -188,14 +188,19 @@ async fn answer_hello(
     own_node: NodeId,
     refusal_count: &AtomicU64,
 ) -> Result<Option<(Role, Purpose)>, ConnectError> {
-    let (mut reply, mut result) = match handshake::receive_message::<Hello>(connection).await {
+    let versions = dialer.versions();
+    let (mut reply, mut result) = match handshake::receive_message(connection, versions).await {
         Ok(hello) => {
             let role = connection.read_peer_role().ok_or_else(|| {
                 ConnectError::Authentication("the certificate of the peer names no role".into())
             })?;
             decide_reply(&hello, role, dialer, own_node)
         }
-        Err(error @ ConnectError::WireVersion { .. }) => (HelloReply::OtherWireVersion, Err(error)),
+        Err(error @ ConnectError::WireVersion { .. }) => {
+            handshake::queue_version_refusal(connection, versions)?;
+            connection.flush().await?;
+            return Err(error);
+        }
         Err(error) => return Err(error),
     };
     if let Ok(Some((role, _))) = result
@@ -209,7 +214,7 @@ async fn answer_hello(
         reply = HelloReply::TooManyConnections { descriptor_limit };
         result = Err(ConnectError::TooManyConnections { descriptor_limit });
     }
-    handshake::queue_message(connection, &reply)?;
+    handshake::queue_message(connection, versions, &reply)?;
     connection.flush().await?;
     result
 }

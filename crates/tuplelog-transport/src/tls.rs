@@ -67,6 +67,14 @@ impl Tls {
         self.common_state().handshake_kind() == Some(rustls::HandshakeKind::Resumed)
     }
 
+    pub fn is_handshaking(&self) -> bool {
+        self.common_state().is_handshaking()
+    }
+
+    pub fn has_application_protocol(&self) -> bool {
+        self.common_state().alpn_protocol().is_some()
+    }
+
     fn wants_write(&self) -> bool {
         self.common_state().wants_write()
     }

@@ -91,7 +91,7 @@ impl<'de> Deserializer<'de> for &mut Generator<'de> {
         deserialize_any() |_this, _visitor| Err(de::Error::custom("the generator lacks this type"));
         deserialize_bool() |this, visitor| {
             this.number = this.number.wrapping_add(1);
-            visitor.visit_bool(this.number % 2 == 0)
+            visitor.visit_bool(this.number.is_multiple_of(2))
         };
         deserialize_str() |this, visitor| {
             this.number = this.number.wrapping_add(1);

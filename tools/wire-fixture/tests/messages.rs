@@ -7,8 +7,10 @@ use tuplelog_replication::PeerMessage;
 use tuplelog_wire_fixture::assert_compatible;
 
 #[test]
-fn requests_to_servers_are_compatible() {
-    assert_compatible::<ClientMessage>("client");
+fn requests_to_servers_are_compatible_and_declare_their_wire_version() {
+    for (version, message) in assert_compatible::<ClientMessage>("client") {
+        assert_eq!(message.body.get_wire_version(), version, "{message:?}");
+    }
 }
 
 #[test]

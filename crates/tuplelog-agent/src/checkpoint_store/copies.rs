@@ -74,6 +74,10 @@ impl<D> CopyTable<D> {
         processes
     }
 
+    pub fn iterate_held_entries(&self) -> impl Iterator<Item = &Entry<D>> {
+        self.entries.values().filter(|entry| !entry.is_worker_buffer())
+    }
+
     pub fn list_headers(&self) -> Vec<CopyHeader> {
         self.entries.values().map(|entry| entry.copy.header).collect()
     }

@@ -208,6 +208,11 @@ impl<D: Clone> CheckpointStore<D> {
         self.context.copies.iterate_entries(process).last().map(|entry| entry.copy.data.clone())
     }
 
+    /// Lists the copies that no running worker of this machine can save again.
+    pub fn list_held_copies(&self) -> Vec<CheckpointCopy<D>> {
+        self.context.copies.iterate_held_entries().map(|entry| entry.copy.clone()).collect()
+    }
+
     /// Lists the copies in this store.
     pub fn list_headers(&self) -> Vec<CopyHeader> {
         self.context.copies.list_headers()

@@ -4,6 +4,7 @@ mod gangs;
 mod launch;
 mod machine;
 mod options;
+mod reload;
 mod spares;
 mod store;
 
@@ -15,14 +16,14 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tracing::{info, warn};
 use tuplelog_protocol::gang::GangEndpoint;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{AssignmentId, ExitCause};
 use tuplelog_protocol::message::Role;
-use tuplelog_protocol::timing::{COMMANDS, POLLING};
+use tuplelog_protocol::timing::{COMMANDS, POLLING, SERVERS};
 use tuplelog_transport::{ClusterFile, Dialer, Driver, RequestError};
 
 use self::gangs::{advance_gang, start_gang_machine};
@@ -44,8 +45,13 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 const REDISCOVERY_COUNT: u32 = 7;
 
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
-/// instead, its workers continue, and the next agent with the same data directory adopts them.
+/// instead, its workers continue, and the next agent with the same data directory adopts them. On SIGHUP the
+/// program that is now installed takes over this process, with the workers and the peer checkpoints.
 pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), AgentError> {
+    let (watchdog, inherited_copies) = match options.inherited_state {
+        Some(state) => reload::take_inheritance(state).map_err(AgentError::Reload)?,
+        None => (Watchdog::start().map_err(AgentError::Runtime)?, Vec::new()),
+    };
     // A late agent delays replacements, and makes each of its shims connect to the servers.
     crate::priority::raise_priority(rustix::process::getpid());
     let devices = Devices::select(options)?;
@@ -67,14 +73,16 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     let client_file = cluster_file.get_client_file_path();
     let agent_cluster_id = cluster_file.cluster_id().to_owned();
     let dialer = Dialer::new(cluster_file, options.source_ip);
+    dialer.versions().set_own_agent(descriptor.id);
     let store_options = options.build_store_options(&descriptor);
-    let watchdog = Arc::new(Watchdog::start().map_err(AgentError::Runtime)?);
+    let watchdog = Arc::new(watchdog);
     let mut store = StoreRuntime::start(
         dialer.clone(),
         descriptor.id,
         &directory,
         watchdog.clone(),
         store_options,
+        inherited_copies,
     )?;
     let launcher = Launcher {
         agent: descriptor.id,
@@ -93,6 +101,9 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         .build();
     executor.map_err(AgentError::Runtime)?.block_on(async {
         info!(?descriptor, "the agent has started");
+        if options.inherited_state.is_some() {
+            reload::reap_inherited_shims().map_err(AgentError::Runtime)?;
+        }
         tokio::spawn(warn_until_discovery(dialer.clone()));
         tokio::spawn(repeat_first_discovery(dialer.clone()));
         let workers = (records.iter().map(|record| &record.metadata))
@@ -109,6 +120,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
             workers: JoinSet::new(),
             spares: SpareTasks::default(),
             gang_endpoints: mpsc::unbounded_channel(),
+            starts: watch::Sender::new(()),
         };
         for ProcessRecord { metadata, .. } in records {
             let directory = runtime.launcher.directory.clone();
@@ -170,20 +182,27 @@ struct Runtime<'a> {
     spares: SpareTasks,
     /// From the tasks of the machines of gangs, once their shims run.
     gang_endpoints: (mpsc::UnboundedSender<EndpointEvent>, mpsc::UnboundedReceiver<EndpointEvent>),
+    /// The task of each worker that is being started has a receiver.
+    starts: watch::Sender<()>,
 }
 
 impl Runtime<'_> {
     async fn run_event_loop(mut self) -> Result<(), AgentError> {
         let mut terminate = signal(SignalKind::terminate()).map_err(AgentError::Runtime)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(AgentError::Runtime)?;
+        let mut hangup = signal(SignalKind::hangup()).map_err(AgentError::Runtime)?;
+        let mut is_stopping = false;
         let mut isolated_workers =
             watch_directory(&self.launcher.directory).map_err(AgentError::Runtime)?;
         let mut meter = SaturationMeter::new();
         loop {
             tokio::select! {
                 biased;
-                _ = terminate.recv() => self.begin_shutdown(),
-                _ = interrupt.recv() => self.begin_shutdown(),
+                _ = async { tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} } } => {
+                    is_stopping = true;
+                    self.begin_shutdown();
+                }
+                _ = hangup.recv(), if !is_stopping => return Err(self.reload_program().await),
                 Some(result) = self.workers.join_next() => {
                     let (worker, exit) = result.expect("the task of a worker does not panic");
                     self.signal_senders.remove(&worker.process);
@@ -210,6 +229,21 @@ impl Runtime<'_> {
                 }
             }
         }
+    }
+
+    /// Returns only if that fails. A spare ends with its parent process, so none may be left.
+    async fn reload_program(&mut self) -> AgentError {
+        info!("reloading the program of the agent");
+        let end_starts = async {
+            self.starts.closed().await;
+            self.spares.kill_all_spares().await;
+        };
+        let result = match tokio::time::timeout(SERVERS.disk_stall_timeout, end_starts).await {
+            Ok(()) => reload::exec_successor(&self.watchdog, &self.store.list_held_copies()),
+            Err(timeout) => Err(timeout.into()),
+        };
+        let Err(cause) = result;
+        AgentError::Reload(cause)
     }
 
     fn begin_shutdown(&mut self) {
@@ -298,8 +332,11 @@ impl Runtime<'_> {
         let (sender, signals) = mpsc::unbounded_channel();
         self.signal_senders.insert(worker.process, (sender, metadata.standby_mode.is_some()));
         let endpoints = self.gang_endpoints.0.clone();
+        let start_guard = self.starts.subscribe();
         self.workers.spawn(async move {
-            let exit = match start.await {
+            let result = start.await;
+            drop(start_guard);
+            let exit = match result {
                 Ok((shim, metadata)) => {
                     info!(space, name, epoch = epoch.0, "supervising a worker");
                     if let Some(endpoint) =

@@ -61,6 +61,9 @@ pub struct AgentOptions {
     /// The TCP port that other agents connect to [default: any free port]
     #[arg(long, value_name = "PORT")]
     pub checkpoint_port: Option<u16>,
+    /// The descriptor with which the previous program of this process has passed its state
+    #[arg(long, hide = true)]
+    pub inherited_state: Option<std::os::fd::RawFd>,
 }
 
 fn parse_rate(text: &str) -> Result<ByteSize, String> {

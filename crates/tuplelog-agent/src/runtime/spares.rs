@@ -62,6 +62,12 @@ impl SpareTasks {
         self.requests.remove(&id);
     }
 
+    /// Waits until they have exited.
+    pub async fn kill_all_spares(&mut self) {
+        self.requests.clear();
+        while self.wait_for_exit().await.is_some() {}
+    }
+
     /// Returns the receiver of the spare `id`. It is closed if that has ended.
     pub fn take_spare(&mut self, id: SpareId) -> oneshot::Receiver<Spare> {
         let (sender, receiver) = oneshot::channel();

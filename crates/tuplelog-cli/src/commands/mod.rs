@@ -21,6 +21,7 @@ mod space;
 mod status;
 mod top;
 mod tuple;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -86,6 +87,9 @@ pub enum Command {
     /// List, drain and activate servers and agents; remove servers
     #[command(subcommand)]
     Node(node::Arguments),
+    /// Upgrade a running cluster, one node at a time
+    #[command(subcommand)]
+    Upgrade(upgrade::Arguments),
     /// Run a benchmark that verifies every result
     #[command(subcommand)]
     Bench(bench::Arguments),
@@ -132,6 +136,7 @@ impl Command {
             Self::Process(arguments) => process::execute(global, arguments),
             Self::Tuple(arguments) => tuple::execute(global, arguments),
             Self::Node(arguments) => node::execute(global, arguments),
+            Self::Upgrade(arguments) => upgrade::execute(global, arguments),
             Self::Demo => demo::execute(global),
             Self::Shim => agent::execute_shim(),
             Self::LaunchServer { machine_index } => {

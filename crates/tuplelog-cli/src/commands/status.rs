@@ -10,12 +10,14 @@ use tuplelog_admin::status::{
     ActivityReport, FlushReport, RackRow, Rates, StatusReport, TimeUsageRow, get_activity,
     get_status,
 };
+use tuplelog_admin::upgrade::VersionsReport;
 use tuplelog_protocol::ensemble::EnsembleSummary;
 use tuplelog_protocol::inspect::{JobSummary, ShardStatistics, SpareSummary};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::timing::{CHECKPOINTS, COMMANDS};
 use tuplelog_transport::config_value::parse_duration;
 
+use super::upgrade::format_releases;
 use crate::GlobalOptions;
 use crate::report::format_table;
 
@@ -46,12 +48,16 @@ pub struct Overview {
     warnings: Vec<String>,
     #[serde(flatten)]
     pub activity: ActivityReport,
+    /// Only `status` asks for it, because that takes a connection to every server.
+    #[serde(flatten)]
+    versions: Option<VersionsReport>,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let admin = Admin::connect(&global.get_cluster_path()?)?.with_timeout(arguments.timeout);
-    let overview = Overview::sample(&admin).await?;
+    let mut overview = Overview::sample(&admin).await?;
+    overview.add_versions(&admin).await;
     global.print_report(&overview, &overview.format_text(&arguments))?;
     Ok(ExitCode::SUCCESS)
 }
@@ -83,7 +89,21 @@ impl Overview {
         let warnings = list_warnings(&status, &activity, rates);
         status.problems.extend(activity.jobs.iter().filter_map(describe_waiting_job));
         status.healthy = status.problems.is_empty();
-        Self { status, rates, warnings, activity }
+        Self { status, rates, warnings, activity, versions: None }
+    }
+
+    async fn add_versions(&mut self, admin: &Admin) {
+        if !self.status.servers.is_empty()
+            && let Ok(cluster) = admin.get_cluster_status().await
+        {
+            let versions = admin.get_versions(&cluster).await;
+            self.warnings.extend(versions.find_inactive_version().map(|version| {
+                format!(
+                    "every node has wire version {version}; run `tuplelog upgrade finish` to use it"
+                )
+            }));
+            self.versions = Some(versions);
+        }
     }
 
     pub fn format_text(&self, arguments: &Arguments) -> String {
@@ -122,6 +142,9 @@ impl Overview {
         let mut lines = vec![("Cluster", health.to_owned())];
         if !status.servers.is_empty() {
             lines.push(("Nodes", format_redundancy(status)));
+            lines.extend(
+                self.versions.as_ref().map(|versions| ("Release", format_releases(versions))),
+            );
             let states =
                 activity.process_counts.iter().map(|(state, count)| format!("{count} {state}"));
             let states = states.reduce(|left, right| format!("{left}, {right}"));

@@ -50,6 +50,7 @@ mod recovery_deadline;
 mod replays;
 mod restricted_credentials;
 mod resumes;
+mod rolling_upgrade;
 mod running_jobs;
 mod shell_calls;
 mod slow_disks;

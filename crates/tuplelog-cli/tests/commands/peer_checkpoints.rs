@@ -185,6 +185,63 @@ fn process_of_lost_rack_resumes_on_its_holder_from_the_newest_checkpoint() {
     fixture.finish_job(3);
 }
 
+/// Sends SIGHUP to the agent `name`, and waits until its successor has started.
+pub fn reload_agent(cluster: &TestCluster, name: &str) {
+    let count_starts = || {
+        let log = std::fs::read_to_string(cluster.0.get_log_path(name)).unwrap();
+        log.matches("listening for peer checkpoints").count()
+    };
+    let (start_count, pid) = (count_starts(), cluster.0.get_node(name).unwrap().pid);
+    rustix::process::kill_process(rustix::process::Pid::from_raw(pid as i32).unwrap(), Signal::HUP)
+        .unwrap();
+    wait_until("the agent has reloaded", || (count_starts() > start_count).then_some(()));
+}
+
+#[test]
+fn reloaded_holders_keep_the_only_copy() {
+    let fixture = Fixture::start("");
+    fixture.increment_sum(1);
+    let (cluster, process) = (&fixture.cluster, fixture.describe_process());
+    let own_agent = process["agent"].as_str().unwrap();
+    let barrier_path = fixture.restored_directory.path().join(OPEN_BARRIER_FILE);
+    std::fs::write(&barrier_path, "").unwrap();
+    cluster.0.kill_machine(own_agent).unwrap();
+
+    for name in list_agents().filter(|name| name != own_agent) {
+        reload_agent(cluster, &name);
+    }
+    std::fs::remove_file(barrier_path).unwrap();
+
+    assert_eq!(fixture.wait_for_restored_sum(2), 1);
+    fixture.finish_job(2);
+}
+
+#[test]
+fn reloaded_agent_keeps_its_worker_and_leaves_no_shim() {
+    let fixture = Fixture::start("--spares");
+    fixture.increment_sum(1);
+    let (cluster, process) = (&fixture.cluster, fixture.describe_process());
+    let name = process["agent"].as_str().unwrap();
+
+    for sum in 2..=3 {
+        reload_agent(cluster, name);
+        fixture.increment_sum(sum);
+    }
+
+    assert_eq!(fixture.describe_process()["incarnation"], 1);
+    cluster.finish_workers(1);
+    let tasks_path = format!("/proc/{}/task", cluster.0.get_node(name).unwrap().pid);
+    wait_until("the agent has reaped its shims", || {
+        let mut tasks = std::fs::read_dir(&tasks_path).unwrap().flatten();
+        tasks
+            .all(|task| {
+                std::fs::read(task.path().join("children")).is_ok_and(|pids| pids.is_empty())
+            })
+            .then_some(())
+    });
+    fixture.job.expect_exit(0);
+}
+
 #[test]
 fn blocked_worker_gives_its_checkpoint_to_restarted_agents() {
     let mut fixture = Fixture::start("");

@@ -130,6 +130,9 @@ fn start_from_archive(archive: &str, settings: ClusterSettings, worker: &str) ->
     let (directory, id) =
         (cluster.0.directory().display(), identity["cluster_id"].as_str().unwrap());
     cluster.expect_exit(&format!("credentials renew --dir {directory} --cluster-id {id}"), 0);
+    let server_file = cluster.0.directory().join("server.toml");
+    let text = std::fs::read_to_string(&server_file).unwrap();
+    std::fs::write(server_file, text.replace("initial_wire_version", "#")).unwrap();
     cluster.0.start_stopped_nodes().unwrap();
     cluster
 }

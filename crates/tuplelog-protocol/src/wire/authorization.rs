@@ -134,12 +134,14 @@ impl ServerRequest {
             | Self::HasJoined
             | Self::Echo(_)
             | Self::GetVerification
-            | Self::GetUptime => Requirement::Read(Target::Public),
+            | Self::GetUptime
+            | Self::GetVersions => Requirement::Read(Target::Public),
             // A report of links can get a machine blamed.
             Self::ReportLinks(..)
             | Self::RenewLease(..)
             | Self::Heartbeat(_)
-            | Self::DeclareLoss(_) => Requirement::Unrestricted,
+            | Self::DeclareLoss(_)
+            | Self::ActivateVersion(_) => Requirement::Unrestricted,
         }
     }
 }

@@ -24,6 +24,7 @@ use crate::ids::{
 use crate::inspect::{Inspection, Report};
 use crate::key::TemplateKey;
 use crate::verification::{LossDeclaration, VerificationReport};
+use crate::version::VersionReport;
 
 /// What a credential allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +155,10 @@ pub enum ServerRequest {
     DeclareLoss(LossDeclaration),
     /// The response is `Uptime`.
     GetUptime,
+    /// The response is `Versions`.
+    GetVersions,
+    /// Durably raises the active version of the server, if it has this wire version. The response is `Versions`.
+    ActivateVersion(u32),
 }
 
 /// A request to a shard. Only the leader answers, except for the two fetches.
@@ -374,6 +379,8 @@ pub enum Response {
     Admissible,
     /// The answer to `AwaitCapacity` after `CALLS.stall_timeout`: the client should report that, and ask again.
     Stalled(Shortfall),
+    /// The releases that the server knows.
+    Versions(Box<VersionReport>),
 }
 
 impl From<ControlResponse> for Response {
@@ -406,6 +413,8 @@ pub enum Refusal {
     NotFound(String),
     #[error("{0}")]
     Invalid(String),
+    #[error("this needs a newer release on every server, and then `tuplelog upgrade finish`")]
+    Unsupported,
 }
 
 /// Whether the sender of a fetch has other replicas to try.

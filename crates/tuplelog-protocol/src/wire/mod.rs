@@ -1,6 +1,5 @@
-//! The types that exist only in messages. All nodes of a cluster run one release, so these may change
-//! with any [`WIRE_VERSION`](crate::version::WIRE_VERSION). Each module also exports the stored types
-//! of its subject.
+//! The types that exist only in messages. Peers may run different releases, so a change may only append a
+//! variant, by the rules of [`crate::version`]. Each module also exports the stored types of its subject.
 
 pub mod admission;
 pub mod authorization;

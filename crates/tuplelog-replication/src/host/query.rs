@@ -117,6 +117,12 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         replicas.map(|replica| replica.get_status(&self.context)).collect()
     }
 
+    /// Returns whether an eviction of this server would make a replica hand its leadership over.
+    pub fn has_transferable_leadership(&self) -> bool {
+        let mut replicas = self.replicas.keys().filter_map(|shard| self.get_replica(*shard));
+        replicas.any(|replica| replica.has_successor(self.context.resources.tick))
+    }
+
     /// Returns the progress of the writes and of the read probes of the log.
     pub fn get_disk_progress(&self) -> [DiskProgress; 2] {
         let store = &self.context.resources.store;

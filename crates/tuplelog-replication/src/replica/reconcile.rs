@@ -161,6 +161,12 @@ impl<M: StateMachine, T> Replica<M, T> {
             .max_by_key(|id| (!self.is_evicted(*id), get_matched_index(id)))
     }
 
+    /// Returns whether this replica leads, and a current voter that is not evicted could take over.
+    pub(crate) fn has_successor(&self, tick: u64) -> bool {
+        self.leadership.is_some()
+            && self.find_best_successor(tick).is_some_and(|successor| !self.is_evicted(successor))
+    }
+
     pub(super) fn is_evicted(&self, replica: ReplicaId) -> bool {
         self.peers.get_peer(replica).is_some_and(|peer| peer.eviction.is_some())
     }

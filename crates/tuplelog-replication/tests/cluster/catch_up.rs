@@ -138,6 +138,22 @@ fn follower_that_drops_entries_for_lack_of_memory_installs_only_a_smaller_state(
 }
 
 #[test]
+fn stopping_server_waits_only_for_a_leadership_that_another_can_take() {
+    let mut simulation = start_shard(|_| {});
+    for remaining_count in (0..3).rev() {
+        let leader = simulation.find_leader(0).unwrap();
+        simulation.run_for(1_000);
+        assert_eq!(simulation.get_host(leader).has_transferable_leadership(), remaining_count > 0);
+
+        simulation.get_host(leader).set_eviction(Some(EvictionCause::Unreachable));
+        simulation.run_for(300);
+
+        assert!(!simulation.get_host(leader).has_transferable_leadership());
+        assert_eq!(simulation.find_leader(0).unwrap() != leader, remaining_count > 0);
+    }
+}
+
+#[test]
 fn restarted_follower_is_not_current_and_gets_no_leadership_while_it_replays() {
     let mut simulation = start_shard(|config| {
         config.storage = Default::default();

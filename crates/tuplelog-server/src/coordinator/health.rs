@@ -29,6 +29,8 @@ pub(super) struct LocalHealth {
     /// Whether no peer answers its probes. The control leader may then be unreachable too, or be this
     /// server, so the server evicts itself.
     is_isolated: bool,
+    /// It also evicts itself before it stops.
+    pub is_stopping: bool,
     pub is_refusing: bool,
     pub disk_meter: DiskLatencyMeter,
     /// What the engines were last told.
@@ -52,6 +54,7 @@ impl LocalHealth {
             replied_at: None,
             start_ends_at: now + SERVERS.failover_time,
             is_isolated: false,
+            is_stopping: false,
             is_refusing: false,
             disk_meter: DiskLatencyMeter::new(now),
             announced_cause: None,
@@ -133,7 +136,8 @@ impl LocalHealth {
     /// Returns why this server should not lead, or `Some(None)`, if that has changed.
     pub fn poll_eviction_change(&mut self, now: Instant) -> Option<Option<EvictionCause>> {
         self.eviction.take_if(|_| self.eviction_expires_at <= now);
-        let own_cause = self.is_isolated.then_some(EvictionCause::Unreachable);
+        let own_cause =
+            (self.is_isolated || self.is_stopping).then_some(EvictionCause::Unreachable);
         let cause = own_cause.or(self.eviction);
         (std::mem::replace(&mut self.announced_cause, cause) != cause).then_some(cause)
     }

@@ -203,6 +203,8 @@ impl Coordinator {
                 Response::Done
             }
             ServerRequest::Echo(payload) => Response::Payloads(vec![Some(payload)]),
+            // The runtime answers these, because they concern connections and the data directory.
+            ServerRequest::GetVersions | ServerRequest::ActivateVersion(_) => return None,
             ServerRequest::GetUptime => Response::Uptime(now - self.started_at),
             ServerRequest::GetVerification => {
                 let mut merged = VerificationReport {
@@ -343,6 +345,18 @@ impl Coordinator {
             self.events.push_back(CoordinatorEvent::Bootstrapped);
         }
         self.reports.insert(report.engine, report);
+    }
+
+    /// Makes the replicas of this server hand their leaderships over, and take none.
+    pub fn begin_stop(&mut self, now: Instant) {
+        self.health.is_stopping = true;
+        self.events
+            .extend(self.health.poll_eviction_change(now).map(CoordinatorEvent::EvictionChanged));
+    }
+
+    /// Returns whether this server leads a shard that another one could take over.
+    pub fn has_transferable_leadership(&self) -> bool {
+        self.reports.values().any(|report| report.has_transferable_leadership)
     }
 
     /// Sums the disk usage of the data logs: of all, or of the others on the drive of `excluded`.

@@ -103,6 +103,8 @@ pub struct EngineReport {
     pub failed_replicas: Vec<(ShardId, ReplicaId)>,
     /// Whether a replica does not run now, but may run again. `verification` omits it.
     pub has_stopped_replica: bool,
+    /// Whether a replica leads although a peer could.
+    pub has_transferable_leadership: bool,
     /// The drive of its log.
     pub drive: DriveIndex,
     /// The writes and the read probes of its log since the previous report.

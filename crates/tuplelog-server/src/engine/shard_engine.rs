@@ -253,6 +253,7 @@ impl<S: Service> ShardEngine<S> {
             failed_replicas: host.list_failed_replicas(),
             drive: self.drive,
             disk_timings: self.disk_timers.each_mut().map(DiskTimer::take_timing),
+            has_transferable_leadership: host.has_transferable_leadership(),
             has_stopped_replica: host.has_stopped_replica(),
             verification: VerificationReport {
                 unrecorded_losses: Default::default(),

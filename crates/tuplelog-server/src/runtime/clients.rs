@@ -101,7 +101,7 @@ impl Clients {
         Self {
             index,
             inbox,
-            intake: Intake::new(Arc::clone(&mailboxes)),
+            intake: Intake::new(Arc::clone(&mailboxes), dialer.clone()),
             mailboxes,
             clients: FxHashMap::default(),
             next_id: ConnectionId(index as u64),

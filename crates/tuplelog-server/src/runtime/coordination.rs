@@ -13,10 +13,11 @@ use std::time::Instant;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
+use tokio::time::sleep_until;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::{PlacementVersion, ShardId};
-use tuplelog_protocol::message::Channel;
-use tuplelog_protocol::timing::POLLING;
+use tuplelog_protocol::message::{Channel, Response, ServerRequest};
+use tuplelog_protocol::timing::{POLLING, SERVERS};
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
@@ -98,6 +99,13 @@ impl Coordination<'_> {
         let mut driver = Driver::new(self.dialer.clone(), coordinator);
         let mut dispatcher = Dispatcher::new(self.mailboxes.layout);
         let mut meter = StarvationMeter::default();
+        let mut stop_signal = pin!(async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        });
+        let mut stop_at: Option<Instant> = None;
         loop {
             let is_saturated =
                 meter.check_starvation() | (connection_count.take() >= MIN_BUSY_CONNECTION_COUNT);
@@ -112,21 +120,32 @@ impl Coordination<'_> {
                 }
             };
             let coordination = poll_fn(|context| {
-                self.poll_coordinator(
+                let poll = self.poll_coordinator(
                     context,
                     &mut driver,
                     &mut dispatcher,
                     &mut publication,
                     &mut inbox,
                     &retirements,
-                )
+                );
+                let can_stop =
+                    stop_at.is_some() && !driver.endpoint().has_transferable_leadership();
+                if can_stop { Poll::Ready(()) } else { poll }
             });
             let discovered = tokio::select! {
                 discovered = discovery => discovered,
                 () = coordination => break,
                 failure = &mut bootstrap => return failure,
-                _ = terminate.recv() => break,
-                _ = interrupt.recv() => break,
+                () = sleep_until(stop_at.unwrap_or_else(Instant::now).into()), if stop_at.is_some() => {
+                    tracing::warn!("stopping before every shard has another leader");
+                    break;
+                }
+                () = &mut stop_signal, if stop_at.is_none() => {
+                    // Without a handover, its shards would pause for an election.
+                    driver.endpoint_mut().begin_stop(Instant::now());
+                    stop_at = Some(Instant::now() + SERVERS.max_election_timeout);
+                    continue;
+                }
             };
             match discovered {
                 Ok(stores) => driver.endpoint_mut().handle_servers(Instant::now(), stores),
@@ -160,7 +179,16 @@ impl Coordination<'_> {
                     dispatcher.handle_report(now, coordinator, report);
                 }
                 Some(CoordinatorMessage::Request(origin, request, _permit)) => {
-                    dispatcher.handle_request(now, coordinator, origin, request);
+                    if let ServerRequest::ActivateVersion(version) = request {
+                        self.dialer.versions().activate_version(version);
+                    }
+                    if let ServerRequest::GetVersions | ServerRequest::ActivateVersion(_) = request
+                    {
+                        let report = self.dialer.versions().build_report();
+                        dispatcher.queue_reply(origin, Ok(Response::Versions(Box::new(report))));
+                    } else {
+                        dispatcher.handle_request(now, coordinator, origin, request);
+                    }
                 }
                 None => return Poll::Ready(()),
             }
@@ -175,6 +203,12 @@ impl Coordination<'_> {
                 }
                 StoreRefusal::HistoryConflict => describe_history_conflict(self.config),
             }));
+            return Poll::Ready(());
+        }
+        // A handshake may have raised the version too. It is durable before any reply names it.
+        let active_version = self.dialer.versions().get_active_version();
+        if let Err(error) = self.directory.record_active_version(active_version) {
+            self.mailboxes.stop(Err(error));
             return Poll::Ready(());
         }
         // The engines dial the new members of a map at once.

@@ -19,11 +19,12 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::timing::SERVERS;
+use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 use tuplelog_storage::fs::{FenceDirectory, MarkerMedium, RealFileSystem, ignore_not_found};
 use tuplelog_storage::marker_directory::{
     CleanupScope, MEMORY_PARENT, PERSISTENT_PARENT, link_marker_directory, open_marker_directory,
@@ -35,9 +36,9 @@ use tuplelog_transport::{ClusterFile, check_restore_completion, create_trusted_d
 use super::drives::{Drive, Drives};
 use super::error::ServerError;
 use super::identity::{
-    CLUSTER_ID_FILE_NAME, FORMAT_VERSION, IDENTITY_FILE_NAME, Identity, UNCOMMITTED_FILE_NAME,
-    find_founding_store, get_store_path, list_committed_stores, parse_store_id,
-    read_compatible_identity,
+    CLUSTER_ID_FILE_NAME, IDENTITY_FILE_NAME, Identity, UNCOMMITTED_FILE_NAME,
+    convert_to_format_version, find_founding_store, get_store_path, list_committed_stores,
+    parse_store_id, read_compatible_identity,
 };
 use super::options::ServerConfig;
 use crate::engine::{DriveIndex, EngineId, EngineLayout};
@@ -49,6 +50,8 @@ pub(super) struct DataDirectory {
     rollback_marker_directory: PathBuf,
     marker_medium: MarkerMedium,
     identity: Identity,
+    /// It replaces the `format_version` of `identity`.
+    active_version: AtomicU32,
     /// Whether `store.json` names the store. It is written after every log exists, so that a log
     /// that is missing later is known to be lost.
     is_committed: AtomicBool,
@@ -85,7 +88,7 @@ impl DataDirectory {
         let stored_identity = read_identity()?;
         let is_committed = stored_identity.is_some().into();
         let identity = stored_identity.unwrap_or(Identity {
-            format_version: FORMAT_VERSION,
+            format_version: convert_to_format_version(OLDEST_WIRE_VERSION),
             cluster_id,
             store: founding_store.unwrap_or_else(generate_store_id),
             layout: config.initial_layout,
@@ -95,14 +98,13 @@ impl DataDirectory {
             path,
             rollback_marker_directory,
             marker_medium,
+            active_version: identity.get_active_version().into(),
             identity,
             is_committed,
             epoch,
             drives,
         };
-        if std::mem::replace(&mut directory.identity.format_version, FORMAT_VERSION)
-            < FORMAT_VERSION
-        {
+        if directory.identity.format_version < convert_to_format_version(OLDEST_WIRE_VERSION) {
             directory.write_identity().map_err(describe_io("write to", &directory.path))?;
         }
         if *directory.is_committed.get_mut() {
@@ -116,6 +118,21 @@ impl DataDirectory {
     /// Returns whether `store.json` names the store.
     pub fn is_committed(&self) -> bool {
         self.is_committed.load(Ordering::Relaxed)
+    }
+
+    /// Returns the highest version that was passed to [`Self::record_active_version`], also before a restart.
+    pub fn get_active_version(&self) -> u32 {
+        self.active_version.load(Ordering::Relaxed)
+    }
+
+    /// Makes the releases that lack the wire version `version` refuse the directory.
+    pub fn record_active_version(&self, version: u32) -> Result<(), ServerError> {
+        if self.active_version.fetch_max(version, Ordering::Relaxed) < version
+            && self.is_committed()
+        {
+            self.write_identity().map_err(describe_io("write to", &self.path))?;
+        }
+        Ok(())
     }
 
     /// Returns the seed at whose address the store last served, if it did.
@@ -324,7 +341,9 @@ impl DataDirectory {
                 .replace_file(&cluster_id_path, self.identity.cluster_id.as_bytes())
                 .map(drop),
         )?;
-        self.epoch.replace_file(&self.path.join(IDENTITY_FILE_NAME), &self.identity.encode())?;
+        let format_version = convert_to_format_version(self.get_active_version());
+        let identity = Identity { format_version, ..self.identity.clone() };
+        self.epoch.replace_file(&self.path.join(IDENTITY_FILE_NAME), &identity.encode())?;
         self.path.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
     }
 }
@@ -418,6 +437,7 @@ mod tests {
         let drive = Drive::take_over(data.path().to_owned(), None).unwrap();
         let drive_config = DriveConfig::resolve(data.path(), &[], &[]).unwrap();
         let directory = DataDirectory {
+            active_version: OLDEST_WIRE_VERSION.into(),
             path: data.path().to_owned(),
             rollback_marker_directory: marker_directory.clone(),
             marker_medium: MarkerMedium::File,

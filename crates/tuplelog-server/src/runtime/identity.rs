@@ -6,7 +6,8 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::{Digest, ShardKind, StoreId};
 use tuplelog_protocol::version::{
-    CHUNK_FORMAT_VERSION, CONTROL_FORMAT_VERSION, TUPLE_FORMAT_VERSION,
+    CHUNK_FORMAT_VERSION, CONTROL_FORMAT_VERSION, OLDEST_WIRE_VERSION, TUPLE_FORMAT_VERSION,
+    WIRE_VERSION,
 };
 use tuplelog_storage::fs::FenceDirectory;
 
@@ -17,11 +18,13 @@ use crate::engine::EngineLayout;
 /// Version 2 has epochs in the names of log files, which a reader of version 1 would overlook.
 /// Version 3 has increments of snapshots, which a reader of version 2 would take for damage.
 /// Versions 5 to 10 have commands that a reader of the version before cannot decode.
-pub(super) const FORMAT_VERSION: u32 = 10;
+/// From version 10 on, each stands for an active version, so an earlier release opens the directory until
+/// `tuplelog upgrade finish`.
+pub(super) const FORMAT_VERSION: u32 = convert_to_format_version(WIRE_VERSION);
 // An earlier release must refuse the directory before it meets an entry that it cannot decode.
 const _: () = assert!(matches!(
     (FORMAT_VERSION, CONTROL_FORMAT_VERSION, TUPLE_FORMAT_VERSION, CHUNK_FORMAT_VERSION),
-    (10, 10, 6, 2)
+    (11, 10, 6, 2)
 ));
 const FIRST_VERSION_WITH_CHECKSUM: u32 = 4;
 pub(super) const IDENTITY_FILE_NAME: &str = "store.json";
@@ -46,7 +49,17 @@ struct Document {
     checksum: Option<String>,
 }
 
+/// Returns the version of a directory whose server has `active_version`.
+pub(super) const fn convert_to_format_version(active_version: u32) -> u32 {
+    active_version - 1
+}
+
 impl Identity {
+    /// Returns the active version that its server has reached.
+    pub fn get_active_version(&self) -> u32 {
+        (self.format_version + 1).max(OLDEST_WIRE_VERSION)
+    }
+
     fn compute_checksum(&self) -> String {
         let fields = serde_json::to_vec(self).expect("an identity has only strings and integers");
         format!("{:032x}", u128::from_le_bytes(Digest::compute(&fields).0))

@@ -7,8 +7,9 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tuplelog_protocol::datagram::PathRequest;
-use tuplelog_protocol::message::{ClientMessage, Role, ServerMessage};
+use tuplelog_protocol::message::{ClientMessage, Refusal, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
+use tuplelog_transport::Dialer;
 
 use super::mailboxes::{
     CoordinatorMessage, EngineMessage, ForwarderMessage, Mailboxes, RequestBatch,
@@ -35,15 +36,17 @@ pub(super) enum Submission {
 
 pub(super) struct Intake {
     mailboxes: Arc<Mailboxes>,
+    /// It has the active version.
+    dialer: Dialer,
     /// The requests that are not yet handed over, for each engine.
     batches: Vec<RequestBatch>,
     has_submitted: bool,
 }
 
 impl Intake {
-    pub fn new(mailboxes: Arc<Mailboxes>) -> Self {
+    pub fn new(mailboxes: Arc<Mailboxes>, dialer: Dialer) -> Self {
         let batches = mailboxes.engines.iter().map(|_| RequestBatch::default()).collect();
-        Self { mailboxes, batches, has_submitted: false }
+        Self { mailboxes, dialer, batches, has_submitted: false }
     }
 
     /// Every request of a client passes through here, from its connection or its datagram path.
@@ -54,6 +57,9 @@ impl Intake {
         mut message: ClientMessage,
         encoded_bytes: usize,
     ) -> Submission {
+        if !message.body.is_active_in(self.dialer.versions().get_active_version()) {
+            return Submission::Refused(build_refusal(message.id, Refusal::Unsupported));
+        }
         if let Some(Err(refusal)) = space_guard.map(|guard| guard.check_message(&mut message.body))
         {
             return Submission::Refused(build_refusal(message.id, refusal));

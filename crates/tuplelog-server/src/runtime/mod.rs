@@ -82,7 +82,7 @@ use crate::engine::{
     ControlConfig, DriveIndex, Engine, EngineConfig, EngineId, TupleLimits, open_engine,
 };
 
-/// Runs a server until it receives SIGTERM or SIGINT.
+/// Runs a server until it receives SIGTERM or SIGINT. It then hands its leaderships over.
 ///
 /// If its data directory is incomplete or older than its rollback marker, the server offers the
 /// cluster a new and empty store. It keeps its identity until each of its shards serves without it,
@@ -184,6 +184,7 @@ fn run_store(
     }
     let (store, layout) = (directory.store(), directory.layout());
     let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
+    dialer.versions().activate_version(directory.get_active_version());
     let (mailboxes, inboxes) =
         Mailboxes::new(layout, ThreadLayout::new(config.thread_count, layout));
     let data_thread_count = mailboxes.threads.get_indexes(Channel::Bulk).start;

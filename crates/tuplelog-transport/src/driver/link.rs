@@ -12,7 +12,7 @@ use tuplelog_datagram::{ClientOutput, ClientPath, DatagramReply, PathConfig};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::datagram::{PathId, PathNotice};
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_protocol::message::{Channel, ClientMessage, ServerMessage};
+use tuplelog_protocol::message::{Channel, ClientMessage, Refusal, ServerMessage};
 
 use super::datagrams::{DatagramRoute, DatagramSockets};
 use super::outage::OutageMonitor;
@@ -98,6 +98,7 @@ impl Link {
         self.used_at = now;
         if let State::Open(link) = &mut self.state
             && let Some(route) = link.route
+            && link.connection.can_send(&message)
             && let Some(datagram) = link.path.seal_call(now, &message)
         {
             sockets.send_datagram(route, &datagram);
@@ -218,6 +219,11 @@ impl Link {
         let State::Open(link) = &mut self.state else { return Ok(()) };
         link.path.handle_timeout(now, &sockets.peak_delay);
         for message in self.messages.drain(..) {
+            if !link.connection.can_send(&message) {
+                let (reservation, result) = (Default::default(), Err(Refusal::Unsupported));
+                handle_message(ServerMessage::Reply { id: message.id, reservation, result });
+                continue;
+            }
             link.silence.record_request(now, &message);
             link.path.send_message(now, message);
         }

@@ -7,7 +7,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
-use tuplelog_protocol::version::WIRE_VERSION;
+use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 use tuplelog_transport::{ConnectError, Connection, ConnectionError};
 
 use crate::support::{Cluster, REQUESTS, STORE, await_bounded, connect_pair};
@@ -111,8 +111,8 @@ async fn malformed_frame_is_refused() {
 }
 
 #[tokio::test]
-async fn other_wire_version_is_refused() {
-    let envelope = codec::encode(&(WIRE_VERSION + 1, Payload::default()));
+async fn older_wire_version_is_refused() {
+    let envelope = codec::encode(&(OLDEST_WIRE_VERSION - 1, Payload::default()));
     let error = get_handshake_error(Security::Tls, create_frame(&envelope)).await;
     assert!(matches!(error, ConnectError::WireVersion { .. }), "{error:?}");
 }

@@ -271,6 +271,8 @@ impl Cluster {
             ClientMessageBody::Server(
                 ServerRequest::ReportLinks(..)
                 | ServerRequest::Echo(_)
+                | ServerRequest::GetVersions
+                | ServerRequest::ActivateVersion(_)
                 | ServerRequest::Heartbeat(_),
             ) => Response::Done,
             ClientMessageBody::Server(

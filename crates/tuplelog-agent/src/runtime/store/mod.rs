@@ -11,7 +11,7 @@ mod link;
 mod workers;
 
 use std::net::SocketAddr;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ use tokio::time::sleep_until;
 use tracing::{debug, info, warn};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::AgentId;
-use tuplelog_protocol::peer::{CopyHeader, CopyQuery, Holder};
+use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery, Holder};
 use tuplelog_protocol::timing::NETWORK;
 use tuplelog_transport::{
     Dialer, Listener, SharedBytes, measure_cpu_time, sync_machine_in_background,
@@ -62,6 +62,8 @@ pub struct StoreRuntime {
     pub prefetches: UnboundedSender<CopyQuery>,
     /// Makes the store report.
     pub report_requests: Arc<Notify>,
+    /// Present once a server has been found.
+    store: Arc<OnceLock<SharedStore>>,
     _executors: [Runtime; 2],
 }
 
@@ -73,6 +75,7 @@ impl StoreRuntime {
         directory: &Arc<DataDirectory>,
         watchdog: Arc<Watchdog>,
         options: StoreOptions,
+        inherited_copies: Vec<CheckpointCopy<SharedBytes>>,
     ) -> Result<Self, AgentError> {
         let (executor, bulk_executor) = (
             build_executor("checkpoints", 1)?,
@@ -87,9 +90,20 @@ impl StoreRuntime {
         let own_requests = report_requests.clone();
         let syncs = start_sync_thread().map_err(AgentError::Runtime)?;
         let (prefetches, prefetch_receiver) = unbounded_channel();
+        let store = Arc::new(OnceLock::new());
+        let own_store = store.clone();
         executor.spawn(async move {
-            let tasks =
-                StoreTasks::start(dialer, agent, worker_listener, watchdog, bulk, options).await;
+            let tasks = StoreTasks::start(
+                dialer,
+                agent,
+                worker_listener,
+                watchdog,
+                bulk,
+                options,
+                inherited_copies,
+            )
+            .await;
+            own_store.get_or_init(|| tasks.store.clone());
             tasks
                 .execute_actions(
                     request_sender,
@@ -105,8 +119,16 @@ impl StoreRuntime {
             results,
             prefetches,
             report_requests,
+            store,
             _executors: [executor, bulk_executor],
         })
+    }
+
+    /// See [`CheckpointStore::list_held_copies`].
+    pub fn list_held_copies(&self) -> Vec<CheckpointCopy<SharedBytes>> {
+        self.store
+            .get()
+            .map_or_else(Vec::new, |store| store.update(|store, _| store.list_held_copies()))
     }
 }
 
@@ -176,6 +198,7 @@ impl StoreTasks {
         watchdog: Arc<Watchdog>,
         bulk: Handle,
         StoreOptions { config, max_bytes_per_second, port }: StoreOptions,
+        inherited_copies: Vec<CheckpointCopy<SharedBytes>>,
     ) -> Self {
         let address = SocketAddr::new(dialer.find_local_ip().await, port);
         let is_turned_off = config.max_quota_bytes == 0;
@@ -205,6 +228,13 @@ impl StoreTasks {
         };
         let Self { store, cache, workers, bulk, .. } = tasks.clone();
         cache.check_memory(&store);
+        for CheckpointCopy { header, data } in inherited_copies {
+            store.update(|store, now| {
+                if store.begin_reception(now, &header) {
+                    store.end_reception(now, header, Some(data));
+                }
+            });
+        }
         if let Some(listener) = listener {
             info!(%address, "listening for peer checkpoints");
             tokio::spawn(holder_server::accept_agents(
