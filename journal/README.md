@@ -39,6 +39,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [What outlives a restore of the servers](restored-backups.md)
 - [Restart directories, and `tuplelog exec`](restart-directories.md)
 - [Whose files a restore may delete](restart-path-owners.md)
+- [`exec` on a gang with local disks](exec-on-local-disks.md)
 - [Checkpoints in parts](checkpoint-parts.md)
 - [Gangs: one worker on several machines](gangs.md)
 - [Upgrades of one node at a time](rolling-upgrades.md)

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::GlobalOptions;
 pub use crate::exec::Arguments;
-use crate::exec::{Call, CheckpointMode, run_command, send_call};
+use crate::exec::{Call, CheckpointMode, run_command, send_call, serve_part};
 use crate::fields::convert_to_json;
 
 const NOT_REQUESTED_EXIT_CODE: u8 = 3;
@@ -55,6 +55,11 @@ pub struct ProgressArguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     run_command(global, arguments).await
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn execute_part(global: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    serve_part(global).await
 }
 
 pub fn execute_checkpoint(

@@ -103,6 +103,8 @@ pub enum Command {
     SlurmStep(tuplelog_slurm::Step),
     #[command(name = tuplelog_agent::gang::LAUNCH_SERVER_SUBCOMMAND, hide = true)]
     LaunchServer { machine_index: usize },
+    #[command(name = crate::exec::PART_SUBCOMMAND, hide = true)]
+    ExecPart,
     #[command(name = demo::WORKER_SUBCOMMAND, hide = true)]
     DemoWorker,
     #[command(name = tuplelog_bench::GENERATOR_SUBCOMMAND, hide = true)]
@@ -116,6 +118,7 @@ impl Command {
             Self::Slurm(options) => Ok(tuplelog_slurm::run_allocation(options)),
             Self::SlurmStep(step) => tuplelog_slurm::run_step(step),
             Self::Exec(arguments) => exec::execute(global, arguments),
+            Self::ExecPart => exec::execute_part(global),
             Self::Checkpoint(arguments) => exec::execute_checkpoint(global, arguments),
             Self::Publish(arguments) => exec::execute_publish(global, arguments),
             Self::Members(arguments) => exec::execute_members(global, arguments),

@@ -61,6 +61,10 @@ impl Supervisor {
     /// Breaks once the process is suspended.
     pub(super) async fn run_call(&mut self, call: Call) -> Result<ControlFlow<(), Option<Tuple>>> {
         let process = &mut self.process;
+        // With one stream, a call implies this.
+        if !self.parts.is_empty() {
+            process.complete_restore().await?;
+        }
         let output = match call {
             Call::Put(call) => call.run(process).await.map(|()| None)?,
             Call::Match(call) => call.run(process).await?,
@@ -73,6 +77,13 @@ impl Supervisor {
             }
             Call::Progress { model_time, end_time, unit } => {
                 process.report_progress(model_time, end_time, &unit).map(|()| None)?
+            }
+            Call::Checkpoint(mode) if !self.parts.is_empty() => {
+                self.parts.save_checkpoint(process, &self.state_directory, mode).await?;
+                if matches!(mode, CheckpointMode::Suspend) {
+                    return Ok(ControlFlow::Break(()));
+                }
+                None
             }
             Call::Checkpoint(CheckpointMode::Suspend) => {
                 return process

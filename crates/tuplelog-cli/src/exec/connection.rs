@@ -8,7 +8,7 @@ use std::io;
 use anyhow::{Context, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tuplelog::Tuple;
 use tuplelog_protocol::codec;
@@ -104,13 +104,19 @@ fn is_own_user(stream: &UnixStream) -> bool {
     stream.peer_cred().is_ok_and(|peer| peer.uid() == rustix::process::geteuid().as_raw())
 }
 
-async fn send_message(stream: &mut UnixStream, message: &impl Serialize) -> io::Result<()> {
+pub(super) async fn send_message(
+    stream: &mut (impl AsyncWrite + Unpin),
+    message: &impl Serialize,
+) -> io::Result<()> {
     let encoded = codec::encode(message);
     stream.write_u64_le(encoded.len() as u64).await?;
-    stream.write_all(&encoded).await
+    stream.write_all(&encoded).await?;
+    stream.flush().await
 }
 
-async fn receive_message<T: DeserializeOwned>(stream: &mut UnixStream) -> anyhow::Result<T> {
+pub(super) async fn receive_message<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> anyhow::Result<T> {
     let (length, mut encoded) = (stream.read_u64_le().await?, Vec::new());
     stream.take(length).read_to_end(&mut encoded).await?;
     Ok(codec::decode(&encoded.into())?)

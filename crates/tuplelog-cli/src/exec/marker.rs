@@ -46,8 +46,12 @@ impl Marker {
         let cause = if process.sequence() != restart_sequence {
             "the script has made a call since its last `tuplelog checkpoint`; run that right before the model".into()
         } else {
-            match process.checkpoint_marked_directory(state_directory.into(), marked_at).await {
-                Ok(()) => {
+            match process
+                .prepare_directory_checkpoint(state_directory.into(), Some(marked_at))
+                .await
+            {
+                Ok(checkpoint) => {
+                    process.save_prepared_checkpoint(checkpoint, false).await?;
                     self.saved_at = Some(marked_at);
                     return Ok(());
                 }

@@ -5,8 +5,10 @@
 
 mod calls;
 mod connection;
+mod machines;
 mod marker;
 mod owner_file;
+mod scratch;
 mod workspace;
 
 use std::ffi::OsString;
@@ -26,8 +28,11 @@ use tuplelog_protocol::timing::POLLING;
 pub use self::calls::{Call, CheckpointMode};
 use self::connection::{Caller, Listener, Request};
 pub use self::connection::{is_in_exec, send_call};
+use self::machines::{Machines, Parts};
+pub use self::machines::{PART_SUBCOMMAND, serve_part};
 use self::marker::Marker;
-use self::workspace::Workspace;
+use self::scratch::ScratchDirectory;
+use self::workspace::{Cluster, REMEDY, Workspace};
 use crate::GlobalOptions;
 use crate::in_worker::is_in_worker;
 
@@ -39,7 +44,8 @@ pub struct Arguments {
     /// Save the state whenever the running model has written this file, which it must write last
     #[arg(long, value_name = "FILE")]
     marker: Option<OsString>,
-    /// Run each incarnation in a new working directory below this one, which is deleted afterwards
+    /// Run each incarnation in a new working directory below this one, which is deleted afterwards. With one
+    /// stream for each machine, it is on the local disk of each
     #[arg(long, value_name = "DIR")]
     scratch_dir: Option<PathBuf>,
     /// The program and its arguments
@@ -49,6 +55,7 @@ pub struct Arguments {
 
 struct Supervisor {
     process: AsyncProcess,
+    parts: Parts,
     cluster_path: PathBuf,
     state_directory: PathBuf,
     scratch_directory: Option<PathBuf>,
@@ -62,14 +69,36 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
         is_in_worker() && !is_in_exec(),
         "`tuplelog exec` must be the command of a worker, as in `tuplelog run -- tuplelog exec ...`"
     );
-    let cluster_path = global.get_cluster_path()?;
+    let (cluster, machines) = (Cluster::load(global)?, Machines::read_environment()?);
     let Arguments { state_dir, marker, scratch_dir, command } = arguments;
+    ensure!(
+        scratch_dir.is_some() || !machines.is_gang(),
+        "no lock keeps a paused rank on another machine from writing to {state_dir:?}; {REMEDY}"
+    );
+    ensure!(
+        marker.is_none() || !machines.has_parts,
+        "--marker needs a --scratch-dir that all machines share, and a stream_count of 1: their \
+         clocks cannot show that a file on one precedes the marker on another"
+    );
     let program = find_program(command[0].as_ref())?;
     let script = Script { path: Some(program.clone()), modules: Vec::new() };
-    let options = OpenOptions::new().cluster(&cluster_path).script(script).fixed_intervals();
-    let mut process = options.open_async().await?;
-    let workspace =
-        Workspace::prepare(&mut process, &cluster_path, state_dir.as_ref(), scratch_dir).await?;
+    let options = OpenOptions::new().cluster(&cluster.path).stream(0).script(script);
+    let mut process = options.fixed_intervals().open_async().await?;
+    let (workspace, parts) = match scratch_dir {
+        Some(parent) => {
+            let scratch =
+                ScratchDirectory::create(&process, &cluster, &parent, state_dir.as_ref())?;
+            let ((), parts) = tokio::try_join!(
+                scratch.restore_state(&mut process, &cluster),
+                machines.distribute_directory(&scratch)
+            )?;
+            (Workspace::from_scratch_directory(scratch), parts)
+        }
+        None => {
+            let workspace = Workspace::prepare_in_place(&mut process, &cluster, state_dir.as_ref());
+            (workspace.await?, Parts::default())
+        }
+    };
     let marker = match marker {
         Some(path) => Some(Marker::new(workspace.working_directory.join(path)).await),
         None => None,
@@ -89,7 +118,8 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
     let scratch_directory = workspace.get_scratch_directory();
     let mut supervisor = Supervisor {
         process,
-        cluster_path,
+        parts,
+        cluster_path: cluster.path,
         state_directory,
         scratch_directory,
         marker,
@@ -102,7 +132,8 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
     }
     let exit_code = match result? {
         Some(status) if status.success() => {
-            supervisor.process.finish().await?;
+            supervisor.process.complete_restore().await?;
+            supervisor.parts.finish_streams(&mut supervisor.process).await?;
             workspace.record_finish()?;
             0
         }

@@ -3,19 +3,19 @@
 //! Nothing can stop a paused model from writing to its paths when it wakes up. So its successor either uses
 //! other paths, or waits until all its OS processes have ended.
 
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::process::Command;
-use tokio::task::spawn_blocking;
-use tuplelog::restart_directory::{copy_tree, remove_tree};
-use tuplelog::{AsyncProcess, Incarnation};
+use tuplelog::AsyncProcess;
 use tuplelog_protocol::job::environment;
 use tuplelog_transport::ClusterFile;
 
-use super::owner_file::{OwnerFile, check_initial_state};
+use super::owner_file::OwnerFile;
+use super::scratch::ScratchDirectory;
+use crate::GlobalOptions;
 use crate::in_worker::is_in_replay;
 
 pub(super) const REMEDY: &str =
@@ -24,6 +24,13 @@ pub(super) const REMEDY: &str =
 pub(super) struct Cluster {
     pub id: String,
     pub path: PathBuf,
+}
+
+impl Cluster {
+    pub fn load(global: &GlobalOptions) -> anyhow::Result<Self> {
+        let path = global.get_cluster_path()?;
+        Ok(Self { id: ClusterFile::load(&path)?.cluster_id().to_owned(), path })
+    }
 }
 
 pub(super) struct Workspace {
@@ -35,34 +42,16 @@ pub(super) struct Workspace {
 enum Protection {
     /// The command inherits the locked file.
     Lock(OwnerFile),
-    Scratch(ScratchDirectories),
+    Scratch(ScratchDirectory),
 }
 
 impl Workspace {
     /// Returns once the state directory is that of the checkpoint, or the initial one.
-    pub async fn prepare(
-        process: &mut AsyncProcess,
-        cluster_path: &Path,
-        state_path: &Path,
-        scratch_parent: Option<PathBuf>,
-    ) -> anyhow::Result<Self> {
-        let id = ClusterFile::load(cluster_path)?.cluster_id().to_owned();
-        let cluster = Cluster { id, path: cluster_path.to_owned() };
-        match scratch_parent {
-            Some(parent) => Self::prepare_scratch(process, &cluster, state_path, parent).await,
-            None => Self::prepare_in_place(process, &cluster, state_path).await,
-        }
-    }
-
-    async fn prepare_in_place(
+    pub async fn prepare_in_place(
         process: &mut AsyncProcess,
         cluster: &Cluster,
         state_path: &Path,
     ) -> anyhow::Result<Self> {
-        ensure!(
-            std::env::var(environment::MACHINE_COUNT).ok().is_none_or(|count| count == "1"),
-            "no lock keeps a paused rank on another machine from writing to {state_path:?}; {REMEDY}"
-        );
         process.check_writable(state_path)?;
         fs::create_dir_all(state_path).with_context(|| format!("cannot create {state_path:?}"))?;
         let (working_directory, state_directory) =
@@ -79,38 +68,12 @@ impl Workspace {
         Ok(Self { working_directory, state_directory, protection: Protection::Lock(lock) })
     }
 
-    async fn prepare_scratch(
-        process: &mut AsyncProcess,
-        cluster: &Cluster,
-        state_path: &Path,
-        parent: PathBuf,
-    ) -> anyhow::Result<Self> {
-        let mut names =
-            state_path.components().filter(|name| *name != Component::CurDir).peekable();
-        ensure!(
-            names.peek().is_some() && names.all(|name| matches!(name, Component::Normal(_))),
-            "with --scratch-dir, --state-dir must be a path below the working directory, not {state_path:?}"
-        );
-        let prefix = format!("tuplelog-{}-{}-", cluster.id, process.process_id());
-        let scratch = ScratchDirectories { parent, prefix, incarnation: process.incarnation() };
-        let working_directory = (scratch.create_directory())
-            .with_context(|| format!("cannot create a directory in {:?}", scratch.parent))?;
-        process.add_writable_directory(&working_directory)?;
-        if !process.is_standby() {
-            let scratch = scratch.clone();
-            spawn_blocking(move || scratch.remove_predecessors()).await?;
+    pub fn from_scratch_directory(scratch: ScratchDirectory) -> Self {
+        Self {
+            working_directory: scratch.get_path().to_owned(),
+            state_directory: scratch.get_state_directory(),
+            protection: Protection::Scratch(scratch),
         }
-        let state_directory = working_directory.join(state_path).components().collect::<PathBuf>();
-        if !process.restore_directory(&state_directory).await? {
-            fs::create_dir_all(&state_directory)?;
-            if state_path.try_exists()? {
-                let (source, destination) = (state_path.canonicalize()?, state_directory.clone());
-                check_initial_state(process, cluster, &source).await?;
-                (spawn_blocking(move || copy_tree(&source, &destination)).await?)
-                    .with_context(|| format!("cannot copy the initial state {state_path:?}"))?;
-            }
-        }
-        Ok(Self { working_directory, state_directory, protection: Protection::Scratch(scratch) })
     }
 
     pub fn configure_command(&self, command: &mut Command) -> io::Result<()> {
@@ -136,40 +99,9 @@ impl Workspace {
         }
     }
 
-    /// After a failure the directory stays for inspection, until the successor starts.
     pub fn remove_scratch_directories(self) {
         if let Protection::Scratch(scratch) = self.protection {
-            let _ = remove_tree(&self.working_directory);
-            scratch.remove_predecessors();
-        }
-    }
-}
-
-/// Their names are `PREFIX`, the incarnation, `-` and a random suffix.
-#[derive(Clone)]
-struct ScratchDirectories {
-    parent: PathBuf,
-    prefix: String,
-    incarnation: Incarnation,
-}
-
-impl ScratchDirectories {
-    fn create_directory(&self) -> io::Result<PathBuf> {
-        fs::create_dir_all(&self.parent)?;
-        let prefix = format!("{}{}-", self.prefix, self.incarnation);
-        tempfile::Builder::new().prefix(&prefix).tempdir_in(&self.parent)?.keep().canonicalize()
-    }
-
-    /// Deletes those of the fenced incarnations, as far as possible.
-    fn remove_predecessors(&self) {
-        let parse_incarnation = |name: &str| {
-            name.strip_prefix(&self.prefix)?.split_once('-')?.0.parse().ok().map(Incarnation)
-        };
-        for entry in fs::read_dir(&self.parent).into_iter().flatten().flatten() {
-            let owner = entry.file_name().to_str().and_then(parse_incarnation);
-            if owner.is_some_and(|owner| owner < self.incarnation) {
-                let _ = remove_tree(&entry.path());
-            }
+            scratch.remove_directories();
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A worker may be restarted at any time. So each script waits for a file or a tuple of the test, and causes its
 //! one fault only if it can create a directory for that.
 
+use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -407,4 +408,112 @@ fn suspended_script_is_resumed_and_branched() {
         assert_eq!(result, json!(["result", 2, 421]));
     }
     assert!(!fixture.get_path("continued").exists());
+}
+
+/// Starts agents that each have their own `scratch`. A drop of one ends its whole machine, with those files.
+fn start_machines(fixture: &Fixture, machine_count: u32) -> BTreeMap<String, Background> {
+    fs::create_dir(fixture.get_path("scratch")).unwrap();
+    let start_machine = |index| {
+        let (name, mut command) = (format!("machine-{index}"), Command::new("unshare"));
+        command.args("--map-root-user --pid --mount-proc --kill-child sh -c".split(' '));
+        command.arg(r#"mount -t tmpfs none "$0" && exec "$@""#).arg(fixture.get_path("scratch"));
+        command.arg(EXECUTABLE).args(
+            format!(
+                "agent --cluster agent.toml --data-dir {name} --name {name} --rack {name} \
+                 --source-ip 127.0.0.1"
+            )
+            .split(' '),
+        );
+        (name, Background::spawn(command.current_dir(fixture.cluster.0.directory())))
+    };
+    (0..machine_count).map(start_machine).collect()
+}
+
+const GANG_OPTIONS: &str = "--machine-count 3 --stream-count 3 --max-failures 1";
+
+/// Each machine appends its index and the term of each step to its own state.
+const GANG_SCRIPT: &str = r#"run_everywhere() {
+        for host in $(cat "$TUPLELOG_HOST_FILE"); do "$TUPLELOG_LAUNCH" $host "$1" < /dev/null; done
+    }
+    step=$(cat RESTART/step)
+    echo $step >> "$home/starts"
+    while [ $step -lt 4 ]; do
+        export term=$(tuplelog tuple take term $step int | tr -d ' )' | cut -d, -f3)
+        run_everywhere 'printf "$TUPLELOG_MACHINE_INDEX:$term " >> RESTART/state'
+        tuplelog tuple put result $step "$(run_everywhere 'cat RESTART/state')"
+        step=$((step + 1))
+        echo $step > RESTART/step
+        case $step in
+        1)  last_host=$(tail -1 "$TUPLELOG_HOST_FILE")
+            "$TUPLELOG_LAUNCH" $last_host 'mkfifo RESTART/pipe'
+            if tuplelog checkpoint --suspend 2> "$home/refusal"; then exit 1; fi
+            "$TUPLELOG_LAUNCH" $last_host 'rm RESTART/pipe'
+            until [ -e "$home/saved" ]; do tuplelog checkpoint; sleep 0.05; done;;
+        3)  until tuplelog suspend-requested; do touch "$home/polling"; sleep 0.05; done
+            tuplelog checkpoint --suspend;;
+        esac
+    done"#;
+
+#[test]
+fn gang_with_local_disks_restores_the_part_of_a_lost_machine_and_is_suspended() {
+    let fixture = Fixture::create(0, GANG_SCRIPT);
+    let (cluster, mut machines) = (&fixture.cluster, start_machines(&fixture, 5));
+    fixture.write_file("RESTART/step", "0");
+    fixture.write_file("RESTART/state", "| ");
+    let options = format!("--detach --replay-budget 1s {GANG_OPTIONS}");
+    fixture.start_job(&options, "--scratch-dir scratch").expect_exit(0);
+    let put_term = |step: i64| {
+        cluster.get_json(&format!("tuple put term {step} {}", step + 5));
+        cluster.get_json(&format!("tuple read --timeout 120 result {step} str"))[2].clone()
+    };
+    put_term(0);
+    wait_until("a checkpoint is durable", || {
+        (cluster.get_json("process inspect member-0")["checkpoint_sequence"] == 2).then_some(())
+    });
+    fixture.write_file("saved", "");
+    put_term(1);
+
+    for field in ["further_agents", "agent"] {
+        let start_count = fixture.read_file("starts").lines().count();
+        let agents = cluster.get_json("process inspect member-0")[field].clone();
+        let agent = agents.as_str().unwrap().rsplit(',').next().unwrap();
+        drop(machines.remove(agent).unwrap());
+        wait_until("the machine is declared dead", || {
+            let mut command = cluster.build_command(&format!("node declare-dead {agent}"));
+            command.output().unwrap().status.success().then_some(())
+        });
+        wait_until("the script has restarted", || {
+            (fixture.read_file("starts").lines().count() > start_count).then_some(())
+        });
+    }
+    put_term(2);
+    fixture.wait_for_file("polling");
+    cluster.expect_exit("job suspend test", 0);
+    cluster.expect_exit("job resume test", 0);
+
+    assert_eq!(put_term(3), "| 0:5 0:6 0:7 0:8 | 1:5 1:6 1:7 1:8 | 2:5 2:6 2:7 2:8 ");
+    cluster.expect_exit("job attach test", 0);
+    let starts = fixture.read_file("starts");
+    assert!(starts.contains("1\n1\n") && starts.ends_with("3\n"), "{starts}");
+    assert!(fixture.read_file("refusal").contains("on machine"));
+}
+
+#[test]
+fn gang_is_refused_a_scratch_directory_that_does_not_match_its_stream_count() {
+    let fixture = Fixture::create(0, "touch $home/started");
+    let _machines = start_machines(&fixture, 3);
+    for (index, (run_options, exec_options, cause)) in [
+        ("--machine-count 3 --max-failures 1", "--scratch-dir scratch", "does not share"),
+        (GANG_OPTIONS, "--scratch-dir shared", "with another machine"),
+        (GANG_OPTIONS, "--scratch-dir scratch --marker done", "--marker needs"),
+        ("--machine-count 3 --stream-count 2 --max-failures 1", "--scratch-dir scratch", "not 2"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let job = fixture.start_job_in_space(&format!("case-{index}"), run_options, exec_options);
+        let (output, error) = job.expect_exit(1);
+        assert!(format!("{output}{error}").contains(cause), "{output}{error}");
+    }
+    assert!(!fixture.get_path("started").exists());
 }

@@ -35,6 +35,9 @@ const MAX_MEMORY_BYTES: u64 = 64 << 20;
 /// The downloaded chunks that may wait for their consumer.
 const QUEUED_CHUNK_COUNT: usize = 4;
 
+/// A copy of a tree, which is no checkpoint yet.
+pub struct PreparedCheckpoint(CheckpointData);
+
 impl AsyncProcess {
     pub(crate) async fn run_directory_checkpoint(
         &mut self,
@@ -46,17 +49,32 @@ impl AsyncProcess {
         self.run_checkpoint(data, durability).await
     }
 
-    /// Like [`Self::checkpoint_directory`], beside a running model that has declared its files complete at
-    /// `marked_at`. It is refused if any entry is newer, because the model may have begun its next set.
+    /// The half of [`Self::checkpoint_directory`] that can be refused. No call may precede the other half.
+    ///
+    /// A running model has declared its files complete at `marked_at`. Any newer entry is refused, because the
+    /// model may have begun its next set.
     #[doc(hidden)]
-    pub async fn checkpoint_marked_directory(
+    pub async fn prepare_directory_checkpoint(
         &mut self,
         path: PathBuf,
-        marked_at: ChangeTime,
-    ) -> Result<()> {
+        marked_at: Option<ChangeTime>,
+    ) -> Result<PreparedCheckpoint> {
         self.claim_checkpoint_path(&path).await?;
-        let data = self.capture_directory(path, Durability::Eventual, Some(marked_at)).await?;
-        self.run_checkpoint(data, Durability::Eventual).await
+        self.capture_directory(path, Durability::Eventual, marked_at).await.map(PreparedCheckpoint)
+    }
+
+    /// The other half. With `is_final` it is that of [`Self::suspend_directory`].
+    #[doc(hidden)]
+    pub async fn save_prepared_checkpoint(
+        &mut self,
+        PreparedCheckpoint(data): PreparedCheckpoint,
+        is_final: bool,
+    ) -> Result<()> {
+        if !is_final {
+            return self.run_checkpoint(data, Durability::Eventual).await;
+        }
+        self.run_checkpoint(data, Durability::Final).await?;
+        self.confirm_restores()
     }
 
     async fn capture_directory(

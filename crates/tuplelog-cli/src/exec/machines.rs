@@ -1,0 +1,249 @@
+//! The other machines of a gang, which either share the scratch directory or have one each.
+//!
+//! In the second case, the worker has one stream for each machine. Stream 0 is that of the script. Each other
+//! one belongs to a *part server*, which restores and saves the state directory of its machine, and gets its
+//! requests through the launch command. A checkpoint has two phases, so a refusal by one machine saves no part.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::process::{ExitCode, Stdio};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::process::{Child, Command};
+use tuplelog::{ArgumentError, AsyncProcess, Error, OpenOptions, SUSPENDED_EXIT_CODE};
+use tuplelog_protocol::job::environment;
+
+use super::calls::CheckpointMode;
+use super::connection::{receive_message, send_message};
+use super::scratch::ScratchDirectory;
+use super::workspace::Cluster;
+use crate::GlobalOptions;
+use crate::in_worker::is_in_replay;
+
+/// The hidden subcommand under which the executable must call [`serve_part`].
+pub const PART_SUBCOMMAND: &str = "exec-part";
+
+/// They follow the index of the stream and the scratch directory.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum PartRequest {
+    Prepare,
+    Discard,
+    Save,
+    Suspend,
+    Finish,
+}
+
+/// An error is a refusal of `Prepare`. Any other failure ends the part server.
+type PartReply = Result<(), String>;
+
+/// The shape of the worker.
+pub(super) struct Machines {
+    /// Those of the machines after the first.
+    hosts: Vec<String>,
+    pub has_parts: bool,
+}
+
+impl Machines {
+    pub fn read_environment() -> anyhow::Result<Self> {
+        let hosts = match std::env::var_os(environment::HOST_FILE).filter(|_| !is_in_replay()) {
+            Some(path) => {
+                std::fs::read_to_string(path)?.lines().skip(1).map(String::from).collect()
+            }
+            None => Vec::new(),
+        };
+        let stream_count: usize = std::env::var(environment::STREAM_COUNT)?.parse()?;
+        ensure!(
+            stream_count <= 1 || !is_in_replay(),
+            "`process replay` runs on one machine, so it cannot restore a part on each of {stream_count}"
+        );
+        ensure!(
+            stream_count <= 1 || stream_count == hosts.len() + 1,
+            "under `tuplelog exec`, stream_count must be 1 or the machine_count {}, not {stream_count}",
+            hosts.len() + 1
+        );
+        Ok(Self { hosts, has_parts: stream_count > 1 })
+    }
+
+    pub fn is_gang(&self) -> bool {
+        !self.hosts.is_empty()
+    }
+
+    /// Returns once each machine after the first has `scratch`, with its state if it has a part.
+    pub async fn distribute_directory(&self, scratch: &ScratchDirectory) -> anyhow::Result<Parts> {
+        if !self.has_parts {
+            try_join_all(self.hosts.iter().map(|host| check_shared(host, scratch))).await?;
+            return Ok(Parts::default());
+        }
+        let starts = (1..).zip(&self.hosts).map(|(index, host)| Part::start(host, index, scratch));
+        try_join_all(starts).await.map(Parts)
+    }
+}
+
+/// `script` finds `argument` in a variable, so it needs no quoting.
+fn create_launch_command(host: &str, script: &str, argument: &Path) -> Command {
+    let mut command = Command::new(std::env::var_os(environment::LAUNCH).unwrap_or_default());
+    command.args([host, script]).env("ARGUMENT", argument);
+    command
+}
+
+/// A rank that lacks its working directory would run in another one, and no checkpoint would have its files.
+async fn check_shared(host: &str, scratch: &ScratchDirectory) -> anyhow::Result<()> {
+    let mut command = create_launch_command(host, r#"test -d "$ARGUMENT""#, scratch.get_path());
+    match command.stdin(Stdio::null()).status().await?.code() {
+        Some(0) => Ok(()),
+        Some(1) => bail!(
+            "machine {host} does not share --scratch-dir {:?}; for local disks, set the \
+             stream_count of the group to its machine_count",
+            scratch.get_parent()
+        ),
+        _ => bail!("cannot reach machine {host}"),
+    }
+}
+
+/// The launch command of one part server.
+struct Part {
+    host: String,
+    child: Child,
+}
+
+impl Part {
+    async fn start(host: &str, index: u32, scratch: &ScratchDirectory) -> anyhow::Result<Self> {
+        // Any machine may be the first, so this name is valid on each.
+        let program = std::env::args_os().next().unwrap_or_default();
+        let script = format!(r#"exec "$ARGUMENT" {PART_SUBCOMMAND}"#);
+        let mut command = create_launch_command(host, &script, program.as_ref());
+        let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let mut part = Self { host: host.to_owned(), child };
+        part.send_request(&(index, scratch)).await?.map_err(|message| anyhow!(message))?;
+        Ok(part)
+    }
+
+    async fn send_request(&mut self, request: &impl Serialize) -> tuplelog::Result<PartReply> {
+        let Self { host, child } = self;
+        let exchange = async {
+            send_message(child.stdin.as_mut().expect("it is piped"), request).await?;
+            receive_message::<PartReply>(child.stdout.as_mut().expect("it is piped")).await
+        };
+        let reply = exchange.await.map_err(|_| {
+            Error::Configuration(format!("`tuplelog exec` has ended on machine {host}"))
+        })?;
+        Ok(reply.map_err(|message| format!("on machine {host}: {message}")))
+    }
+}
+
+/// The part servers of the worker, if it has any.
+#[derive(Default)]
+pub(super) struct Parts(Vec<Part>);
+
+impl Parts {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    async fn broadcast_request(&mut self, request: PartRequest) -> tuplelog::Result<PartReply> {
+        let replies = try_join_all(self.0.iter_mut().map(|part| part.send_request(&request)));
+        Ok(replies.await?.into_iter().collect())
+    }
+
+    /// Saves `state_directory` on every machine. Several streams may do so only when it is due, or to suspend.
+    pub async fn save_checkpoint(
+        &mut self,
+        process: &mut AsyncProcess,
+        state_directory: &Path,
+        mode: CheckpointMode,
+    ) -> tuplelog::Result<()> {
+        let request = match mode {
+            CheckpointMode::Wait => {
+                let message = "a worker with a part on each machine cannot wait for a checkpoint; omit --wait";
+                return Err(ArgumentError::Other(message.into()).into());
+            }
+            CheckpointMode::Suspend => PartRequest::Suspend,
+            _ if process.is_checkpoint_due() => PartRequest::Save,
+            _ => return Ok(()),
+        };
+        let (checkpoint, reply) = tokio::join!(
+            process.prepare_directory_checkpoint(state_directory.into(), None),
+            self.broadcast_request(PartRequest::Prepare)
+        );
+        let reply = reply?.map_err(|message| Error::from(ArgumentError::Other(message)));
+        let checkpoint = match checkpoint.and_then(|checkpoint| reply.map(|()| checkpoint)) {
+            Ok(checkpoint) => checkpoint,
+            Err(error) => {
+                return self.broadcast_request(PartRequest::Discard).await.and(Err(error));
+            }
+        };
+        let is_final = matches!(request, PartRequest::Suspend);
+        let (result, reply) = tokio::join!(
+            process.save_prepared_checkpoint(checkpoint, is_final),
+            self.broadcast_request(request)
+        );
+        // Other parts may have been saved, so the script must not continue.
+        result.map_err(|error| match error.is_fatal() {
+            true => error,
+            false => Error::Configuration(error.to_string()),
+        })?;
+        // The commit of a suspension stops the other machines.
+        if is_final { Ok(()) } else { reply.map(drop) }
+    }
+
+    pub async fn finish_streams(&mut self, process: &mut AsyncProcess) -> tuplelog::Result<()> {
+        tokio::try_join!(process.finish(), self.broadcast_request(PartRequest::Finish)).map(drop)
+    }
+}
+
+/// Holds the stream of a machine after the first. Its standard input and output are those of a [`Part`].
+pub async fn serve_part(global: &GlobalOptions) -> anyhow::Result<ExitCode> {
+    let (mut input, mut output) = (tokio::io::stdin(), tokio::io::stdout());
+    let (index, scratch): (u32, ScratchDirectory) = receive_message(&mut input).await?;
+    match scratch.create_again() {
+        Err(cause) if cause.kind() == ErrorKind::AlreadyExists => bail!(
+            "machine {index} shares --scratch-dir {:?} with another machine of its gang; give each a \
+             local directory, or set stream_count to 1 if all share it",
+            scratch.get_parent()
+        ),
+        result => result.with_context(|| format!("cannot create {:?}", scratch.get_path()))?,
+    }
+    let cluster = Cluster::load(global)?;
+    let options = OpenOptions::new().cluster(&cluster.path).stream(index).fixed_intervals();
+    let mut process = options.open_async().await?;
+    scratch.restore_state(&mut process, &cluster).await?;
+    process.complete_restore().await?;
+    let (mut reply, mut checkpoint): (PartReply, _) = (Ok(()), None);
+    let exit_code = loop {
+        send_message(&mut output, &std::mem::replace(&mut reply, Ok(()))).await?;
+        // The first machine has ended, and reports why.
+        let Ok(request) = receive_message(&mut input).await else { return Ok(ExitCode::FAILURE) };
+        match (request, checkpoint.take()) {
+            (PartRequest::Prepare, _) => {
+                match process
+                    .prepare_directory_checkpoint(scratch.get_state_directory(), None)
+                    .await
+                {
+                    Ok(prepared) => checkpoint = Some(prepared),
+                    Err(error) if error.is_fatal() => return Err(error.into()),
+                    Err(error) => reply = Err(error.to_string()),
+                }
+            }
+            (PartRequest::Discard, _) => {}
+            (PartRequest::Save, Some(checkpoint)) => {
+                process.save_prepared_checkpoint(checkpoint, false).await?
+            }
+            (PartRequest::Suspend, Some(checkpoint)) => {
+                // The commit stops the worker, and the checkpoint has a copy of the state.
+                scratch.remove_directories();
+                process.save_prepared_checkpoint(checkpoint, true).await?;
+                break SUSPENDED_EXIT_CODE;
+            }
+            (PartRequest::Save | PartRequest::Suspend, None) => bail!("no checkpoint is prepared"),
+            (PartRequest::Finish, _) => {
+                process.finish().await?;
+                scratch.remove_directories();
+                break 0;
+            }
+        }
+    };
+    send_message(&mut output, &reply).await?;
+    Ok(exit_code.into())
+}
