@@ -16,8 +16,10 @@ the response time by which the others were judged. All requests now leave a sour
 
 **Cost.** A lost first request is repeated after 4 s instead of 0.25 s.
 
-**Still open.** Below about 25 Mbit/s, three pieces of 4 MiB that share the link take over 4 s: a copy at 15 Mbit/s had sent twice its data after 90 s. A higher limit would delay
-the recovery from each lost message, and was not tried.
+**A second fix.** Below about 25 Mbit/s, three pieces of 4 MiB that shared the link took over 4 s, and a copy at 15 Mbit/s had sent twice its data after 90 s. A higher limit would delay
+the recovery from each lost message. So a copy now starts with one request, and adds one for each response that takes under half of the limit. Only a duplicate response, which shows that a request was slow rather than
+lost, raises the limit. The first request goes to the leader: at a source that the new replica could not reach, it held up the whole copy, and the same test failed again.
 
-**Test.** `copy_over_a_slow_link_sends_its_data_once`. `test_copy_over_a_slow_link_sends_its_data_once` shows the rest, and is expected to fail. It had
-failed in its setup in CI, probably on a status without racks, which is what a silent control shard gives.
+**Its cost.** While every piece takes over 2 s because the disks of the sources are slow, a copy reads from one source at a time.
+
+**Test.** `copy_over_a_slow_link_sends_its_data_once` in the simulation, and `test_copy_over_a_slow_link_sends_its_data_once` on a real link of 15 Mbit/s.

@@ -1,7 +1,5 @@
 """Recoveries that take more than 60 s. A worker appends its events to files."""
 
-import contextlib
-import os
 import time
 
 from testbed.cluster import Cluster, Node
@@ -103,26 +101,3 @@ def test_throttled_worker_completes_its_call_in_time(cluster: Cluster, is_contro
     with limit_rate("dst", [] if is_control else [agent.ip], "1mbit", "bfifo limit 32kb"):
         cluster.directory.with_name("throttled").touch()
         assert poll_until(lambda: space.read_lines("read"), 60)
-
-
-def test_copy_over_a_slow_link_sends_its_data_once(cluster: Cluster, is_control: bool) -> None:
-    """At 15 Mbit/s, a copy of 80 MiB needs 45 s."""
-    shards = ["--tuple-shards", "1", "--chunk-shards", "1"]
-    cluster.start("--racks", "2", *shards, "--", "--threads", "2", "--cache-size", "8MiB")
-    with Space(cluster, "data").open() as process:
-        for key in range(20):
-            process.put(("result", key, os.urandom(4 << 20)))
-    time.sleep(3)
-    prefix, _, number = cluster.get_nodes("server")[-1].ip.rpartition(".")
-    new_ip = f"{prefix}.{int(number) + 1}"
-    with limit_rate("dst", [] if is_control else [new_ip], "15mbit", "pfifo limit 1000", mtu=65536):
-        # The command waits for the copy.
-        with contextlib.suppress(RuntimeError):
-            cluster.start("--servers", "4", "--racks", "4")
-        if cluster.get_nodes("server")[-1].ip != new_ip:
-            raise RuntimeError(f"the new server is not at {new_ip}")
-        # The status has no value while the control shard does not answer.
-        assert poll_until(lambda: cluster.get_status().get("meets_recovery_deadline"), 90)
-        time.sleep(2)
-        copied_bytes = sum(server["copied_bytes"] for server in cluster.get_status()["servers"])
-        assert copied_bytes < 1.5 * (80 << 20)

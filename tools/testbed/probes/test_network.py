@@ -15,7 +15,7 @@ from typing import Any
 
 import tuplelog
 from testbed.cluster import Cluster
-from testbed.network import drop_packets, select_link
+from testbed.network import drop_packets, limit_rate, select_link
 from testbed.processes import kill_processes, pause_processes, send_signal, throttle_process
 from testbed.space import MIB, Space, create_block, create_command, expect_error, fork_client
 from testbed.waiting import poll_until, wait_until
@@ -349,3 +349,26 @@ def test_stalled_worker_moves_during_a_partition_of_servers(cluster: Cluster) ->
         has_moved = poll_until(lambda: free.ip in space.read_lines("step"), 60)
         wait_until(lambda: space.read_lines("step").count(survivor.ip) > step_count + 3, 30)
         assert has_moved
+
+
+def test_copy_over_a_slow_link_sends_its_data_once(cluster: Cluster) -> None:
+    """At 15 Mbit/s, a copy of 80 MiB needs 45 s."""
+    shards = ["--tuple-shards", "1", "--chunk-shards", "1"]
+    cluster.start("--racks", "2", *shards, "--", "--threads", "2", "--cache-size", "8MiB")
+    with Space(cluster, "data").open() as process:
+        for key in range(20):
+            process.put(("result", key, os.urandom(4 << 20)))
+    time.sleep(3)
+    prefix, _, number = cluster.get_nodes("server")[-1].ip.rpartition(".")
+    new_ip = f"{prefix}.{int(number) + 1}"
+    with limit_rate("dst", [new_ip], "15mbit", "pfifo limit 1000", mtu=65536):
+        # The command waits for the copy.
+        with contextlib.suppress(RuntimeError):
+            cluster.start("--servers", "4", "--racks", "4")
+        if cluster.get_nodes("server")[-1].ip != new_ip:
+            raise RuntimeError(f"the new server is not at {new_ip}")
+        # The status has no value while the control shard does not answer.
+        assert poll_until(lambda: cluster.get_status().get("meets_recovery_deadline"), 90)
+        time.sleep(2)
+        copied_bytes = sum(server["copied_bytes"] for server in cluster.get_status()["servers"])
+        assert copied_bytes < 1.5 * (80 << 20)

@@ -5,7 +5,8 @@ use tuplelog_protocol::cluster::Member;
 use super::{PEER_TIMEOUT_TICKS, Piece, PieceRequest, SOURCE_WINDOW};
 use crate::config::count_ticks;
 
-/// The timeout of a request starts at twice the recent response time, and doubles, within these.
+/// The timeout of a request starts at twice the recent response time, and doubles, within these. Only a
+/// duplicate response shows that a request was slow rather than lost, and so raises the upper limit.
 const MIN_TIMEOUT_TICKS: u64 = count_ticks(250);
 const MAX_TIMEOUT_TICKS: u64 = count_ticks(4_000);
 
@@ -29,6 +30,11 @@ pub(super) struct Requests {
     response_ticks: u64,
     /// Whether `response_ticks` includes a response with payloads. A short list shows nothing about the link.
     has_measured_payloads: bool,
+    /// The longest `response_ticks` at the arrival of a duplicate.
+    duplicate_response_ticks: u64,
+    /// How many requests for payloads may be outstanding beside the first. The responses of all sources
+    /// share one link, so this grows only while they take under half of the longest timeout.
+    extra_request_count: usize,
 }
 
 impl Requests {
@@ -55,15 +61,29 @@ impl Requests {
     }
 
     fn compute_first_timeout(&self) -> u64 {
-        (2 * self.response_ticks).clamp(MIN_TIMEOUT_TICKS, MAX_TIMEOUT_TICKS)
+        (2 * self.response_ticks).clamp(MIN_TIMEOUT_TICKS, self.compute_max_timeout())
+    }
+
+    fn compute_max_timeout(&self) -> u64 {
+        MAX_TIMEOUT_TICKS.max(2 * self.duplicate_response_ticks)
+    }
+
+    fn iter_payload_requests(&self) -> impl Iterator<Item = &Outstanding> {
+        self.outstanding.iter().filter(|own| matches!(own.request, PieceRequest::Payloads(_)))
     }
 
     /// Returns the source with the fewest requests for payloads, unless every window is full. So
     /// each source serves at its own speed.
     pub fn find_free_source(&self) -> Option<Option<Member>> {
+        if self.iter_payload_requests().count() > self.extra_request_count {
+            return None;
+        }
+        // Only the leader is known to be reachable, and the window cannot grow without a response.
+        if !self.has_measured_payloads {
+            return Some(None);
+        }
         let count_requests = |source: &Option<Member>| {
-            let own = self.outstanding.iter().filter(|other| other.source == *source);
-            own.filter(|other| matches!(other.request, PieceRequest::Payloads(_))).count()
+            self.iter_payload_requests().filter(|own| own.source == *source).count()
         };
         let usable = self.sources.iter().filter(|own| !self.unreachable_sources.contains(own));
         let best = usable.copied().map(Some).chain([None]).min_by_key(count_requests);
@@ -74,10 +94,15 @@ impl Requests {
     pub fn complete_request(&mut self, tick: u64, piece: &Piece) -> bool {
         let is_answered = |other: &Outstanding| piece.is_response_to(&other.request);
         let index = self.outstanding.iter().position(is_answered);
+        let has_payloads = matches!(piece, Piece::Payloads(_));
         if let Some(index) = index {
             let elapsed_ticks = tick - self.outstanding.remove(index).start_tick;
             self.response_ticks = elapsed_ticks.max(self.response_ticks * 7 / 8);
-            self.has_measured_payloads |= matches!(piece, Piece::Payloads(_));
+            self.has_measured_payloads |= has_payloads;
+            let is_prompt = has_payloads && 2 * elapsed_ticks < self.compute_max_timeout();
+            self.extra_request_count += usize::from(is_prompt);
+        } else if has_payloads {
+            self.duplicate_response_ticks = self.duplicate_response_ticks.max(self.response_ticks);
         }
         // The responses to later requests may have waited behind `piece`, and any may have waited behind
         // a duplicate. A repetition would only lengthen that queue.
@@ -94,7 +119,7 @@ impl Requests {
     /// Returns the requests to send now. A request is repeated at the same source, which recognizes
     /// a duplicate. The leader takes it over only if that source has failed.
     pub fn poll_due_requests(&mut self, tick: u64) -> Vec<(Option<Member>, PieceRequest)> {
-        let mut due = Vec::new();
+        let (mut due, max_timeout_ticks) = (Vec::new(), self.compute_max_timeout());
         for own in self.outstanding.iter_mut().filter(|own| tick >= own.due_tick) {
             let is_overdue = tick - own.start_tick > 2 * self.response_ticks + PEER_TIMEOUT_TICKS;
             self.unreachable_sources.extend(own.source.take_if(|_| is_overdue));
@@ -102,7 +127,7 @@ impl Requests {
                 !self.sources.contains(source) || self.unreachable_sources.contains(source)
             });
             own.due_tick = tick + own.timeout_ticks;
-            own.timeout_ticks = MAX_TIMEOUT_TICKS.min(2 * own.timeout_ticks);
+            own.timeout_ticks = max_timeout_ticks.min(2 * own.timeout_ticks);
             due.push((own.source, own.request.clone()));
         }
         due
