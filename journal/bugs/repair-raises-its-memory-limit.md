@@ -12,13 +12,10 @@
 
 **Cost.** Such a cluster keeps two copies of its tuple shards until there is room.
 
-**What remains.** Each case has a test that is expected to fail.
+**A second fix.** If one member was already full, every shard on it still got the tenth, so a repair filled the other survivors. Now only the shard that takes over half of that member's
+memory gets it. Any other takes a target past four fifths on account of a full member only if that is draining, or if it holds up every tuple shard of the target already. The last case lets an empty server replace one of three full ones.
 
-- If one member is already full, a repair can fill the other survivors: `repair_beside_a_full_member_fills_no_other_server`.
-- If the rest of a rack has no room for the replicas of a lost server, they go to another rack, whose loss then stops those shards. With two servers in each rack, that
-  starts at 41% of the memory limit: `repair_keeps_the_rack_of_a_server_whose_rack_peer_lacks_memory`. [A drain waits](drain-leaves-rack-for-memory.md) for memory instead.
+**Racks.** If the rest of a rack had no room for the replicas of a lost server, they went to another rack, whose loss then stopped those shards. [The rack invariant](../rack-majority.md) has closed that.
 
-**Test.** `copies_of_a_repair_do_not_raise_its_memory_limit` and `repair_may_make_its_target_slightly_fuller_than_a_full_member`.
+**Test.** `copies_of_a_repair_do_not_raise_its_memory_limit`, `repair_beside_a_full_member_fills_no_other_server`, `empty_server_replaces_one_of_three_that_a_backlog_has_filled` and `repair_may_make_its_target_slightly_fuller_than_a_full_member`.
 `shard_that_has_filled_the_memory_of_its_members_is_repaired` had expected servers at 91% to receive the small shards too. Real servers at that fill are never targets, so it now expects that after the backlog.
-
-The second remaining case is closed by [the rack invariant](../rack-majority.md).

@@ -64,20 +64,31 @@ impl Plan<'_> {
         }
     }
 
-    /// Returns the memory fill up to which a copy that `shard` needs for its safety may take a server. A
-    /// backlog can keep `members` at their limit for ever, and the target has other shards too. Only
-    /// a member that is full, or that `shard` alone takes past `max_fill`, adds `fill_tolerance`. Otherwise
-    /// each copy would raise the result for the next.
-    fn compute_max_memory_fill(&self, shard: &ShardPlan, members: &[ServerIndex]) -> f64 {
-        let limits = members.iter().filter_map(|&member| {
-            let fill = self.predict_memory_fill(shard, member)?;
-            let server = &self.servers[member];
-            let limit_bytes = server.view.memory_limits[server.get_tuple_engine_index(shard.id)?];
-            let is_full = shard.memory_bytes as f64 > self.config.max_fill * limit_bytes as f64
-                || fill > self.config.max_fill && server.view.pressure >= Pressure::Full;
-            Some(if is_full { fill + self.config.fill_tolerance } else { fill })
-        });
-        limits.fold(self.config.max_fill, f64::max)
+    /// Returns the memory fill up to which a copy that `shard` needs for its safety may take `target`, given
+    /// its `member`. A backlog can keep that at its limit for ever, and `target` has other shards too. So the
+    /// shard of the backlog gets `fill_tolerance` on top. No other shard spreads the stall of a full member.
+    fn compute_max_memory_fill(
+        &self,
+        shard: &ShardPlan,
+        member: ServerIndex,
+        target: ServerIndex,
+    ) -> Option<f64> {
+        let (fill, server) = (self.predict_memory_fill(shard, member)?, &self.servers[member]);
+        let limit_bytes = server.view.memory_limits[server.get_tuple_engine_index(shard.id)?];
+        let shard_fill = shard.memory_bytes as f64 / limit_bytes as f64;
+        let is_full = fill > self.config.max_fill && server.view.pressure >= Pressure::Full;
+        if shard_fill > self.config.max_fill || is_full && 2.0 * shard_fill > fill {
+            return Some(fill + self.config.fill_tolerance);
+        }
+        let is_stalled_only_by_target = |other: &ShardPlan| {
+            other.id.kind == shard.id.kind
+                && other.members.contains(&target)
+                && !other.members.contains(&member)
+        };
+        let spreads_stall = is_full
+            && self.get_member_health(shard, member) != Health::Draining
+            && self.shards.iter().any(is_stalled_only_by_target);
+        (!spreads_stall).then_some(fill)
     }
 
     /// Returns the server for the next replica, if `shard` needs one and it fits anywhere.
@@ -96,12 +107,18 @@ impl Plan<'_> {
                 .fold(self.config.max_fill, f64::max),
             false => self.config.high_fill,
         };
-        let max_memory_fill = self.compute_max_memory_fill(shard, &working);
+        let has_memory = |server| {
+            let limits = working
+                .iter()
+                .filter_map(|&member| self.compute_max_memory_fill(shard, member, server));
+            let mut limits = [self.config.max_fill].into_iter().chain(limits);
+            limits.any(|limit| self.has_memory_for(shard, server, limit))
+        };
         let is_candidate = |&server: &ServerIndex| {
             let view = self.servers[server].view;
             let has_capacity = view.pressure < Pressure::Full
                 && self.predict_fill(shard, server) <= max_fill
-                && self.has_memory_for(shard, server, max_memory_fill);
+                && has_memory(server);
             (view.health == Health::Up || view.health == Health::Draining && is_copy_missing)
                 && (has_capacity || shard.current.contains(&server))
                 && shard.can_add_member(server)

@@ -778,11 +778,21 @@ fn copies_of_a_repair_do_not_raise_its_memory_limit() {
 }
 
 #[test]
-#[should_panic(expected = "the repair has filled further servers")]
 fn repair_beside_a_full_member_fills_no_other_server() {
     let mut model = build_model_with_memory(130_000);
     (model.servers[1].memory_limits, model.servers[1].pressure) = (vec![900_000], Pressure::Full);
     assert_eq!(repair_lost_rack(model), [6; 4], "the repair has filled further servers");
+}
+
+#[test]
+fn empty_server_replaces_one_of_three_that_a_backlog_has_filled() {
+    let mut model = Model::new(0..3);
+    model.memory_bytes.extend((0..12).map(|number| (ShardId::tuple(number), 72_000)));
+    model.servers.iter_mut().for_each(|server| server.pressure = Pressure::Full);
+    model.servers[0].health = Health::Dead;
+    model.add_server(0);
+    model.run_until_stable();
+    assert_eq!(model.count_replicas(ShardKind::Tuple)[3], 12);
 }
 
 #[test]
