@@ -23,7 +23,7 @@ pub struct RouterConfig {
     pub min_query_interval: Duration,
     /// The upper limit of both.
     pub max_query_interval: Duration,
-    /// The first query for a request waits for twice the usual latency, up to this long. Otherwise
+    /// The first query for a fetch waits for twice the usual latency, up to this long. Otherwise
     /// an overload would add a query to every request.
     pub max_first_query_delay: Duration,
     /// One query in this many goes to any server, since all known replicas may have been replaced.
@@ -33,8 +33,8 @@ pub struct RouterConfig {
     /// The pause in queries after a server that has a request has answered one. Without it, the
     /// queries of thousands of processes take the network of a slow server, and keep it slow.
     pub query_pause: Duration,
-    /// After this long without a reply from the leader of a tuple shard or of the control shard, a
-    /// client connects to the followers. It is shorter than an election, so the successor announces itself.
+    /// After this long without a reply from a leader, a client connects to the followers. It is shorter
+    /// than an election, so the successor announces itself.
     pub subscription_delay: Duration,
 
     /// How long a server that failed to answer is avoided when another one will do.

@@ -111,14 +111,16 @@ impl PendingRequest {
         matches!(&self.message.body, ClientMessageBody::Shard(_, request) if !request.is_fetch())
     }
 
-    /// Returns whether the request is at a leader whose successor announces itself on the interactive
-    /// channel. Such a leader gets a query only every `max_query_interval`: all processes end up
-    /// waiting at the slowest server, and faster queries would keep it slow.
+    /// Returns whether the request is at a leader, whose successor announces itself. That leader gets a
+    /// query only every `max_query_interval`: all processes end up waiting at the slowest server, and
+    /// faster queries would keep it slow.
     pub fn awaits_announcement(&self) -> bool {
-        self.target.is_some()
-            && self.needs_leader()
-            && !self.is_fanned_out()
-            && self.get_shard().is_some_and(|shard| Channel::Interactive == shard.kind.into())
+        self.target.is_some() && self.needs_leader() && !self.is_fanned_out()
+    }
+
+    /// Returns the channel on which the leaders of the shard of the request announce themselves.
+    pub fn get_announcement_channel(&self) -> Option<Channel> {
+        Some(self.get_shard()?.kind.into())
     }
 
     /// Returns whether the request awaits the announcement of a successor of `leader`.

@@ -48,7 +48,6 @@ impl Fixture {
         }
     }
 
-    /// Only the bulk channel announces the leaders of a chunk shard, so its requests rely on queries.
     fn with_chunk_shard() -> Self {
         let mut fixture = Self::new();
         fixture.route.shard = ShardId::chunk(0);
@@ -57,6 +56,11 @@ impl Fixture {
 
     fn send(&mut self, request: Request) -> RequestId {
         self.router.send(self.now, self.route.shard, request)
+    }
+
+    fn fetch_from_leader(&mut self) {
+        let request = Request::FetchChunk(create_chunk().chunk, FetchMode::Mandatory);
+        self.router.send_to_leader_first(self.now, self.route.shard, request);
     }
 
     fn reply(&mut self, from: StoreId, id: RequestId, result: Result<Response, Refusal>) {
@@ -280,23 +284,23 @@ fn collect_queries(fixture: &mut Fixture, duration_ms: u64) -> Vec<StoreId> {
 }
 
 #[test]
-fn queries_start_at_the_leader_and_slow_down_while_unanswered() {
+fn queries_for_a_shard_without_a_leader_slow_down_while_unanswered() {
     let mut fixture = Fixture::with_chunk_shard();
+    fixture.route.leader = None;
     fixture.send(Request::ListReleases);
     fixture.advance(1);
-    let receivers = collect_queries(&mut fixture, 3500);
-    assert_eq!((receivers[0], receivers.len()), (STORES[0], 4));
+    assert_eq!(collect_queries(&mut fixture, 3500).len(), 4);
 }
 
 #[test]
-fn request_with_the_usual_latency_causes_no_query() {
+fn fetch_with_the_usual_latency_causes_no_query() {
     let mut fixture = Fixture::with_chunk_shard();
     for _ in 0..8 {
         let id = fixture.send(Request::ListReleases);
         fixture.advance(400);
         fixture.reply(STORES[0], id, Ok(Response::Done));
     }
-    fixture.send(Request::ListReleases);
+    fixture.fetch_from_leader();
     assert_eq!(collect_queries(&mut fixture, 400), []);
     assert_eq!(collect_queries(&mut fixture, 400), [STORES[0]]);
 }
@@ -305,8 +309,8 @@ fn request_with_the_usual_latency_causes_no_query() {
 fn prompt_replies_restore_the_query_timeout_after_a_slow_start() {
     let mut fixture = Fixture::with_chunk_shard();
     let id = fixture.send(Request::ListReleases);
-    fixture.advance(1);
     collect_queries(&mut fixture, 3500);
+    fixture.advance(2500);
     fixture.reply(STORES[0], id, Ok(Response::Done));
     for _ in 0..64 {
         let id = fixture.send(Request::ListReleases);
@@ -314,9 +318,8 @@ fn prompt_replies_restore_the_query_timeout_after_a_slow_start() {
         fixture.reply(STORES[0], id, Ok(Response::Done));
     }
     fixture.silent_store = Some(STORES[0]);
-    fixture.route = ShardRoute { shard: fixture.route.shard, ..create_route(2, Some(STORES[1])) };
-    fixture.send(Request::ListReleases);
-    assert_eq!(fixture.advance(1100), [STORES[0], STORES[1]]);
+    fixture.fetch_from_leader();
+    assert_eq!(fixture.advance(600).len(), 2);
 }
 
 #[test]
@@ -339,9 +342,10 @@ fn chunk_fetch_leaves_a_server_whose_other_connection_failed() {
 }
 
 #[test]
-fn slow_leader_that_answers_queries_gets_few_of_them() {
+fn slow_replica_that_answers_queries_gets_few_of_them() {
     let mut fixture = Fixture::with_chunk_shard();
-    fixture.send(Request::ListReleases);
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+    fixture.fetch_from_leader();
     fixture.advance(300);
     assert_eq!(collect_queries(&mut fixture, 650), []);
     assert_eq!(collect_queries(&mut fixture, 200), [STORES[0]]);
@@ -454,6 +458,40 @@ fn overdue_call_connects_once_to_each_follower_and_queries_its_leader_only_after
         fixture.advance(duration_ms);
         assert_eq!(std::mem::take(&mut fixture.queried_stores), expected_stores);
     }
+}
+
+#[test]
+fn overdue_upload_subscribes_on_the_bulk_channel_and_leaves_its_leader_alone() {
+    let mut fixture = Fixture::with_chunk_shard();
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+    fixture.send(Request::PutChunk(create_chunk(), Claim::default()));
+    fixture.advance(490);
+    fixture.router.handle_timeout(fixture.now + Duration::from_millis(1400));
+    let transmits = std::iter::from_fn(|| fixture.router.poll_transmit());
+    let links = Vec::from_iter(transmits.map(|transmit| (transmit.store, transmit.channel)));
+    assert_eq!(links, [(STORES[1], Channel::Bulk), (STORES[2], Channel::Bulk)]);
+    assert_eq!(fixture.queried_stores, []);
+}
+
+#[test]
+fn missed_announcement_refreshes_all_routes_once() {
+    let mut fixture = Fixture::new();
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+    fixture.router.handle_servers(fixture.now, vec![StoreId(4)]);
+    fixture.send(Request::ListReleases);
+    fixture.advance(490);
+    fixture.now += Duration::from_millis(20);
+    fixture.router.handle_timeout(fixture.now);
+    let mut refresh_count = 0;
+    while let Some(transmit) = fixture.router.poll_transmit() {
+        if let ClientMessageBody::Server(ServerRequest::GetRoutes(shards)) = &transmit.message.body
+        {
+            refresh_count += usize::from(shards.is_empty());
+            let routes = Response::Routes(vec![create_route(2, Some(STORES[1]))]);
+            fixture.reply(transmit.store, transmit.message.id, Ok(routes));
+        }
+    }
+    assert_eq!(refresh_count, 1);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use tuplelog_protocol::message::{
 };
 use tuplelog_service::{ConnectionId, Origin};
 
-use crate::coordinator::{Coordinator, CoordinatorEvent};
+use crate::coordinator::{Audience, Coordinator, CoordinatorEvent};
 use crate::engine::{EngineInput, EngineLayout, EngineReport};
 
 /// Where a request goes.
@@ -115,8 +115,8 @@ pub enum Delivery {
     Engine(usize, EngineInput),
     /// A message for one client connection.
     Reply(ConnectionId, ServerMessage),
-    /// A message for every client connection of a channel.
-    Announcement(Channel, ServerMessage),
+    /// A message for client connections of a channel.
+    Announcement(Channel, Audience, ServerMessage),
     /// The new `server_reservation` for [`set_reservation`].
     Reservation(Reservation),
     /// A newer map for the data directory, which must get it before the engines do.
@@ -204,7 +204,9 @@ impl Dispatcher {
                     self.broadcast_input(|| EngineInput::CapacityPlan(plan));
                 }
                 CoordinatorEvent::Refused => self.broadcast_input(|| EngineInput::StopServing),
-                CoordinatorEvent::LeadersChanged(routes) => self.announce_leaders(&routes),
+                CoordinatorEvent::LeadersChanged(audience, routes) => {
+                    self.announce_leaders(audience, &routes)
+                }
                 CoordinatorEvent::Bootstrapped => self.deliveries.push_back(Delivery::Bootstrapped),
             }
         }
@@ -226,13 +228,13 @@ impl Dispatcher {
     }
 
     /// Each channel gets the routes of the shards that it reaches.
-    fn announce_leaders(&mut self, routes: &[ShardRoute]) {
+    fn announce_leaders(&mut self, audience: Audience, routes: &[ShardRoute]) {
         for channel in [Channel::Interactive, Channel::Bulk] {
             let routes: Vec<_> =
                 routes.iter().filter(|route| channel == route.shard.kind.into()).cloned().collect();
             if !routes.is_empty() {
                 let message = ServerMessage::LeadersChanged(routes);
-                self.deliveries.push_back(Delivery::Announcement(channel, message));
+                self.deliveries.push_back(Delivery::Announcement(channel, audience, message));
             }
         }
     }

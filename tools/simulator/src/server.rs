@@ -610,7 +610,8 @@ impl Server {
                 Delivery::Reply(connection, reply) => {
                     self.send_message(environment, connection, reply)
                 }
-                Delivery::Announcement(channel, message) => {
+                // The network loses announcements too, so every audience is the whole channel.
+                Delivery::Announcement(channel, _, message) => {
                     let connections = process.connection_ids.clone().into_iter();
                     for (_, connection) in connections.filter(|((_, other), _)| *other == channel) {
                         self.send_message(environment, connection, message.clone());

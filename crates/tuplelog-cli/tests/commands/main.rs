@@ -42,6 +42,7 @@ mod opens;
 mod operations;
 mod outages;
 mod output;
+mod overload;
 mod parts;
 mod peer_checkpoints;
 mod placement;

@@ -152,14 +152,16 @@ impl Router {
 
     /// Forgets the connection to `store` and returns `true`, unless a request still depends on it.
     pub fn forget_unused_connection(&mut self, store: StoreId, channel: Channel) -> bool {
-        let is_follower = self.queries.connected_followers.contains(&store);
+        let is_follower = self.queries.connected_followers.contains(&(store, channel));
         let needs_connection = |request: &PendingRequest| {
-            request.get_channel() == channel
-                && (request.is_sent_to(store) || is_follower && request.needs_subscription())
+            request.get_channel() == channel && request.is_sent_to(store)
+                || is_follower
+                    && request.needs_subscription()
+                    && request.get_announcement_channel() == Some(channel)
         };
         let is_released = !self.pending.values().any(needs_connection);
-        if is_released && channel == Channel::Interactive {
-            self.queries.connected_followers.remove(&store);
+        if is_released {
+            self.queries.connected_followers.remove(&(store, channel));
         }
         is_released
     }
@@ -421,9 +423,18 @@ impl Router {
     }
 
     fn send_with_id(&mut self, store: StoreId, id: RequestId, request: ServerRequest) {
-        let body = ClientMessageBody::Server(request);
-        let message = Arc::new(ClientMessage { id, body });
-        self.transmits.push_back(Transmit { store, channel: Channel::Interactive, message });
+        self.send_on_channel(store, Channel::Interactive, id, request);
+    }
+
+    fn send_on_channel(
+        &mut self,
+        store: StoreId,
+        channel: Channel,
+        id: RequestId,
+        request: ServerRequest,
+    ) {
+        let message = Arc::new(ClientMessage { id, body: ClientMessageBody::Server(request) });
+        self.transmits.push_back(Transmit { store, channel, message });
     }
 }
 
@@ -467,7 +478,7 @@ impl Endpoint for Router {
         self.abandon_server(now, store);
         self.record_failed_connection(now, store);
         self.homes.record_failure(now, store);
-        self.queries.connected_followers.remove(&store);
+        self.queries.connected_followers.remove(&(store, channel));
         let is_query_lost = channel == Channel::Interactive && self.queries.cancel_query(store);
         for request in self.pending.values_mut() {
             if request.is_sent_to(store) && request.get_channel() == channel {

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::ids::{ShardId, StoreId};
-use tuplelog_protocol::message::ServerRequest;
+use tuplelog_protocol::message::{Channel, RequestId, ServerRequest};
 
-use super::Router;
+use super::{Router, UNTRACKED_NUMBER};
 use crate::config::RouterConfig;
 
 /// The first query is hedged after its timeout divided by this.
@@ -16,7 +16,7 @@ const HEDGE_DELAY_DIVISOR: u32 = 10;
 #[derive(Debug, Default)]
 pub(super) struct RouteQueries {
     /// The followers to which an overdue request has opened a connection.
-    pub connected_followers: BTreeSet<StoreId>,
+    pub connected_followers: BTreeSet<(StoreId, Channel)>,
     /// The server that has not yet answered the last route query, and when it was asked.
     unanswered_query: Option<(StoreId, Instant)>,
     /// How long that server may take. It grows with each failure, because the next server needs a
@@ -103,13 +103,14 @@ impl Router {
                 let stores = route.replicas.iter().filter(|&&store| {
                     store != leader
                         && !self.detector.is_suspected(now, store)
-                        && self.queries.connected_followers.insert(store)
+                        && self.queries.connected_followers.insert((store, shard.kind.into()))
                 });
                 followers.extend(stores.map(|&store| (store, shard)));
             }
         }
         for (store, shard) in followers {
-            self.send_untracked(store, ServerRequest::GetRoutes(vec![shard]));
+            let request = ServerRequest::GetRoutes(vec![shard]);
+            self.send_on_channel(store, shard.kind.into(), RequestId(UNTRACKED_NUMBER), request);
         }
     }
 
@@ -208,6 +209,28 @@ impl Router {
         if self.pending.values().any(|request| request.is_sent_to(from)) {
             self.queries.query_pause_end = Some(now + self.config.query_pause);
         }
+        let silent_leader = self.find_replaced_leader(from, &routes);
         self.handle_routes(now, from, routes);
+        // Servers fail by the rack, and each of their shards would cost a request `subscription_delay`.
+        // The receiver is not `from`, which all clients of the shard are asking now.
+        if let Some(store) = silent_leader
+            .and_then(|_| self.routes.choose_server(&self.detector, now))
+            .filter(|&store| Some(store) != silent_leader)
+        {
+            self.send_untracked(store, ServerRequest::GetRoutes(Vec::new()));
+        }
+    }
+
+    /// Returns the server that has a request although `routes` name its successor. This router has then
+    /// missed an announcement, as one does that is connected to few of many servers.
+    fn find_replaced_leader(&self, from: StoreId, routes: &[ShardRoute]) -> Option<StoreId> {
+        let [ShardRoute { shard, term: new_term, leader: Some(successor), .. }] = *routes else {
+            return None;
+        };
+        let requests = self.pending.values().filter(|request| request.awaits_announcement());
+        (requests.filter(|request| request.get_shard() == Some(shard)))
+            .filter_map(|request| request.target)
+            .find(|&(leader, term)| term < new_term && leader != successor && leader != from)
+            .map(|(leader, _)| leader)
     }
 }

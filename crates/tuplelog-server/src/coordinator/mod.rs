@@ -58,14 +58,23 @@ pub enum CoordinatorEvent {
     /// Remove any claim to the bootstrap token. Until now it confirms to a bootstrap server without a
     /// rollback marker that it is still the sole voter of the control shard.
     Bootstrapped,
-    /// Send `ServerMessage::LeadersChanged` with these routes to every connected client.
-    LeadersChanged(Vec<ShardRoute>),
+    /// Send `ServerMessage::LeadersChanged` with these routes.
+    LeadersChanged(Audience, Vec<ShardRoute>),
     /// Tell every engine why this server should lead no shard, or that it may again.
     EvictionChanged(Option<EvictionCause>),
     /// Give this plan to every engine.
     CapacityPlanChanged(CapacityPlan),
     /// Tell every engine to stop serving, because of a [`StoreRefusal`].
     Refused,
+}
+
+/// The connections that get an announcement of leaders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// This server has become the leader, and any client may be waiting for its predecessor.
+    All,
+    /// Those with an unanswered request. This server has stopped leading, often because it is overloaded.
+    Waiting,
 }
 
 /// Why the control shard refuses the heartbeats of a store.
@@ -330,10 +339,14 @@ impl Coordinator {
             self.health.record_load(previous, &report);
         }
         let previous_replicas = previous.map_or_else(Vec::new, |previous| previous.replicas);
-        let announcements =
-            self.directory.replace_local_routes(&previous_replicas, &report.replicas);
-        if !announcements.is_empty() {
-            self.events.push_back(CoordinatorEvent::LeadersChanged(announcements));
+        let (elections, resignations): (Vec<_>, _) = (self.directory)
+            .replace_local_routes(&previous_replicas, &report.replicas)
+            .into_iter()
+            .partition(|route| route.leader == Some(self.server.store));
+        for (audience, routes) in [(Audience::All, elections), (Audience::Waiting, resignations)] {
+            if !routes.is_empty() {
+                self.events.push_back(CoordinatorEvent::LeadersChanged(audience, routes));
+            }
         }
         let is_bootstrapped = |ReplicaStatus { route, .. }: &ReplicaStatus| {
             route.shard == ShardId::CONTROL

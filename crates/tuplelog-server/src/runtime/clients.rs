@@ -29,6 +29,7 @@ use super::metrics::Metrics;
 use super::pacing::{Progress, RoundPacer};
 use super::space_guard::SpaceGuard;
 use super::upload::Upload;
+use crate::coordinator::Audience;
 use crate::dispatch::{decode_frame, set_reservation};
 
 /// A connection is not read while it has this many bytes of unsent replies.
@@ -57,6 +58,8 @@ struct Client {
     /// A request that waits for capacity at its destination. The connection is not read meanwhile.
     blocked_request: Option<BoxFuture<'static, ()>>,
     has_new_replies: bool,
+    /// Its requests less its replies. Some requests get no reply, so this can be too high.
+    unanswered_count: usize,
 }
 
 impl Client {
@@ -148,12 +151,15 @@ impl Clients {
         let call_rate = self.call_rate_meter.as_ref().map(CallRateMeter::get_rate);
         for (id, message) in &mut replies {
             set_reservation(message, self.reservation);
+            let Some(client) = self.clients.get_mut(id) else { continue };
+            if let ServerMessage::Reply { .. } = message {
+                client.unanswered_count = client.unanswered_count.saturating_sub(1);
+            }
             if let Some(paths) = &mut self.datagrams
                 && paths.queue_reply(PathId(id.0), call_rate, message)
             {
                 continue;
             }
-            let Some(client) = self.clients.get_mut(id) else { continue };
             client.has_new_replies = true;
             if client.connection.queued_bytes() > MAX_UNSENT_BYTES
                 || client.connection.queue(message).is_err()
@@ -198,9 +204,11 @@ impl Clients {
                 }
                 NetworkMessage::Replies(mut replies) => self.replies.append(&mut replies),
                 NetworkMessage::Reservation(reservation) => self.reservation = reservation,
-                NetworkMessage::Announcement(channel, message) => {
-                    let clients =
-                        self.clients.iter().filter(|(_, client)| client.channel == channel);
+                NetworkMessage::Announcement(channel, audience, message) => {
+                    let clients = self.clients.iter().filter(|(_, client)| {
+                        client.channel == channel
+                            && (audience == Audience::All || client.unanswered_count > 0)
+                    });
                     self.replies.extend(clients.map(|(&id, _)| (id, message.clone())));
                 }
             }
@@ -228,6 +236,7 @@ impl Clients {
             upload: Upload::default(),
             blocked_request: None,
             has_new_replies: false,
+            unanswered_count: 0,
         };
         self.mailboxes
             .client_count
@@ -270,6 +279,7 @@ impl Clients {
                 datagrams.forget_request(path_id, message.id);
                 continue;
             }
+            client.unanswered_count += 1;
             let credential = (client.role, client.space_guard.as_deref_mut());
             match self.intake.submit_message(id, credential, message, datagram_bytes) {
                 // Only the connection controls its path.
@@ -309,7 +319,9 @@ impl Clients {
                 decode_frame(client.role, &frame)?,
                 (client.role, client.space_guard.as_deref_mut()),
             );
-            match self.intake.submit_message(id, credential, message, frame.len()) {
+            let submission = self.intake.submit_message(id, credential, message, frame.len());
+            client.unanswered_count += usize::from(!matches!(submission, Submission::Path(_)));
+            match submission {
                 Submission::Submitted => {}
                 Submission::Refused(reply) => self.replies.push((id, reply)),
                 // A server forwards calls in batches, which take fewer packets on a connection.

@@ -236,9 +236,9 @@ impl Coordination<'_> {
                 mailboxes
                     .send_to_network(index, NetworkMessage::Replies(vec![(connection, reply)]));
             }
-            Delivery::Announcement(channel, message) => {
+            Delivery::Announcement(channel, audience, message) => {
                 mailboxes.broadcast_to_networks(|| {
-                    NetworkMessage::Announcement(channel, message.clone())
+                    NetworkMessage::Announcement(channel, audience, message.clone())
                 });
             }
             Delivery::Reservation(reservation) => {

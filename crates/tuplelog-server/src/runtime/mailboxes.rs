@@ -16,6 +16,7 @@ use tuplelog_transport::{Connection, Incoming};
 use super::error::ServerError;
 use super::stall_gate::StallGate;
 use super::thread_layout::ThreadLayout;
+use crate::coordinator::Audience;
 use crate::engine::{EngineInput, EngineLayout, EngineReport};
 
 /// The bytes of requests that may wait for one engine. Beyond it, connections are not read.
@@ -56,7 +57,7 @@ pub(super) enum NetworkMessage {
     /// An authenticated connection for this thread to serve.
     Client(Connection, Role, Channel),
     Replies(Vec<(ConnectionId, ServerMessage)>),
-    Announcement(Channel, ServerMessage),
+    Announcement(Channel, Audience, ServerMessage),
     /// The reservation of each process has changed.
     Reservation(Reservation),
 }

@@ -52,8 +52,12 @@ impl OutageMonitor {
         if let Self::Probing(probe) = self
             && let Poll::Ready(()) = probe.poll_unpin(context)?
         {
-            let cause = "an outage has ended, and the connection has not resumed";
-            return Err(io::Error::new(io::ErrorKind::TimedOut, cause));
+            // In a long queue the probe waits behind the data. Replacing the connection would repeat that.
+            if socket::read_tcp_info(connection.socket())?.tcpi_retransmits > 0 {
+                let cause = "an outage has ended, and the connection has not resumed";
+                return Err(io::Error::new(io::ErrorKind::TimedOut, cause));
+            }
+            *self = Self::Idle;
         }
         Ok(())
     }
