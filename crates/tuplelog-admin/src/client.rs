@@ -159,8 +159,8 @@ impl Admin {
 
     /// Returns the space `name`.
     pub async fn find_space(&self, name: &str) -> Result<Space> {
-        let space = self.list_spaces().await?.into_iter().find(|space| space.name == name);
-        space.ok_or_else(|| AdminError::NoSpace(name.into()))
+        let mut spaces = request_variant!(self, ControlRequest::FindSpace(name.into()) => Spaces)?;
+        spaces.pop().ok_or_else(|| AdminError::NoSpace(name.into()))
     }
 
     /// Creates the space `name` unless it exists, and returns it with its actual settings.

@@ -87,6 +87,10 @@ fn credential_for_one_space_uses_that_and_reaches_no_other() {
     for arguments in ["job list", "space list", "process list --space own"] {
         assert!(!run_with(&cluster, &file, arguments, 0).contains("test"), "{arguments}");
     }
+    for command in ["take --timeout 60s", "read --timeout 60s", "list"] {
+        let output = run_with(&cluster, &file, &format!("tuple {command} --space test secret"), 1);
+        assert!(output.contains(r#"only for space "own""#), "{command}: {output}");
+    }
     run_with(&cluster, &file, "status", 0);
     let output = run_with(&cluster, &file, "run --space own --detach -- true", 1);
     assert!(output.contains("Writer credential does not allow"), "{output}");
