@@ -54,7 +54,9 @@ impl fmt::Display for EventRow {
 fn describe_interruption(cause: &InterruptionCause) -> (&'static str, String) {
     match cause {
         InterruptionCause::Exit(cause) => (FAILURE, cause.to_string()),
-        InterruptionCause::LeaseExpiry => (FAILURE, "its machine was silent for the lease".into()),
+        InterruptionCause::LeaseExpiry => {
+            (FAILURE, "its machine was silent for the lease, or declared dead".into())
+        }
         InterruptionCause::Promotion => {
             (FAILURE, "its machine was silent, and its standby took over".into())
         }

@@ -5,11 +5,11 @@ use std::process::ExitCode;
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use serde::Serialize;
-use tuplelog_admin::Admin;
 use tuplelog_admin::loss::LossError;
 use tuplelog_admin::status::{
     AgentRow, ServerRow, describe_agents, describe_servers, find_shortfall_without_rack,
 };
+use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ServerChange};
 use tuplelog_protocol::ids::{AgentId, StoreId};
@@ -189,8 +189,15 @@ async fn declare_dead(
     let request =
         ControlRequest::DeclareDead(agents.iter().map(|agent| (agent.id, agent.epoch)).collect());
     // The lease of a dead machine has ended by then anyway.
-    let result = admin.with_timeout(cluster.settings.lease).request_control(request).await;
-    result.map(drop).context("cannot declare the machines dead; check that they are powered off")
+    let lease = cluster.settings.lease;
+    match admin.with_timeout(lease).request_control(request).await {
+        // The leader defers the request while it hears a machine, so a timeout need not be an outage.
+        Err(AdminError::Timeout { .. }) if admin.get_cluster_status().await.is_ok() => bail!(
+            "cannot declare the machines dead: one of their agents or workers was heard throughout \
+             {lease:?}; check that they are powered off"
+        ),
+        result => result.map(drop).context("cannot declare the machines dead"),
+    }
 }
 
 async fn wait_until_empty(admin: &Admin, selection: &Selection) -> anyhow::Result<()> {

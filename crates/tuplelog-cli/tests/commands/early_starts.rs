@@ -176,7 +176,7 @@ fn declared_death_activates_a_warm_standby_that_has_outlived_its_agent() {
 fn rack_is_declared_dead_only_when_it_is_silent() {
     let fixture = Fixture::start(Duration::from_secs(3), "", "");
     let (_, error) = fixture.cluster.expect_exit("node declare-dead --rack rack-0", 1);
-    assert!(error.contains("powered off"), "{error}");
+    assert!(error.contains("powered off") && !error.contains("did not answer"), "{error}");
     let (_, error) = fixture.cluster.expect_exit("node declare-dead agent-9", 1);
     assert!(error.contains("no agent \"agent-9\""), "{error}");
     assert_eq!(fixture.inspect_worker()["incarnation"], 1);
@@ -186,6 +186,7 @@ fn rack_is_declared_dead_only_when_it_is_silent() {
     fixture.cluster.0.kill_rack(&rack).unwrap();
     fixture.cluster.get_json(&format!("node declare-dead --rack {rack}"));
     assert_eq!(fixture.cluster.add_term(0, 3), 4);
+    assert!(fixture.cluster.expect_exit("job events 1", 0).0.contains("declared dead"));
 }
 
 #[test]

@@ -45,8 +45,11 @@ fn events_name_the_time_host_cause_and_loss_of_each_interruption_after_the_job_h
     let describe_event = |event: &Value| {
         ["event", "host", "cause"].map(|key| event[key].as_str().unwrap_or_default().to_owned())
     };
-    let (kill, silence, drain) =
-        ("killed by signal 9", "its machine was silent for the lease", "its agent was drained");
+    let (kill, silence, drain) = (
+        "killed by signal 9",
+        "its machine was silent for the lease, or declared dead",
+        "its agent was drained",
+    );
     let expected = [
         ["running", "", ""],
         ["failure", &first, kill],
