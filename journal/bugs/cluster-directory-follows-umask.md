@@ -23,8 +23,10 @@ a copy or an upgrade passed. Servers, agents and `credentials renew` now check t
 stop working. Nor is the owner checked there: one user may create a cluster that another runs.
 
 **Rejected.** Changing the mode of an existing directory: `--data-dir` or `--dir` may name one that has other uses.
-Refusing an existing directory that its group can write: with a group for each user, as on RHEL, that is every
-directory. Project directories are shared with a group on purpose too, so a group that can write stays trusted.
+Refusing every directory that its group can write: with a group for each user, as on RHEL, that is every
+directory. Project directories are shared with a group on purpose too, so a group that can write a parent or a cluster directory stays trusted.
+Only a data directory or a backup, which is created with mode 0700, is refused for a group that has not the id of the user
+(`private_directory_that_a_shared_group_can_write_is_refused`).
 
 **Cost.** A directory with mode 0777 or 1777, or a parent with mode 0777, needs `chmod o-w` before the upgrade.
 

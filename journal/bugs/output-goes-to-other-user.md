@@ -7,7 +7,9 @@ directory such as `/tmp`, and can then read, remove or replace the output.
 
 **Cause.** Only `run` checks the owner. An agent often runs as another user than the one who submits jobs, and the job does not store who that is.
 
-**Not fixed.** The same check in the agent was rejected, by reasoning: it would refuse the submitter's own directory in `/tmp` or `/scratch`,
-and so fail jobs that work. A fix needs the submitter's user id in the job, and equal ids on all machines.
+**Fix.** `run` and `job update` store the id of the user who has chosen the directory, as a variable of the job, which needs no new format. The shim repeats the check, and
+trusts that id too. The same check without it would refuse the submitter's own directory in `/scratch`.
 
-**Test.** `tools/known_issues/output_goes_to_other_user.py` is expected to fail.
+**Cost.** A submitter with another id on the agents, and a directory of their own there, must override the variable. A job of an earlier release has none, and is not checked.
+
+**Test.** `agent_refuses_an_output_directory_that_another_user_has_created`.

@@ -9,6 +9,7 @@ use anyhow::ensure;
 use tuplelog_admin::Admin;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::inspect::JobSummary;
+use tuplelog_protocol::job::environment::OUTPUT_USER_ID;
 use tuplelog_protocol::job::{Elasticity, FailurePolicy, JobSpec, Launch, StandbyMode};
 use tuplelog_transport::config_value::parse_duration;
 
@@ -106,7 +107,7 @@ impl JobUpdate {
         if let Some(requested) = &self.output_dir
             && spec.output_directory != Some(convert_path(requested)?)
         {
-            let directory = choose_directory(requested, &spec.space, &admin.list_jobs().await?)?;
+            let directory = choose_directory(requested, &mut spec, &admin.list_jobs().await?)?;
             spec.output_directory = Some(convert_path(&directory)?);
         }
         store_spec(admin, job, spec).await
@@ -162,7 +163,11 @@ impl JobUpdate {
 
     fn change_context(&self, spec: &mut JobSpec) -> anyhow::Result<()> {
         if self.replace_context {
-            let (context, secret_names) = self.context_options.read_context()?;
+            let (mut context, secret_names) = self.context_options.read_context()?;
+            let variables = spec.context.environment.iter();
+            context
+                .environment
+                .extend(variables.filter(|(name, _)| name == OUTPUT_USER_ID).cloned());
             report_omitted_secrets(spec, &secret_names);
             spec.context = SubmitterContext { input: spec.context.input.clone(), ..context };
         }

@@ -10,6 +10,8 @@ use tuplelog_agent::output::{
     DEFAULT_PARENT, escape_file_name, find_moved_default_directory, parse_file_name,
 };
 use tuplelog_protocol::inspect::JobSummary;
+use tuplelog_protocol::job::JobSpec;
+use tuplelog_protocol::job::environment::OUTPUT_USER_ID;
 use tuplelog_transport::create_trusted_directory;
 
 use crate::report::print_notice;
@@ -61,16 +63,20 @@ pub fn find_job_directory(cluster_path: &Path, job: &JobSummary) -> Option<PathB
     find_moved_default_directory(cluster_path, &job.space, stored).or_else(|| Some(stored.into()))
 }
 
-/// Returns `requested` if it can be reserved for a job in `space`, and else a new subdirectory of it.
+/// Returns `requested` if it can be reserved for the job `spec`, and else a new subdirectory of it. It tells the
+/// agents who may own that.
 pub fn choose_directory(
     requested: &Path,
-    space: &str,
+    spec: &mut JobSpec,
     jobs: &[JobSummary],
 ) -> anyhow::Result<PathBuf> {
+    let variables = &mut spec.context.environment;
+    variables.retain(|(name, _)| name != OUTPUT_USER_ID);
+    variables.push((OUTPUT_USER_ID.into(), rustix::process::geteuid().as_raw().to_string()));
     if reserve_directory(requested, jobs)? {
         return Ok(requested.to_owned());
     }
-    let directory = generate_subdirectory(requested, space);
+    let directory = generate_subdirectory(requested, &spec.space);
     print_notice!("tuplelog: another job may use {requested:?}; the output goes to {directory:?}");
     Ok(directory)
 }

@@ -77,5 +77,5 @@ pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};
 pub use shim_socket::{STOP_SIGNALS, ShimListener, ShimSocket};
 pub use short_record::{create_short_record, read_short_record};
 pub use socket::bind_launch_socket;
-pub use trusted_directory::{create_trusted_directory, touch_file};
+pub use trusted_directory::{create_directory_for_user, create_trusted_directory, touch_file};
 pub use versions::Versions;

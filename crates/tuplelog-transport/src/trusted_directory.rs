@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 
+const PRIVATE_MODE: u32 = 0o700;
+const GROUP_WRITABLE: u32 = 0o020;
 const WORLD_WRITABLE: u32 = 0o002;
 const SEARCHABLE_BY_OTHERS: u32 = 0o011;
 const STICKY: u32 = 0o1000;
@@ -18,6 +20,7 @@ const STICKY: u32 = 0o1000;
 ///
 /// Unless `mode` is world-writable, it also fails if any user can rename a component of `path`, or
 /// create files in it. The sticky bit in `mode` accepts the latter for a directory such as `/tmp`.
+/// With mode 0700, it fails if a group of other users can write `path`.
 ///
 /// These errors have the kind `PermissionDenied` and no OS error code.
 pub fn create_trusted_directory(path: &Path, mode: u32) -> io::Result<PathBuf> {
@@ -25,14 +28,46 @@ pub fn create_trusted_directory(path: &Path, mode: u32) -> io::Result<PathBuf> {
     if mode & WORLD_WRITABLE == 0 {
         check_permissions(&absolute_path, mode)?;
     }
+    if mode == PRIVATE_MODE {
+        check_group(&absolute_path)?;
+    }
     let creation = fs::DirBuilder::new().recursive(true).mode(mode).create(&absolute_path);
-    // A check before the creation would race with the other user, who may also have made it fail.
+    check_owners(&absolute_path, creation, None)
+}
+
+/// Creates `path` with mode 0755 for the user `owner_id`, who may also have created it. Fails as
+/// [`create_trusted_directory`] does if a third user owns a component.
+pub fn create_directory_for_user(path: &Path, owner_id: u32) -> io::Result<PathBuf> {
+    let absolute_path = std::path::absolute(path)?;
+    let creation = fs::DirBuilder::new().recursive(true).mode(0o755).create(&absolute_path);
+    check_owners(&absolute_path, creation, Some(owner_id))
+}
+
+/// A check before the `creation` would race with the other user, who may also have made it fail.
+fn check_owners(
+    path: &Path,
+    creation: io::Result<()>,
+    trusted_id: Option<u32>,
+) -> io::Result<PathBuf> {
     let is_checked = |path: &&Path| creation.is_ok() || path.symlink_metadata().is_ok();
-    absolute_path.ancestors().filter(is_checked).try_for_each(check_owner)?;
+    path.ancestors().filter(is_checked).try_for_each(|path| check_owner(path, trusted_id))?;
     creation?;
-    let canonical_path = absolute_path.canonicalize()?;
-    canonical_path.ancestors().try_for_each(check_owner)?;
+    let canonical_path = path.canonicalize()?;
+    canonical_path.ancestors().try_for_each(|path| check_owner(path, trusted_id))?;
     Ok(canonical_path)
+}
+
+/// A group that has the id of its user is private by convention, and umask 002 lets it write.
+fn check_group(path: &Path) -> io::Result<()> {
+    let Ok(metadata) = path.metadata() else { return Ok(()) };
+    let (user_id, group_id) = (rustix::process::geteuid().as_raw(), metadata.gid());
+    let is_private = group_id == user_id && group_id == rustix::process::getegid().as_raw();
+    if metadata.mode() & GROUP_WRITABLE == 0 || is_private {
+        return Ok(());
+    }
+    let message =
+        format!("group id {group_id} can replace the files in {path:?}; run `chmod g-w` on it");
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
 }
 
 /// Checks the existing part of the absolute `path`, with and without its links resolved.
@@ -73,11 +108,11 @@ pub fn touch_file(path: &Path) -> io::Result<()> {
     Ok(utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
 }
 
-fn check_owner(path: &Path) -> io::Result<()> {
+fn check_owner(path: &Path, trusted_id: Option<u32>) -> io::Result<()> {
     let Some((parent, name)) = path.parent().zip(path.file_name()) else { return Ok(()) };
     // With a trailing slash, `path` would name the target of a symbolic link.
     let owner_id = parent.join(name).symlink_metadata()?.uid();
-    if is_owner_trusted(owner_id, &parent.metadata()?) {
+    if trusted_id == Some(owner_id) || is_owner_trusted(owner_id, &parent.metadata()?) {
         return Ok(());
     }
     let message = format!(
@@ -134,12 +169,16 @@ mod tests {
         }
     }
 
-    /// It is expected to fail; see docs/known-issues.md.
     #[test]
-    #[should_panic(expected = "the group can replace its files")]
-    fn directory_that_a_group_can_write_is_refused() {
-        let result = create_trusted_directory(create_parent(0o770).path(), 0o700);
-        assert!(result.is_err(), "the group can replace its files");
+    fn private_directory_that_a_shared_group_can_write_is_refused() {
+        let directory = create_parent(0o770);
+        // Only root can choose any group.
+        if lchown(&directory, None, Some(12345)).is_ok() {
+            let error = create_trusted_directory(directory.path(), 0o700).unwrap_err();
+            assert!(error.to_string().contains("chmod g-w"), "{error}");
+            create_trusted_directory(directory.path(), 0o755).unwrap();
+            create_trusted_directory(&directory.path().join("data"), 0o700).unwrap();
+        }
     }
 
     #[test]

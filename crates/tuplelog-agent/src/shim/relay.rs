@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rustix::fs::Advice;
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::timing::SUPERVISION;
+use tuplelog_transport::create_directory_for_user;
 
 use super::events::wait_until_readable;
 use super::withheld::WithheldOutput;
@@ -42,12 +43,30 @@ pub(super) struct OutputLocation {
     path: PathBuf,
     space: String,
     cluster_path: PathBuf,
+    /// Who has chosen the directory. `None` for a default one.
+    user_id: Option<u32>,
 }
 
 impl OutputLocation {
     pub fn new(metadata: &WorkerMetadata) -> Self {
         let cluster_path = metadata.get_variable(environment::CLUSTER).unwrap_or_default().into();
-        Self { path: metadata.output_path.clone(), space: metadata.space.clone(), cluster_path }
+        let user_id =
+            metadata.get_variable(environment::OUTPUT_USER_ID).and_then(|id| id.parse().ok());
+        Self {
+            path: metadata.output_path.clone(),
+            space: metadata.space.clone(),
+            cluster_path,
+            user_id,
+        }
+    }
+
+    /// `run` has checked the directory only on its own machine.
+    fn open_file(&self) -> io::Result<File> {
+        let path = self.resolve_path();
+        if let Some((directory, user_id)) = path.parent().zip(self.user_id) {
+            create_directory_for_user(directory, user_id)?;
+        }
+        open_output_file(&path)
     }
 
     /// The original of a restored cluster directory may be gone, or belong to a cluster that still runs. This may
@@ -142,9 +161,7 @@ impl OutputFile {
     fn open_file(&mut self) -> io::Result<&File> {
         let file = match self.file.take() {
             Some(file) => file,
-            None => open_output_file(
-                &self.location.get().expect("the output is not withheld").resolve_path(),
-            )?,
+            None => self.location.get().expect("the output is not withheld").open_file()?,
         };
         Ok(self.file.insert(file))
     }

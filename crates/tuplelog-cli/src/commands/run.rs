@@ -441,8 +441,8 @@ async fn submit_job(
     mut spec: JobSpec,
     jobs: &[JobSummary],
 ) -> anyhow::Result<JobSummary> {
-    let directory = match &spec.output_directory {
-        Some(requested) => choose_directory(requested.as_ref(), &spec.space, jobs)?,
+    let directory = match spec.output_directory.take() {
+        Some(requested) => choose_directory(requested.as_ref(), &mut spec, jobs)?,
         None => generate_default_directory(cluster_path, &spec.space),
     };
     spec.output_directory = Some(convert_path(&directory)?);

@@ -142,7 +142,9 @@ fn agent_writes_below_a_directory_of_the_submitter_in_a_world_writable_one() {
     let (cluster, scratch) = (TestCluster::start(1), tempfile::tempdir().unwrap());
     fs::set_permissions(&scratch, PermissionsExt::from_mode(0o1777)).unwrap();
     let directory = scratch.path().join("submitter/output");
-    let job = cluster.spawn_job(&format!("--output-dir {}", directory.display()));
+    // `run` stores that variable when the user 12345 runs it.
+    let options = "--env TUPLELOG_OUTPUT_USER_ID=12345 --output-dir";
+    let job = cluster.spawn_job(&format!("{options} {}", directory.display()));
     assert_eq!(cluster.add_term(0, -5), -5);
     std::os::unix::fs::chown(scratch.path().join("submitter"), Some(12345), None).unwrap();
 
@@ -261,4 +263,26 @@ fn closed_pipe_without_a_signal_ends_run_and_the_job_continues() {
     drop(reader);
     run.expect_exit(141);
     assert_eq!(cluster.get_json("job list")[0]["state"], "running");
+}
+
+/// The owner changes after `run` has checked it, as an agent on another machine would see it.
+#[test]
+fn agent_refuses_an_output_directory_that_another_user_has_created() {
+    let (cluster, parent) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    fs::set_permissions(&parent, fs::Permissions::from_mode(0o1777)).unwrap();
+    let directory = parent.path().join("output");
+    let mut command = cluster.build_command("run --stream-count 0 --max-failures 1 --output-dir");
+    Background::spawn(command.arg(&directory).args(["--", "false"])).expect_exit(1);
+    // Only root can change the owner.
+    if std::os::unix::fs::chown(&directory, Some(12345), None).is_err() {
+        return;
+    }
+    let file_count = fs::read_dir(&directory).unwrap().count();
+
+    cluster.get_json("job update 1 --replace-context");
+    cluster.get_json("job resume 1");
+
+    let (_, stderr) = cluster.expect_exit("job attach 1", 1);
+    assert!(stderr.contains("belongs to user id 12345"), "{stderr}");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), file_count);
 }

@@ -56,6 +56,8 @@ pub mod environment {
     pub const PEER_CHECKPOINTS: &str = "TUPLELOG_PEER_CHECKPOINTS";
     /// The user lists the directories whose file systems checkpoints and exits wait for, or sets it to `false` for none.
     pub const SYNC_OUTPUT: &str = "TUPLELOG_SYNC_OUTPUT";
+    /// The id of the user who has chosen the output directory of the job. It is part of the context of the job.
+    pub const OUTPUT_USER_ID: &str = "TUPLELOG_OUTPUT_USER_ID";
     /// The local IP address to connect from.
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
     /// A worker that reaches no server tells its agent by creating a file here, named by its assignment.
@@ -103,6 +105,7 @@ pub mod environment {
         EARLY_START,
         AGENT_SOCKET,
         PEER_CHECKPOINTS,
+        OUTPUT_USER_ID,
         SOURCE_IP,
         ISOLATION_DIRECTORY,
         MACHINE_COUNT,
