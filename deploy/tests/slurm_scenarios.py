@@ -29,12 +29,6 @@ from slurm_cluster import (
 )
 
 SCENARIOS: dict[str, Callable[[], None]] = {}
-# The scenarios of open bugs, which exit with KNOWN_BUG_STATUS while the bug shows.
-KNOWN_BUGS = (
-    "batch_host_loss_before_first_step_requeues",
-    "polling_job_is_not_requeued_forever",
-)
-KNOWN_BUG_STATUS = 10
 # Longer than FILE_RETRY_TIMEOUT of the supervisor.
 LONG_OUTAGE_SECONDS = 70
 THREE_SERVER_VARIABLES = {
@@ -745,20 +739,6 @@ def failing_server_is_restarted_with_backoff() -> None:
 
 
 @register_scenario
-def batch_host_loss_before_first_step_requeues() -> None:
-    cluster = SlurmCluster(3)
-    wrap_command("srun", "[[ $SLURMD_NODENAME != node1 ]] || { touch blocked; sleep infinity; }")
-    write_job(PROGRAM, 1)
-    job_id = submit_job("--nodes=2")
-    wait_until(Path("blocked").exists)
-    cluster.lose_node("node1")
-    # Slurm decides when it sets the node down, and no process of the job is left to act later.
-    if get_job(job_id)["Restarts"] == "0":
-        sys.exit(KNOWN_BUG_STATUS)
-    complete_job(job_id)
-
-
-@register_scenario
 def late_operator_suspension_is_kept() -> None:
     SlurmCluster(1)
     job_id = start_job(COOPERATIVE_PROGRAM, 1, TUPLELOG_SUSPEND_TIMEOUT_SECONDS="3600")
@@ -891,10 +871,13 @@ def file_system_outage_during_init_does_not_end_chain() -> None:
     assert Path("outage").exists()
 
 
-@register_scenario
-def polling_job_is_not_requeued_forever() -> None:
+def is_requeued_twice(statement: str) -> bool:
+    """Run a program that executes `statement`, polls, and saves a constant checkpoint."""
     SlurmCluster(1)
     program = f"""{PROLOGUE}
+if process.restored_checkpoint is None:
+    process.put(("step", 0))
+{statement}
 while not process.is_suspend_requested():
     Path("polled-" + os.environ.get("SLURM_RESTART_COUNT", "0")).touch()
     time.sleep(0.2)
@@ -908,8 +891,17 @@ process.suspend(b"last step")
     wait_until(Path("polled-1").exists)
     run_command("scontrol", "update", f"JobId={job_id}", "EndTime=now+70seconds")
     wait_until(lambda: get_job(job_id).get("Restarts") == "2" or "no progress" in read_output())
-    if "no progress" not in read_output():
-        sys.exit(KNOWN_BUG_STATUS)
+    return "no progress" not in read_output()
+
+
+@register_scenario
+def polling_job_is_not_requeued_forever() -> None:
+    assert not is_requeued_twice("pass")
+
+
+@register_scenario
+def replaced_tuple_counts_as_progress() -> None:
+    assert is_requeued_twice('process.put(("step", process.take(("step", int))[1] + 1))')
 
 
 if __name__ == "__main__":

@@ -18,10 +18,12 @@ start. Comparing only sequence numbers: a program that computes and checkpoints 
 **Cost.** A job that waits for outside input through three whole allocations needs a higher
 `TUPLELOG_MAX_IDLE_ALLOCATION_COUNT`. Requeues by SIGUSR1 or preemption are not counted.
 
-**Not fixed.** `is_suspend_requested` is a call, so a program that only polls it is requeued without end. Ignoring polls
-was rejected, by reasoning: a program that keeps its state in its own files, polls, and suspends with a constant
-checkpoint leaves the same records, and would be stopped although it makes progress.
-`polling_job_is_not_requeued_forever` is expected to fail.
+**Polls.** `is_suspend_requested` is a call, so a program that only polled it was still requeued without end. The sample is now the state itself: the digests of the checkpoints
+without their sequence numbers, and the ids of the live tuples. It is repeated after the suspension, which may save the only checkpoint. With more than
+one page of tuples on a shard, any call counts. The counter of operations alone was the first attempt, but it includes each `record`. The second kept the number of
+determinants for every job, and still requeued, presumably because the shards had not yet trimmed them. They now count only while a process has no checkpoint.
 
-**Tests.** `job_without_progress_is_not_requeued_forever`, and `checkpoint_without_calls_counts_as_progress` against a
+A program that keeps its state only in its own files, and suspends with a constant checkpoint, now looks idle. It ends after three allocations with a message, and loses nothing.
+
+**Tests.** `polling_job_is_not_requeued_forever`, `replaced_tuple_counts_as_progress`, `job_without_progress_is_not_requeued_forever`, and `checkpoint_without_calls_counts_as_progress` against a
 false stop, in `deploy/tests/slurm_scenarios.py`.
