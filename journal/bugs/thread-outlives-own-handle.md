@@ -25,7 +25,11 @@ registered later, ran earlier, and joined the thread. The package now imports th
 reported the crash. That restarted the plain case, but not `raise SystemExit`. A model that tested it found that a coroutine keeps the exception alive, and that the
 wrapper bound as a method in a class, which broke a working program. It was reverted.
 
-**Limits.** Without `with`, a `sys.exit` looks like a main thread that leaves the work to its threads. The library cannot end a thread that waits for something else.
+**The fix for `sys.exit`** narrows the interface instead. That exit looks like a main thread that leaves the work to its threads, so the main thread may no longer end
+before a stream that it has opened is finished. That also covers a main thread that simply omits its `finish`. The last instruction of its outermost frame would tell an exception
+from a return, but not `sys.exit(0)` from a failure, and depends on the bytecode.
+
+**Limits.** The library cannot end a thread that waits for something else.
 
 **A regression,** found by a model that tested this fix: a child that was forked between the crash of the own handle and its reopening inherited the
 timeout, and lost its handles after 20 s. The timeout now applies only in the process that started it.

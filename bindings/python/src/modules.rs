@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 
 use crate::finalization::register_finalization_handler;
 
-const MODULE_NAMES: [&str; 12] = [
+const MODULE_NAMES: [&str; 13] = [
     "_signal",
     "logging",
     "sys",
@@ -21,6 +21,7 @@ const MODULE_NAMES: [&str; 12] = [
     "tuplelog._interrupts",
     "tuplelog._program",
     "tuplelog._self_contained",
+    "tuplelog._shutdown",
     "tuplelog._views",
 ];
 

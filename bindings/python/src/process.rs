@@ -76,6 +76,10 @@ pub fn open(
     }
     let earlier_interrupt = find_interrupt(py)?.unbind();
     let process = run_blocking(py, || options.open())?;
+    if process.stream_count() > 1 && !read_only {
+        get_module(py, "tuplelog._shutdown")
+            .call_method1("record_open", (process.stream_index(),))?;
+    }
     Ok(Process {
         space: process.space().to_owned(),
         name: process.name().to_owned(),
@@ -832,6 +836,10 @@ impl Process {
             })?;
             drop(process);
             *self.lock_handle(py)? = Handle::Finished;
+            if self.stream_count > 1 {
+                get_module(py, "tuplelog._shutdown")
+                    .call_method1("record_finish", (self.stream_index,))?;
+            }
             crate::exits::install_exit_hooks(py)?;
         }
         Ok(())

@@ -120,11 +120,12 @@ def test_destructor_stores_a_checkpoint_while_the_interpreter_exits(
     ],
     ids=["thread", "executor"],
 )
+@pytest.mark.parametrize("crash", ["1 / 0", "sys.exit(1)", "raise SystemExit"])
 def test_uncaught_exception_restarts_a_worker_whose_thread_waits(
-    job_cluster: Path, space: str, start_statement: str
+    job_cluster: Path, space: str, start_statement: str, crash: str
 ) -> None:
     program = f"""if True:
-        import concurrent.futures, threading, tuplelog
+        import concurrent.futures, sys, threading, tuplelog
         def wait_for_stop():
             with tuplelog.open(stream=1) as handle:
                 handle.complete_restore()
@@ -132,7 +133,8 @@ def test_uncaught_exception_restarts_a_worker_whose_thread_waits(
         process = tuplelog.open(stream=0)
         process.complete_restore()
         {start_statement}
-        assert process.incarnation > 1, "the first worker crashes"
+        if process.incarnation == 1:
+            {crash}
         process.put(("stop",))
         join()
         process.finish()

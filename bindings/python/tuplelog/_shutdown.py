@@ -8,15 +8,38 @@ import importlib
 import os
 import sys
 import threading
+from typing import Final
+
+# The indexes of the unfinished streams that the main thread of this OS process has opened.
+_MAIN_THREAD_STREAMS: Final[set[int]] = set()
+os.register_at_fork(after_in_child=_MAIN_THREAD_STREAMS.clear)
 
 
-def exit_after_uncaught_exception() -> None:
-    # The interpreter sets `last_value` whatever `sys.excepthook` is.
-    has_other_threads = sum(not thread.daemon for thread in threading.enumerate()) > 1
-    if hasattr(sys, "last_value") and has_other_threads:
-        with contextlib.suppress(AttributeError, OSError, ValueError):
-            sys.stdout.flush()
-        os._exit(1)
+def record_open(stream_index: int) -> None:
+    if threading.current_thread() is threading.main_thread():
+        _MAIN_THREAD_STREAMS.add(stream_index)
+
+
+def record_finish(stream_index: int) -> None:
+    _MAIN_THREAD_STREAMS.discard(stream_index)
+
+
+def exit_if_main_thread_failed() -> None:
+    if sum(not thread.daemon for thread in threading.enumerate()) <= 1:
+        return
+    # The interpreter sets `last_value` whatever `sys.excepthook` is. No hook gets a `SystemExit`.
+    if not hasattr(sys, "last_value"):
+        if not (indexes := sorted(_MAIN_THREAD_STREAMS)):
+            return
+        message = (
+            f"tuplelog: the main thread has ended before the finish of the streams {indexes} that "
+            "it opened; join the threads that use them, or open them in those threads\n"
+        )
+        with contextlib.suppress(OSError):
+            os.write(2, message.encode())
+    with contextlib.suppress(AttributeError, OSError, ValueError):
+        sys.stdout.flush()
+    os._exit(1)
 
 
 def register_shutdown_hook() -> None:
@@ -26,4 +49,4 @@ def register_shutdown_hook() -> None:
     with contextlib.suppress(AttributeError, RuntimeError):
         # The hooks run in reverse order, and that of this module joins the threads of executors.
         importlib.import_module("concurrent.futures.thread")
-        threading._register_atexit(exit_after_uncaught_exception)  # type: ignore[attr-defined]
+        threading._register_atexit(exit_if_main_thread_failed)  # type: ignore[attr-defined]
