@@ -32,9 +32,9 @@ worker finishes, and `run` names the handle and exits with 1. That includes C++ 
 decide on a restart. That serves both programs. But the code after that `finish` would run again, and the manual promises that it runs at most once. It would
 replace an error that `run` reports by effects that are repeated silently.
 
-**A lead that changed nothing.** Fortran's `tuplelog_open` of an open variable leaves the old handle allocated: three opens left three threads, with
-right results. Closing it there would free a handle that `handles(i) = process` has copied, so the program must close it, as in C.
-`tools/known_issues/fortran_reopen_leaks_handle.py` is expected to fail.
+**A leak.** Fortran's `tuplelog_open` of an open variable left the old handle allocated: three opens left three threads, with
+right results. Closing it there would free a handle that `handles(i) = process` has copied, so that open is now refused, as `allocate` refuses an
+allocated variable. `calls.f90` tests it.
 
 **Cost.** A worker that finishes its own process while a further handle is deliberately closed is restarted once, which counts as a failure. If that
 handle has a random name, it is restarted each time.

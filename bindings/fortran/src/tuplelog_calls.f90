@@ -65,8 +65,12 @@ contains
     if (present(space)) options%space = convert_string(space, strings(2))
     if (present(name)) options%name = convert_string(name, strings(3))
     if (present(deadline)) options%deadline_seconds = deadline
-    ! Any other earlier handle may be in use through a copy of `process`.
     if (process%has_failed_copy) call tuplelog_close(process)
+    ! Any other earlier handle may be in use through a copy of `process`, so it cannot be freed here.
+    if (c_associated(process%handle)) then
+      call reject_argument("the process variable is already open; call tuplelog_close first", stat)
+      return
+    end if
     is_external = .false.
     is_read_only = .false.
     stream_index = 0

@@ -11,8 +11,12 @@ program calls
   call run_incarnation(successor, 200)
   call tuplelog_finish(zombie, stat)
   call assert_true(stat == tuplelog_status_fenced, "the first incarnation is fenced")
+  call tuplelog_open(successor, stat=stat)
+  call assert_true(stat == tuplelog_status_invalid_argument, "an open variable is refused")
   call tuplelog_checkpoint(successor, [1_int8, 2_int8], wait=.true.)
-  call tuplelog_close(successor)
+  zombie = successor
+  successor = tuplelog_process()
+  call tuplelog_close(zombie)
   call tuplelog_open(successor)
   call tuplelog_restored_checkpoint(successor, checkpoint)
   call assert_true(all(checkpoint == [1, 2]), "the checkpoint is restored")
