@@ -19,6 +19,9 @@ With 40,000 tuples it ended, and the slowest other put took 0.9 s.
 Each such command scans one queue, or one step of records. The call of 1,024 shapes on 500,000 tuples, which had not ended after 60 s, took 4 s; there each scan ends at the first record.
 Scanning for every call of over 32 shapes was rejected: a program that repeats such a call would never get its indexes.
 
-**Still slow.** A call of up to 256 new shapes builds each index once. On a queue of over 4 million tuples every call does, because one scan would stall the replicas.
+**The third fix.** A call of up to 256 new shapes still waited for each index. One of over 32 now waits for those of 32 selectors, and scans for the others. The sequence number
+chooses the 32 at random, so a program that repeats the call gets all its indexes, and the leader keeps no state for that. It was not timed.
 
-**Tests.** `batch_of_many_shapes_makes_no_command_build_a_whole_index` and `batch_with_more_shapes_than_a_tag_has_indexes_builds_none`.
+**Still slow.** On a queue of over 4 million tuples every call builds its indexes, because one scan would stall the replicas.
+
+**Tests.** `batch_of_new_shapes_does_not_wait_for_an_index_of_each`, `batch_of_many_shapes_makes_no_command_build_a_whole_index` and `batch_with_more_shapes_than_a_tag_has_indexes_builds_none`.

@@ -213,11 +213,16 @@ fn list_unstarted<'a>(
         .filter(move |(_, selector)| !is_repeated || !state.is_started(header, selector.index))
 }
 
-/// Returns the next selectors of `call` to look up without a new index, if it has so many shapes that
-/// it would evict its own indexes. They scan one queue, or one step of records.
+/// Returns the next selectors of `call` to look up without a new index, if it has more shapes than a
+/// call waits for. They scan one queue, or one step of records.
 fn select_scanned(state: &TupleState, call: &Call) -> Option<Vec<Selector>> {
     let selectors = call.operation.get_selectors();
-    if selectors.len() <= MAX_PREPARED_SELECTOR_COUNT || !state.exceeds_index_limit(selectors) {
+    let is_indexed =
+        |(_, selector): (_, &Selector)| state.is_indexed(call.header.space, &selector.template);
+    if selectors.len() <= MAX_PREPARED_SELECTOR_COUNT
+        || state.count_shapes(selectors) <= MAX_PREPARED_SELECTOR_COUNT
+        || list_unstarted(state, call).all(is_indexed)
+    {
         return None;
     }
     let step_length = state.limits().index_step_length;
@@ -230,6 +235,17 @@ fn select_scanned(state: &TupleState, call: &Call) -> Option<Vec<Selector>> {
     Some(scanned.cloned().collect::<Vec<_>>()).filter(|scanned| !scanned.is_empty())
 }
 
+/// Returns the first of the selectors that get an index before `call` scans for the others. It varies with the
+/// sequence number, so a program that repeats the call gets them all. `None` if they would evict each other.
+fn choose_prepared_start(state: &TupleState, call: &Call) -> Option<usize> {
+    let selectors = call.operation.get_selectors();
+    let is_first = state.sessions().check_call(&call.header) == Ok(Delivery::First);
+    let part_count = selectors.len().div_ceil(MAX_PREPARED_SELECTOR_COUNT);
+    let part_index = fastrand::Rng::with_seed(call.header.sequence.0).usize(..part_count);
+    (is_first && state.count_shapes(selectors) <= state.limits().max_index_count)
+        .then_some(part_index * MAX_PREPARED_SELECTOR_COUNT)
+}
+
 /// Returns the command that builds the next step of an index without which `request` would scan.
 fn find_missing_index(state: &TupleState, request: &Request) -> Option<TupleCommand> {
     let check_index = |space: SpaceId, template: &TemplateKey| {
@@ -237,11 +253,11 @@ fn find_missing_index(state: &TupleState, request: &Request) -> Option<TupleComm
             .then(|| TupleCommand::BuildIndex(space, template.clone()))
     };
     if let Some(call) = request.get_call() {
-        if select_scanned(state, call).is_some() {
-            return None;
-        }
-        let mut selectors = list_unstarted(state, call).take(MAX_PREPARED_SELECTOR_COUNT);
-        return selectors
+        let start = match select_scanned(state, call) {
+            Some(_) => choose_prepared_start(state, call)?,
+            None => 0,
+        };
+        return (list_unstarted(state, call).skip(start).take(MAX_PREPARED_SELECTOR_COUNT))
             .find_map(|(_, selector)| check_index(call.header.space, &selector.template));
     }
     match request {

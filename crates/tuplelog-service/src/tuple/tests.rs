@@ -274,18 +274,21 @@ fn tuple_that_its_own_call_takes_does_not_fail_a_probe() {
     }
 }
 
-/// It is expected to fail; see journal/bugs/many-shapes-stall-replicas.md.
 #[test]
-#[should_panic(expected = "the call has indexed the whole queue")]
 fn batch_of_new_shapes_does_not_wait_for_an_index_of_each() {
     let mut shard = Shard::new();
     shard.put_tuples(SPACE, "cell", 300);
-    let selectors = (0..128).map(|index| create_selector("cell", index, Access::Take));
+    let selectors = (0..128).map(|index| create_selector("cell", index, Access::Read));
+    let mut index_counts = vec![0];
 
-    shard.run_call(SPACE, Operation::Wait(selectors.collect()));
+    for _ in 0..30 {
+        shard.run_call(SPACE, Operation::Wait(selectors.clone().collect()));
+        index_counts.push(shard.count_indexed_shapes("cell"));
+    }
 
-    let index_count = shard.count_indexed_shapes("cell");
-    assert!(index_count <= 32, "the call has indexed the whole queue {index_count} times");
+    assert!(index_counts.windows(2).all(|pair| pair[1] <= pair[0] + 32), "{index_counts:?}");
+    assert_eq!(index_counts.last(), Some(&128));
+    assert_eq!(shard.max_build_length, 0);
 }
 
 #[test]

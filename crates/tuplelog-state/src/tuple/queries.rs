@@ -47,16 +47,17 @@ impl TupleState {
         self.indexes.measure_build(space, template, &self.store, &self.limits)
     }
 
-    /// Returns whether `selectors` have more shapes than a tag can have indexes.
-    pub fn exceeds_index_limit(&self, selectors: &[Selector]) -> bool {
+    /// Counts the shapes of `selectors`, up to one more than a tag can have indexes.
+    pub fn count_shapes(&self, selectors: &[Selector]) -> usize {
         let mut shapes: Vec<Shape> = Vec::new();
-        selectors.len() > self.limits.max_index_count
-            && selectors.iter().any(|Selector { template, .. }| {
-                if !shapes.iter().any(|shape| shape.is_shape_of(template)) {
-                    shapes.push(template.into());
-                }
-                shapes.len() > self.limits.max_index_count
-            })
+        for Selector { template, .. } in selectors {
+            if shapes.len() <= self.limits.max_index_count
+                && !shapes.iter().any(|shape| shape.is_shape_of(template))
+            {
+                shapes.push(template.into());
+            }
+        }
+        shapes.len()
     }
 
     /// Returns the number of commands that the shard has applied, by which indexes age.
