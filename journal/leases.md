@@ -68,3 +68,6 @@ The limit is 256 bytes per name. The estimate for a plain `BTreeMap` was 190; th
 estimate had left those out, and sequential inserts leave B-tree nodes half empty. Dense pages of 256 ids brought it to 210. Snapshots
 share the pages, which also cut the capture from 31 ms to 3 ms. Live processes are still copied:
 20 to 56 ms for 64,000, at 860 bytes each.
+
+Each `tuple` command is a process with a random name, so one command a second would have left 540 MB after 720 hours. Such a record is now forgotten once 4,096 later
+processes of its space exist. Forgetting it at its `finish` was rejected: a repeated `finish` would fail, and `job branch` would miss a `tuple read` during its copy.

@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId, SpaceId};
-use tuplelog_protocol::job::StreamPosition;
+use tuplelog_protocol::job::{StreamPosition, is_shell_process_name};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
 use super::feed::get_id_range;
 use super::spaces::iterate_ids;
+
+/// The record of a `tuple` command stays for this many later processes of its space, to answer a repeated request.
+const SHELL_RECORD_WINDOW: usize = 4096;
 
 /// What remains of a finished stream or external process, until its job or its space is deleted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,16 +104,38 @@ impl ControlState {
                 "job {id} is running or can be resumed; end it with `tuplelog job cancel {id}` first"
             )));
         }
-        let space = self.tables.spaces.get_mut(job.space)?;
-        for process in iterate_ids(&space.process_ids.clone(), ProcessId(0)) {
-            let record = self.tables.finished.get(&process).filter(|record| record.job == Some(id));
-            let Some(record) = record else { continue };
-            space.names.remove(&record.name, record.get_stream(process).index, process);
-            space.process_ids.remove(get_id_range(process));
-            self.tables.finished.remove(&process);
-            self.tables.feed.publish_finish(process);
+        let process_ids = self.tables.spaces.get(job.space)?.process_ids.clone();
+        for process in iterate_ids(&process_ids, ProcessId(0)) {
+            if self.tables.finished.get(&process).is_some_and(|record| record.job == Some(id)) {
+                self.forget_process(process);
+                self.tables.feed.publish_finish(process);
+            }
         }
         self.tables.jobs.records.remove(&id);
         Ok(())
+    }
+
+    /// Forgets the finished `tuple` command that a new process of `space` has moved out of the window. Its name is
+    /// random, so nobody opens it again. The target of a branch must keep the names of its source.
+    pub(super) fn forget_old_shell_process(&mut self, space: SpaceId) {
+        let space = &self.tables.spaces.records[&space];
+        let id = space.process_ids.iter().flatten().nth_back(SHELL_RECORD_WINDOW).map(ProcessId);
+        let is_obsolete = |record: &FinishedProcess| {
+            record.job.is_none()
+                && record.checkpoint.is_none()
+                && is_shell_process_name(&record.name)
+        };
+        if let Some(id) = id.filter(|id| {
+            !space.is_reserved && self.tables.finished.get(id).is_some_and(is_obsolete)
+        }) {
+            self.forget_process(id);
+        }
+    }
+
+    fn forget_process(&mut self, id: ProcessId) {
+        let record = self.tables.finished.remove(&id).expect("the process has finished");
+        let space = self.tables.spaces.get_mut(record.space).expect("a process has a space");
+        space.names.remove(&record.name, record.get_stream(id).index, id);
+        space.process_ids.remove(get_id_range(id));
     }
 }

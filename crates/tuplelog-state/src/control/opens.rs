@@ -51,7 +51,9 @@ impl ControlState {
             }
             None => {
                 let space = self.get_or_create_space(open.space, open.space_settings)?;
-                self.create_log(space, &open.name, open.stream_index, Groups::new(None))
+                let id = self.create_log(space, &open.name, open.stream_index, Groups::new(None));
+                self.forget_old_shell_process(space);
+                id
             }
         };
         let log = self.tables.logs.get(&id).ok_or(Refusal::Finished)?;

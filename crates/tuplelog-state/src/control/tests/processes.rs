@@ -144,3 +144,18 @@ fn finished_name_takes_few_bytes_in_snapshot_and_is_listed_in_pages() {
     }
     assert!(ids.into_iter().eq((0..=PROCESS_COUNT).map(ProcessId)));
 }
+
+#[test]
+fn finished_shell_commands_are_forgotten_unlike_other_names() {
+    let mut state = create_state();
+    let mut run_process = |name: &str| {
+        let opened = state.open_next(name).unwrap();
+        state.request_finish(opened.process, 1).unwrap();
+    };
+    run_process("analysis");
+    (0..4200)
+        .for_each(|token| run_process(&tuplelog_protocol::job::format_shell_process_name(token)));
+
+    assert_eq!(state.tables.finished.len(), 1 + 4096);
+    assert_eq!(state.open_next("analysis"), Err(Refusal::Finished));
+}
