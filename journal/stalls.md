@@ -21,7 +21,8 @@ once the capacity exists. [Flow control](../docs/internals/flow-control.md#stall
 
 ## Limits
 
-- A worker that computes between polls without a match counts as blocked, and one that loops over a matching `read` counts as active. The second only gets warnings.
+- A worker that computes between polls without a match counts as blocked, and one that loops over a matching `read` counts as active. The second only gets warnings. Counting a repeated
+  read as a poll was rejected, by reasoning: it would suspend a slow consumer that reads its settings in each step, whose job drains the cluster today.
 - An external consumer that has not started excuses nothing. A test whose external producers waited for a late consumer failed for that reason, and now sets a `deadline`.
 - If another program fills the file system, the control log cannot commit the suspension either.
 
