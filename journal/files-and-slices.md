@@ -27,6 +27,13 @@ A standby and a fenced incarnation repeat `take_file` beside the live worker, an
 | The lock of restart files | It leaves a lock file beside each destination, and refuses two processes that read one file to one path. A paused machine blocks its successor. |
 | **The successor deletes the staging files of its predecessors** | Their rename then fails, and the partial file of a crash needs that cleanup anyway. A replayed call contacts no shard, so it asks the control shard after it has created its staging file. A hot standby has no right to write, and exits. |
 
+A `tuplelog tuple` command has no successor, so a kill left its staging file. That now has no name (`O_TMPFILE`) until it is synced. A worker needs the name from the start, for its successor to delete.
+
+### Copies and exports
+
+`job branch`, `space upgrade` and `tuple export` loaded each tuple whole, and so refused a file above 4 GiB. They now pass the chunks of any tuple from 16 MiB that ends with bytes. The key of the
+tuple has the digest of those bytes, so one download suffices. The low threshold lets a test reach this path.
+
 ### Retention
 
 Two files of 4 GB exceeded the retention limit of 4 GiB, and so would a few reductions of 1 GiB. Counting a large match as less would make the limit a false

@@ -1,4 +1,6 @@
-"""Times the checkpoint and the restore of a directory, and prints the peak memory of the worker.
+"""Times the checkpoint and the restore of a directory, and the put and the take of its files.
+
+It also prints the peak memory of the worker.
 
 Usage: TUPLELOG_CLUSTER=FILE python measure_directories.py PARENT GIGABYTES FILE_COUNT
 """
@@ -66,3 +68,14 @@ with tempfile.TemporaryDirectory(dir=sys.argv[1]) as parent:
             with time_step("  its pause"):
                 process.checkpoint_directory(path)
             process.finish()
+    with tuplelog.open(space=space, name="transfers") as process:
+        names = sorted(file_path.name for file_path in path.iterdir())
+        with time_step("put_file"):
+            for name in names:
+                process.put_file(("file", name), path / name)
+        shutil.rmtree(path)
+        path.mkdir()
+        with time_step("take_file"):
+            for name in names:
+                process.take_file(("file", name), path / name)
+        assert hash_files(path) == expected_digests

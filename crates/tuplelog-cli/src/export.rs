@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 use tuplelog::restart_directory::{create_tree, is_tree};
-use tuplelog::{Bytes, OpenOptions, Variables};
+use tuplelog::{Bytes, OpenOptions, Tuple, Variables};
 use tuplelog_admin::Admin;
 use tuplelog_protocol::ids::{ShardId, TupleId};
 use tuplelog_protocol::inspect::{ProcessState, ProcessSummary};
@@ -20,6 +20,7 @@ use tuplelog_protocol::timing::COMMANDS;
 
 use crate::npz::NpzWriter;
 use crate::payloads::{ensure_space_exists, list_tuple_page, load_whole_tuple};
+use crate::stored_file::StoredFile;
 
 /// Each fetch has one whole tuple in memory.
 const MAX_CONCURRENT_FETCH_COUNT: usize = 16;
@@ -63,12 +64,29 @@ pub async fn export_tuples(
         while let Some(start) = next_page {
             let (page, next) =
                 list_tuple_page(admin, shard, space.id, template.clone(), start).await?;
-            let mut tuples = stream::iter(&page)
-                .map(|(_, matched)| load_whole_tuple(admin, shard, matched))
-                .buffered(MAX_CONCURRENT_FETCH_COUNT);
-            while let Some(tuple) = tuples.try_next().await? {
-                for (index, field) in tuple.0.iter().enumerate() {
+            let load_tuple = async |row| match StoredFile::from_match(admin, row) {
+                Some(file) => {
+                    let (tuple, length) = file.load_fields().await?;
+                    anyhow::Ok((tuple.fields, Some((file, tuple.length - length, length))))
+                }
+                None => Ok((load_whole_tuple(admin, shard, &row.1).await?, None)),
+            };
+            let mut tuples =
+                stream::iter(&page).map(load_tuple).buffered(MAX_CONCURRENT_FETCH_COUNT);
+            while let Some((Tuple(fields), file)) = tuples.try_next().await? {
+                let field_count = fields.len() - usize::from(file.is_some());
+                for (index, field) in fields[..field_count].iter().enumerate() {
                     archive.add_value(&format!("{tuple_count}/{index}"), field)?;
+                }
+                if let Some((file, mut skipped_bytes, length)) = file {
+                    let output =
+                        archive.start_bytes(&format!("{tuple_count}/{field_count}"), length)?;
+                    let mut chunks = file.fetch_chunks();
+                    while let Some(chunk) = chunks.try_next().await? {
+                        let start = skipped_bytes.min(chunk.len() as u64);
+                        skipped_bytes -= start;
+                        output.write_all(&chunk[start as usize..])?;
+                    }
                 }
                 tuple_count += 1;
             }

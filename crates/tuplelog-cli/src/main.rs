@@ -25,6 +25,7 @@ mod shape_options;
 mod signals;
 mod space_copy;
 mod space_options;
+mod stored_file;
 mod submitter_context;
 mod submitter_input;
 mod tuple_calls;

@@ -30,7 +30,7 @@ impl<W: Write + Seek> NpzWriter<W> {
                 (scalar_header(&format!("<U{}", text.chars().count())), data.collect())
             }
             Value::Bytes(bytes) => {
-                (encode_header("|u1", Order::RowMajor, &[bytes.len() as u64]), bytes[..].into())
+                return Ok(self.start_bytes(name, bytes.len() as u64)?.write_all(bytes)?);
             }
             Value::Array(array) => {
                 let dtype = format_dtype(array.element_type());
@@ -46,9 +46,18 @@ impl<W: Write + Seek> NpzWriter<W> {
                 });
             }
         };
+        Ok(self.start_array(name, &header)?.write_all(&data)?)
+    }
+
+    /// Starts an array of `length` bytes, which the caller must then write.
+    pub fn start_bytes(&mut self, name: &str, length: u64) -> anyhow::Result<&mut dyn Write> {
+        self.start_array(name, &encode_header("|u1", Order::RowMajor, &[length]))
+    }
+
+    fn start_array(&mut self, name: &str, header: &[u8]) -> anyhow::Result<&mut dyn Write> {
         self.0.start_file(format!("{name}.npy"), SimpleFileOptions::default().large_file(true))?;
-        self.0.write_all(&header)?;
-        Ok(self.0.write_all(&data)?)
+        self.0.write_all(header)?;
+        Ok(&mut self.0)
     }
 
     pub fn finish_archive(self) -> anyhow::Result<()> {

@@ -77,7 +77,7 @@ pub async fn load_whole_tuple(
     Ok(Tuple::decode(&encoding.into())?)
 }
 
-async fn fetch_payload(
+pub async fn fetch_payload(
     admin: &Admin,
     shard: ShardId,
     request: Request,

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tuplelog::{AsyncProcess, OpenMode, OpenOptions};
 use tuplelog_admin::{Admin, AdminError};
-use tuplelog_protocol::call::LastCall;
+use tuplelog_protocol::call::{LastCall, Match};
 use tuplelog_protocol::ids::{Incarnation, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::space::Space;
@@ -15,6 +15,7 @@ use tuplelog_transport::RequestError;
 
 use crate::payloads::{list_tuple_page, load_whole_tuple};
 use crate::replay::find_frontier;
+use crate::stored_file::StoredFile;
 
 /// Each copy of a process has its checkpoint in memory, and each copy of a shard one batch.
 const MAX_CONCURRENT_COPY_COUNT: usize = 8;
@@ -138,20 +139,48 @@ impl SpaceCopy<'_> {
         while let Some(start) = next_page {
             let (page, next) =
                 list_tuple_page(self.admin, shard, self.source.id, None, start).await?;
-            let mut matches = page.iter().map(|(_, matched)| matched).peekable();
-            while matches.peek().is_some() {
-                let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-                while let Some(matched) = matches.next_if(|_| batch_bytes < BATCH_BYTES) {
-                    batch_bytes += matched.body.get_length();
-                    batch.push(load_whole_tuple(self.admin, shard, matched));
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            for row in &page {
+                let file = StoredFile::from_match(self.admin, row);
+                if file.is_some() || batch_bytes >= BATCH_BYTES {
+                    self.copy_batch(&mut writer, shard, std::mem::take(&mut batch)).await?;
+                    batch_bytes = 0;
                 }
-                let tuples = stream::iter(batch).buffered(MAX_CONCURRENT_FETCH_COUNT).try_collect();
-                writer.put_many(tuples.await?).await?;
+                if let Some(file) = file {
+                    copy_file(&mut writer, &file).await?;
+                } else {
+                    batch_bytes += row.1.body.get_length();
+                    batch.push(&row.1);
+                }
             }
+            self.copy_batch(&mut writer, shard, batch).await?;
             next_page = next;
         }
         Ok(writer.finish().await?)
     }
+
+    async fn copy_batch(
+        &self,
+        writer: &mut AsyncProcess,
+        shard: ShardId,
+        batch: Vec<&Match>,
+    ) -> anyhow::Result<()> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let loads = stream::iter(batch).map(|matched| load_whole_tuple(self.admin, shard, matched));
+        Ok(writer.put_many(loads.buffered(MAX_CONCURRENT_FETCH_COUNT).try_collect().await?).await?)
+    }
+}
+
+async fn copy_file(writer: &mut AsyncProcess, file: &StoredFile<'_>) -> anyhow::Result<()> {
+    let (tuple, _) = file.load_fields().await?;
+    let chunks = tokio::sync::Mutex::new(file.fetch_chunks());
+    let read_chunk = || async {
+        let chunk = chunks.lock().await.next().await.expect("a put needs no chunk past its end");
+        chunk.map_err(|cause| format!("{cause:#}"))
+    };
+    Ok(writer.put_streamed(tuple, read_chunk).await?)
 }
 
 fn get_last_call(process: &ProcessSummary) -> LastCall {

@@ -95,6 +95,8 @@ pub use tuplelog_protocol::value::{
     Array, Composite, Element, ElementType, FieldType, Order, Value,
 };
 pub use tuplelog_protocol::{limits, template, tuple};
+#[doc(hidden)]
+pub use tuplelog_session::StreamedTuple;
 pub use tuplelog_session::{DivergenceCause, Error, OpenMode, RecoveryStatistics};
 pub use variables::{ArrayLayout, ArrayView, CheckpointBuilder, Variables};
 

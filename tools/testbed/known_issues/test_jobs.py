@@ -21,26 +21,3 @@ def test_mismatch_in_several_groups_can_be_corrected(space: Space, is_control: b
     space.control_job("update", "--env", "IS_CORRECTED=1")
     space.control_job("resume")
     assert space.wait_for_job_end(150) == "finished"
-
-
-def test_closed_restart_file_is_accepted_beside_a_forked_pool(
-    space: Space, is_control: bool
-) -> None:
-    program = """
-    import multiprocessing, sys, threading, time, tuplelog
-    def run_pools():
-        while sys.argv[1] == "False":
-            with multiprocessing.Pool(1) as pool:
-                pool.map(time.sleep, [0.5])
-    threading.Thread(target=run_pools, daemon=True).start()
-    with tuplelog.open() as process:
-        for step in range(2000):
-            process.restart_path.write_bytes(bytes(1_000_000))
-            try:
-                process.checkpoint_file(process.restart_path)
-            except ValueError as error:
-                print(error)
-    """
-    space.submit_job(*create_command(program, is_control))
-    wait_until(lambda: space.get_job_state() == "finished", 120)
-    assert space.control_job("logs").count("open for writing") == 0

@@ -59,9 +59,9 @@ impl Machines {
             "`process replay` runs on one machine, so it cannot restore a part on each of {stream_count}"
         );
         ensure!(
-            stream_count <= 1 || stream_count == hosts.len() + 1,
-            "under `tuplelog exec`, stream_count must be 1 or the machine_count {}, not {stream_count}",
-            hosts.len() + 1
+            stream_count == 1 || stream_count == hosts.len() + 1,
+            "under `tuplelog exec`, stream_count must be 1, or the machine_count of a gang with local disks, \
+             not {stream_count}"
         );
         Ok(Self { hosts, has_parts: stream_count > 1 })
     }

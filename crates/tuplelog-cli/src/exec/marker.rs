@@ -20,6 +20,13 @@ pub(super) struct Marker {
 
 impl Marker {
     pub async fn new(path: PathBuf) -> Self {
+        // The command may create it, so this is no error.
+        if let Some(directory) = path.parent().filter(|directory| !directory.is_dir()) {
+            print_notice!(
+                "tuplelog: the directory {directory:?} of --marker does not exist; no marker saves the \
+                 state until the command creates it"
+            );
+        }
         let mut marker = Self { path, saved_at: None, refused_at: None };
         marker.skip_current_version().await;
         marker

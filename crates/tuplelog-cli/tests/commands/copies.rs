@@ -1,10 +1,11 @@
 //! Branches and exports that meet another command or process.
 
+use std::io::Read;
 use std::path::Path;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
-use tuplelog::{OpenOptions, template, tuple};
+use tuplelog::{ANY, OpenOptions, template, tuple};
 
 use crate::network::run_in_private_network;
 use crate::support::{Background, TestCluster, wait_until};
@@ -55,6 +56,57 @@ fn branch_continues_the_sequence_and_the_output_directory_of_its_original() {
         assert_eq!(copy.sequence(), original.sequence());
         assert_eq!(copy.take(&template!["result", 1]).unwrap(), tuple!["result", 1]);
     }
+}
+
+/// The files take the path of those above the limit of a tuple in memory.
+#[test]
+fn files_are_branched_in_their_order_and_exported() {
+    let (cluster, directory) = (start_suspended_job(""), TempDir::new().unwrap());
+    let create_bytes = |length: usize| {
+        let mut bytes = vec![0; length];
+        fastrand::Rng::with_seed(length as u64).fill(&mut bytes);
+        bytes
+    };
+    let lengths = [(1, 1), (2, 17 << 20), (3, 3), (9 << 20, 18 << 20), (17 << 20, 4)];
+    let tuples =
+        lengths.map(|(head, file)| tuple!["file", 0, create_bytes(head), create_bytes(file)]);
+    let mut producer = cluster.open_process("producer");
+    tuples.iter().for_each(|tuple| producer.put(tuple.clone()).unwrap());
+    producer.finish().unwrap();
+    let path = directory.path().join("files.npz");
+
+    cluster.expect_exit("job branch test copy", 0);
+    cluster.expect_exit(&format!("tuple export --space copy {}", path.display()), 0);
+
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("copy");
+    let mut reader = options.name("reader").open().unwrap();
+    let mut archive = zip::ZipArchive::new(std::fs::File::open(path).unwrap()).unwrap();
+    for (index, (expected, (_, length))) in tuples.iter().zip(lengths).enumerate() {
+        let by_contents = template!["file", 0, ANY, create_bytes(length)];
+        assert!(reader.try_read(&by_contents).unwrap().as_ref() == Some(expected), "{index}");
+        assert!(reader.take(&template!["file", 0, ANY, ANY]).unwrap() == *expected, "{index}");
+        let mut array = Vec::new();
+        archive.by_name(&format!("{index}/3.npy")).unwrap().read_to_end(&mut array).unwrap();
+        let (header, data) = array.split_at(128);
+        assert!(String::from_utf8_lossy(header).contains(&format!("'shape': ({length},)")));
+        assert!(data == create_bytes(length), "{index}");
+    }
+    assert_eq!(archive.len(), 4 * tuples.len());
+}
+
+#[test]
+fn killed_take_of_a_file_leaves_no_hidden_file() {
+    let (cluster, directory) = (start_suspended_job(""), TempDir::new().unwrap());
+    let mut command = cluster.build_command("tuple take data --file");
+    let take = Background::spawn(command.arg(directory.path().join("data")));
+    wait_until("the take waits", || {
+        let blocked = cluster.get_json("status")["blocked"].clone();
+        blocked.to_string().contains("shell-").then_some(())
+    });
+
+    drop(take);
+
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
 }
 
 #[test]

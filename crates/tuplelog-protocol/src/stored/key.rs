@@ -86,6 +86,12 @@ impl<'a> FieldKey<'a> {
         self.0.strip_prefix(&[header])?.try_into().ok().map(StringDigest)
     }
 
+    /// Returns the digest of the field, if it is bytes that are too long for a key.
+    pub fn get_bytes_digest(self) -> Option<Digest> {
+        let header = (FieldType::Bytes as u8) << TYPE_SHIFT | DIGEST_MARKER;
+        self.0.strip_prefix(&[header])?.try_into().ok().map(Digest)
+    }
+
     fn accepts(self, field: FieldKey<'_>) -> bool {
         if self.is_bound() {
             return self.0 == field.0;

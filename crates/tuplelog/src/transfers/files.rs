@@ -6,14 +6,17 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tempfile::NamedTempFile;
+use rustix::fs::{AtFlags, CWD, linkat};
+use tempfile::TempPath;
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{DigestBuilder, Incarnation};
+use tuplelog_protocol::job::is_shell_process_name;
 use tuplelog_session::{Session, StreamedTuple, Transfer};
 
 use super::ActiveTransfer;
@@ -68,13 +71,16 @@ impl FileEncoding {
 
 /// A file that is being downloaded. A drop deletes it.
 struct StagingFile {
-    file: NamedTempFile,
+    file: File,
+    /// No successor would delete that of a killed `tuplelog tuple` command, so it gets one only when complete.
+    name: Option<TempPath>,
+    name_prefix: String,
     /// It is canonical, so a symbolic link stays.
     destination: PathBuf,
 }
 
 impl StagingFile {
-    fn create(path: &Path, name_prefix: &str) -> io::Result<Self> {
+    fn create(path: &Path, name_prefix: String, has_successor: bool) -> io::Result<Self> {
         let destination = match path.canonicalize() {
             Ok(target) if target.is_file() => target,
             Ok(_) => return Err(io::Error::other("it is not a regular file")),
@@ -88,12 +94,23 @@ impl StagingFile {
             }
         };
         let permissions = fs::metadata(&destination).map(|metadata| metadata.permissions()).ok();
-        let file = (tempfile::Builder::new().prefix(name_prefix))
-            .permissions(permissions.clone().unwrap_or(PermissionsExt::from_mode(0o666)))
-            .tempfile_in(destination.parent().expect("a file has a directory"))?;
+        let mode = permissions.as_ref().map_or(0o666, PermissionsExt::mode);
+        let directory = destination.parent().expect("a file has a directory");
+        let mut options = File::options();
+        options.write(true).mode(mode).custom_flags(libc::O_TMPFILE);
+        // A network file system has no files without a name.
+        let (file, name) = match (!has_successor).then(|| options.open(directory).ok()).flatten() {
+            Some(file) => (file, None),
+            None => {
+                let mut builder = tempfile::Builder::new();
+                builder.prefix(&name_prefix).permissions(PermissionsExt::from_mode(mode));
+                let (file, name) = builder.tempfile_in(directory)?.into_parts();
+                (file, Some(name))
+            }
+        };
         // The creation has applied the umask.
-        permissions.map_or(Ok(()), |permissions| file.as_file().set_permissions(permissions))?;
-        Ok(Self { file, destination })
+        permissions.map_or(Ok(()), |permissions| file.set_permissions(permissions))?;
+        Ok(Self { file, name, name_prefix, destination })
     }
 
     fn get_directory(&self) -> &Path {
@@ -120,10 +137,21 @@ impl StagingFile {
     }
 
     /// The file is durable before its name is, and both before the tuple can be freed.
-    fn replace_destination(self) -> io::Result<()> {
+    fn replace_destination(mut self) -> io::Result<()> {
         let directory = File::open(self.get_directory())?;
-        self.file.as_file().sync_all()?;
-        self.file.persist(&self.destination)?;
+        self.file.sync_all()?;
+        let name = match self.name.take() {
+            Some(name) => name,
+            None => {
+                let source = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+                let link_file =
+                    |path: &Path| Ok(linkat(CWD, &source, CWD, path, AtFlags::SYMLINK_FOLLOW)?);
+                (tempfile::Builder::new().prefix(&self.name_prefix))
+                    .make_in(self.get_directory(), link_file)?
+                    .into_temp_path()
+            }
+        };
+        name.persist(&self.destination)?;
         directory.sync_all()
     }
 }
@@ -165,16 +193,28 @@ impl AsyncProcess {
         }
         let ([digest, contents_digest], length) =
             (digests.map(|digest| digest.finish()), encoding.get_length());
-        let call =
-            Transfer::Put(Box::new(StreamedTuple { fields, contents_digest, length, digest }));
-        let (mut transfer, mut request) = ActiveTransfer::start(self, call).await?;
+        let mut starts = (0..length).step_by(CHUNK_BYTES);
+        let read_chunk = || {
+            let (encoding, start) = (encoding.clone(), starts.next().expect("a chunk is unsent"));
+            let chunk = run_blocking(move || encoding.read_chunk(start));
+            async { chunk.await.map_err(describe) }
+        };
+        self.put_streamed(StreamedTuple { fields, contents_digest, length, digest }, read_chunk)
+            .await
+    }
+
+    /// Puts `tuple`. `read_chunk` returns the next chunk of its encoding, or an error that fails the handle.
+    #[doc(hidden)]
+    pub async fn put_streamed<F: Future<Output = Result<Bytes, String>>>(
+        &mut self,
+        tuple: StreamedTuple,
+        mut read_chunk: impl FnMut() -> F,
+    ) -> Result<()> {
+        let (mut transfer, mut request) =
+            ActiveTransfer::start(self, Transfer::Put(Box::new(tuple))).await?;
         let upload = async {
-            let mut starts = (0..length).step_by(CHUNK_BYTES);
             while request.is_some() {
-                let (encoding, start) =
-                    (encoding.clone(), starts.next().expect("a chunk is unsent"));
-                let chunk = run_blocking(move || encoding.read_chunk(start)).await;
-                let chunk = chunk.map_err(|cause| Error::Configuration(describe(cause)))?;
+                let chunk = read_chunk().await.map_err(Error::Configuration)?;
                 request = transfer.run_call(Transfer::Supply(chunk)).await?;
             }
             Ok(())
@@ -238,7 +278,9 @@ impl AsyncProcess {
         let incarnation = self.identity.incarnation;
         let process_prefix = format!("{}download-", self.staged_files.get()?.process_prefix);
         let name_prefix = format!("{process_prefix}{incarnation}-");
-        let file = match run_blocking(move || StagingFile::create(&path, &name_prefix)).await {
+        let has_successor = !is_shell_process_name(&self.identity.name);
+        let create_file = move || StagingFile::create(&path, name_prefix, has_successor);
+        let file = match run_blocking(create_file).await {
             Ok(file) => file,
             Err(cause) => return Ok(Err(cause)),
         };
