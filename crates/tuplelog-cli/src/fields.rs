@@ -76,7 +76,11 @@ pub fn parse_selection(text: &str) -> anyhow::Result<Selection> {
 
 /// Formats `tuple` with the contents of its bytes and arrays, which `Display` leaves out.
 pub fn format_contents(tuple: &Tuple) -> String {
-    let fields = tuple.0.iter().map(|field| match field {
+    format!("({})", tuple.0.iter().map(format_field).collect::<Vec<_>>().join(", "))
+}
+
+pub fn format_field(field: &Value) -> String {
+    match field {
         Value::Bytes(bytes) => format!("hex:{}", hex::encode(bytes)),
         Value::Array(array) => {
             format!("{field} {:?} hex:{}", array.order(), hex::encode(array.data()))
@@ -86,8 +90,7 @@ pub fn format_contents(tuple: &Tuple) -> String {
             format!("{field} {:?} {}", composite.description, format_contents(&arrays))
         }
         _ => field.to_string(),
-    });
-    format!("({})", fields.collect::<Vec<_>>().join(", "))
+    }
 }
 
 /// Returns a JSON list. The types that JSON lacks become objects.

@@ -2,7 +2,7 @@
 //! value of a key that ends in `_bytes` is a size.
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
@@ -11,6 +11,7 @@ use serde_json::Value;
 use tuplelog_protocol::ids::ShardId;
 
 use crate::GlobalOptions;
+use crate::fields::{convert_to_json, format_field};
 
 /// Like `eprintln!`, but does not panic if standard error is closed or on a full disk.
 macro_rules! print_notice {
@@ -32,6 +33,18 @@ impl GlobalOptions {
             writeln!(io::stdout(), "{}", serde_json::to_string_pretty(report)?)
         } else {
             writeln!(io::stdout(), "{}", escape_lines(text))
+        }
+    }
+
+    /// Prints one field as a script needs it: a string has no quotes, and is escaped only for a terminal.
+    pub fn print_field(&self, field: &tuplelog::Value) -> io::Result<()> {
+        let report = &convert_to_json(&tuplelog::Tuple(vec![field.clone()]))[0];
+        match field {
+            tuplelog::Value::Str(text) if self.json || io::stdout().is_terminal() => {
+                self.print_report(report, text)
+            }
+            tuplelog::Value::Str(text) => writeln!(io::stdout(), "{text}"),
+            _ => self.print_report(report, &format_field(field)),
         }
     }
 

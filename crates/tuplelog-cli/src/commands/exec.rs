@@ -52,6 +52,13 @@ pub struct ProgressArguments {
     unit: String,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct RecordArguments {
+    /// Something that differs between executions, such as a date or a seed
+    #[arg(allow_negative_numbers = true)]
+    text: String,
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     run_command(global, arguments).await
@@ -101,6 +108,18 @@ pub async fn execute_members(
         let ranks = result.context("`tuplelog exec` has sent no ranks")?;
         let words: Vec<_> = ranks.0.iter().map(ToString::to_string).collect();
         global.print_report(&convert_to_json(&ranks), &words.join(" "))?;
+        Ok(ExitCode::SUCCESS)
+    })
+    .await
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn execute_record(
+    global: &GlobalOptions,
+    arguments: RecordArguments,
+) -> anyhow::Result<ExitCode> {
+    send_call(global, None, Call::Record(arguments.text), |result| {
+        global.print_field(&result.context("`tuplelog exec` has sent no text")?.0[0])?;
         Ok(ExitCode::SUCCESS)
     })
     .await

@@ -46,6 +46,8 @@ pub enum Command {
     Publish(exec::PublishArguments),
     /// Inside `exec`, print the ranks of the members of an elastic group
     Members(exec::MembersArguments),
+    /// Inside `exec`, log a text, and print that of the first execution of this call
+    Record(exec::RecordArguments),
     /// Inside `exec`, report the model time for `status`
     Progress(exec::ProgressArguments),
     /// Inside `exec`, exit with 0 if the job is being suspended, and otherwise with 3
@@ -122,6 +124,7 @@ impl Command {
             Self::Checkpoint(arguments) => exec::execute_checkpoint(global, arguments),
             Self::Publish(arguments) => exec::execute_publish(global, arguments),
             Self::Members(arguments) => exec::execute_members(global, arguments),
+            Self::Record(arguments) => exec::execute_record(global, arguments),
             Self::Progress(arguments) => exec::execute_progress(global, arguments),
             Self::SuspendRequested => exec::execute_suspend_requested(global),
             Self::Local(arguments) => local::execute(global, arguments),

@@ -103,6 +103,9 @@ pub struct MatchArguments {
     /// Inside `exec`, exit with 3 once this member of an elastic group has ended and there is no match
     #[arg(long, value_name = "MEMBER", conflicts_with = "timeout")]
     from: Option<String>,
+    /// Print only the field with this index, counted from 0; a string has no quotes
+    #[arg(long = "field", value_name = "INDEX")]
+    field_index: Option<usize>,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -189,13 +192,21 @@ async fn put_tuple(
     print_tuple()
 }
 
-fn print_match(global: &GlobalOptions, tuple: Option<&Tuple>) -> io::Result<ExitCode> {
-    let Some(tuple) = tuple else {
-        return global.print_report(&json!(null), "no match").map(|()| NO_MATCH_EXIT_CODE.into());
-    };
-    global
-        .print_report(&convert_to_json(tuple), &format_contents(tuple))
-        .map(|()| ExitCode::SUCCESS)
+fn print_match(
+    global: &GlobalOptions,
+    tuple: Option<&Tuple>,
+    field_index: Option<usize>,
+) -> io::Result<ExitCode> {
+    match (tuple, field_index) {
+        (Some(tuple), Some(index)) => global.print_field(&tuple.0[index])?,
+        (Some(tuple), None) => {
+            global.print_report(&convert_to_json(tuple), &format_contents(tuple))?
+        }
+        // A script would take any text for the field.
+        (None, Some(_)) if !global.json => {}
+        (None, _) => global.print_report(&json!(null), "no match")?,
+    }
+    Ok(tuple.map_or(NO_MATCH_EXIT_CODE.into(), |_| ExitCode::SUCCESS))
 }
 
 async fn match_tuple(
@@ -204,12 +215,17 @@ async fn match_tuple(
     access: Access,
     slice: Vec<Selection>,
 ) -> anyhow::Result<ExitCode> {
-    let MatchArguments { space, fields, timeout, file, from: sender } = arguments;
+    let MatchArguments { space, fields, timeout, file, from: sender, field_index } = arguments;
+    if let Some(index) = field_index {
+        let count = fields.len();
+        ensure!(index < count, "--field is {index}, but the template has only {count} fields");
+    }
     let (template, file) = (Template(fields), file.map(Into::into));
     template.validate()?;
     let call = MatchCall { template, access, timeout, file, slice, sender };
     if is_in_exec() && !global.external {
-        let print_result = |tuple: Option<Tuple>| Ok(print_match(global, tuple.as_ref())?);
+        let print_result =
+            |tuple: Option<Tuple>| Ok(print_match(global, tuple.as_ref(), field_index)?);
         return send_call(global, Some(space.space), Call::Match(call), print_result).await;
     }
     ensure!(call.sender.is_none(), "--from works only in the command of `tuplelog exec`");
@@ -240,14 +256,14 @@ async fn match_tuple(
     };
     let exit_code = match (tuple, stop_signal) {
         (Some(tuple), _) => {
-            print_match(global, Some(&tuple))
+            print_match(global, Some(&tuple), field_index)
                 .and_then(|_| sync_output())
                 // This is no `io::Error`, so that a broken pipe is reported too.
                 .map_err(|cause| anyhow!("cannot print the tuple: {cause}; {advice}"))?;
             ExitCode::SUCCESS
         }
         (None, Some(signal)) => get_exit_code(signal),
-        (None, None) => print_match(global, None)?,
+        (None, None) => print_match(global, None, field_index)?,
     };
     // The result has been delivered, so a failure status would make a script discard it.
     if let Err(cause) = process.finish().await {

@@ -40,6 +40,8 @@ pub enum Call {
         source: OsString,
         destination: OsString,
     },
+    /// The result has the text of the first execution.
+    Record(String),
 }
 
 impl Call {
@@ -53,6 +55,7 @@ impl Call {
             Self::Progress { .. } => "progress",
             Self::IsSuspendRequested => "suspend-requested",
             Self::Publish { .. } => "publish",
+            Self::Record(_) => "record",
         }
     }
 }
@@ -105,6 +108,7 @@ impl Supervisor {
                 }
                 None
             }
+            Call::Record(text) => Some(Tuple(vec![process.record(text).await?])),
             Call::IsSuspendRequested => process.is_suspend_requested().await?.then(|| tuple![true]),
             Call::Publish { source, destination } => {
                 let destination = Path::new(&destination);

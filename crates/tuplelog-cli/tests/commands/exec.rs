@@ -107,7 +107,7 @@ fn create_sum_script(fault: &str) -> String {
     format!(
         r#"read -r step sum < RESTART/state
 while [ "$step" -lt 3 ]; do
-  term=$(tuplelog tuple take term "$step" int | tr -d ')' | cut -d, -f3)
+  term=$(tuplelog tuple take --field 2 term "$step" int)
   sum=$((sum + term))
   tuplelog tuple put result "$step" "$sum"
   echo "$sum" > output
@@ -516,4 +516,21 @@ fn gang_is_refused_a_scratch_directory_that_does_not_match_its_stream_count() {
         assert!(format!("{output}{error}").contains(cause), "{output}{error}");
     }
     assert!(!fixture.get_path("started").exists());
+}
+
+#[test]
+fn replay_gets_the_recorded_text_and_the_same_field() {
+    let script = r#"text=$(printf 'run %s\t"\\' "$$")
+recorded=$(tuplelog record -- "$text")
+tuplelog tuple put text "str:$recorded"
+tuplelog tuple take --field 2 text str && exit 9
+missing=$(tuplelog tuple take --timeout 0 --field 0 absent) || [ $? = 3 ]
+field=$(tuplelog tuple take --field 1 text str)
+if is_first crash; then printf %s "$text" > "$home/first"; kill -KILL $$; fi
+printf %s "$missing$field" > "$home/second"
+"#;
+    let fixture = Fixture::create(1, script);
+    fixture.start_job("", "").expect_exit(0);
+    assert!(fixture.read_file("first").ends_with("\t\"\\"));
+    assert_eq!(fixture.read_file("second"), fixture.read_file("first"));
 }

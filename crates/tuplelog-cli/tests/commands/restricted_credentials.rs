@@ -47,7 +47,7 @@ fn read_only_credential_inspects_everything_and_changes_nothing() {
         "run --detach -- true",
     ] {
         let output = run_with(&cluster, &file, arguments, 1);
-        assert!(output.contains("Reader credential does not allow"), "{arguments}: {output}");
+        assert!(output.contains("read-only credential does not allow"), "{arguments}: {output}");
     }
 
     assert_eq!(cluster.get_json("job suspend 1 --timeout 0")["state"], "suspended");
@@ -93,7 +93,7 @@ fn credential_for_one_space_uses_that_and_reaches_no_other() {
     }
     run_with(&cluster, &file, "status", 0);
     let output = run_with(&cluster, &file, "run --space own --detach -- true", 1);
-    assert!(output.contains("Writer credential does not allow"), "{output}");
+    assert!(output.contains("single-space credential does not allow"), "{output}");
     tokio::runtime::Runtime::new().unwrap().block_on(send_foreign_ids(&file, &other));
     other.take(&template!["secret", 1, ANY]).unwrap();
     run_with(&cluster, &file, "space delete own --force", 0);

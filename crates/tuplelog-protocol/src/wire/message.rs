@@ -42,6 +42,16 @@ pub enum Role {
 }
 
 impl Role {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Client => "client",
+            Self::Agent => "agent",
+            Self::Server => "server",
+            Self::Reader => "read-only",
+            Self::Writer => "single-space",
+        }
+    }
+
     /// Returns whether `credentials issue` has created the credential.
     pub fn is_restricted(self) -> bool {
         matches!(self, Self::Reader | Self::Writer)
@@ -405,7 +415,7 @@ pub enum Refusal {
     StaleSequence { current: Sequence },
     #[error("call {sequence} differs from the call that the shard has logged")]
     Divergence { sequence: Sequence },
-    #[error("the {0:?} credential does not allow this request")]
+    #[error("the {} credential does not allow this request", .0.get_name())]
     Forbidden(Role),
     #[error("the credential is only for space {0:?}")]
     OutsideSpace(String),
