@@ -58,7 +58,7 @@ pub trait StateMachine: Default + Send + 'static {
     }
 
     /// Panics if a counter or a cross-reference is wrong. It visits the whole state, so it is for
-    /// simulations and tests.
+    /// debug builds and tests.
     fn assert_invariants(&self) {}
 
     /// Estimates the memory that the state occupies, without visiting its tuples.

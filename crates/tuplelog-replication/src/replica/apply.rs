@@ -19,6 +19,10 @@ const READ_RETRY_TICKS: u64 = count_ticks(500);
 /// A replica that has peers stops after this many failed reads in a row, so that one of them leads.
 /// It is not retired, because a shared file system can fail for all replicas and then recover.
 const MAX_FAILED_READ_COUNT: u32 = 3;
+/// A debug build asserts the invariants of the state once in this many entries.
+const INVARIANT_CHECK_STRIDE: u64 = 64;
+/// The check of a larger state would delay the heartbeats of its thread.
+const MAX_CHECKED_STATE_BYTES: u64 = 256 << 10;
 
 impl<M: StateMachine, T> Replica<M, T> {
     /// Only durable entries are applied, so a snapshot is never ahead of the log.
@@ -115,6 +119,9 @@ impl<M: StateMachine, T> Replica<M, T> {
                 }
             }
             self.applied_index = entry.index.0;
+            if cfg!(debug_assertions) && self.is_invariant_check_due() {
+                catch_panic(|| self.state.assert_invariants())?;
+            }
             self.start_leadership(context, entry.term);
             work_bytes += self.state.take_visited_row_count() * BYTES_PER_VISITED_ROW;
         }
@@ -126,6 +133,13 @@ impl<M: StateMachine, T> Replica<M, T> {
         );
         self.node.confirm_applied(self.applied_index);
         Ok(())
+    }
+
+    /// The check visits the whole state, so it runs for the first entries and a sample of the rest.
+    fn is_invariant_check_due(&self) -> bool {
+        (self.applied_index < INVARIANT_CHECK_STRIDE
+            || self.applied_index.is_multiple_of(INVARIANT_CHECK_STRIDE))
+            && self.state.estimate_memory_bytes() <= MAX_CHECKED_STATE_BYTES
     }
 
     fn apply_commands(

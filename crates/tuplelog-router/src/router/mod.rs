@@ -291,6 +291,17 @@ impl Router {
         self.timeout.filter(|_| !self.pending.is_empty())
     }
 
+    /// Panics if a cached summary would hide a timer or a refusal of one of the oldest requests.
+    fn assert_invariants(&self) {
+        const CHECKED_REQUEST_COUNT: usize = 16;
+        for (&number, request) in self.pending.iter().take(CHECKED_REQUEST_COUNT) {
+            assert!(number == request.message.id.0 && number <= self.last_number, "{request:?}");
+            let first_timer = request.send_at.min(request.query_at);
+            assert!(self.timeout.is_some_and(|timeout| timeout <= first_timer), "{request:?}");
+            assert!(self.has_refusal || request.busy_cause.is_none(), "{request:?}");
+        }
+    }
+
     fn insert(&mut self, request: PendingRequest) {
         let timeout = request.send_at.min(request.query_at);
         self.timeout =
@@ -526,6 +537,9 @@ impl Endpoint for Router {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
+        if cfg!(debug_assertions) {
+            self.assert_invariants();
+        }
         self.get_request_timeout().into_iter().chain(self.get_link_timeout()).min()
     }
 
