@@ -6,10 +6,11 @@
 //! `journal/recovery-priority.md`.
 
 use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::thread;
 use std::time::Instant;
-use std::{fs, thread};
 
 use nix::unistd::getsid;
+use procfs::process::Process;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CapabilitySet, capabilities, gettid};
@@ -34,7 +35,7 @@ fn is_session_leader(pid: Pid) -> bool {
 /// `setsid` changes the session before the autogroup, so a new session leader may still share that of this process.
 fn has_own_autogroup(child: Pid) -> bool {
     let read_name = |pid: Pid| {
-        let text = fs::read_to_string(format!("/proc/{}/autogroup", pid.as_raw_pid())).ok()?;
+        let text = Process::new(pid.as_raw_pid()).ok()?.autogroup().ok()?;
         text.split(' ').next().map(String::from)
     };
     read_name(child).is_some_and(|name| Some(name) != read_name(getpid()))
@@ -58,10 +59,8 @@ pub(crate) fn spawn_with_priority<T>(is_urgent: bool, spawn: impl FnOnce() -> T)
     if !is_urgent || !is_permitted() {
         return spawn();
     }
-    let path = format!("/proc/self/task/{}/children", gettid().as_raw_pid());
-    let list_children = || -> Option<Vec<i32>> {
-        fs::read_to_string(&path).ok()?.split_whitespace().map(|pid| pid.parse().ok()).collect()
-    };
+    let thread = Process::myself().and_then(|own| own.task_from_tid(gettid().as_raw_pid())).ok();
+    let list_children = || thread.as_ref()?.children().ok();
     let Some(earlier_children) = list_children() else { return spawn() };
     let (sender, completion) = channel::<()>();
     let raise_child = move || {
@@ -69,7 +68,7 @@ pub(crate) fn spawn_with_priority<T>(is_urgent: bool, spawn: impl FnOnce() -> T)
             let children = list_children().unwrap_or_default();
             // The kernel appends each child to the list.
             let child = children.last().filter(|pid| !earlier_children.contains(pid));
-            let child = child.copied().and_then(Pid::from_raw);
+            let child = child.and_then(|&pid| Pid::from_raw(pid.cast_signed()));
             if let Some(child) = child.filter(|&child| has_own_autogroup(child)) {
                 return set_session_nice(child, RAISED_NICE);
             }
@@ -142,8 +141,10 @@ mod tests {
 
     #[test]
     fn session_of_a_child_is_raised_before_its_spawn_returns() {
-        let has_autogroups = fs::exists("/proc/self/autogroup").unwrap();
-        if !is_permitted() || !has_autogroups || !fs::exists("/proc/thread-self/children").unwrap()
+        let has_autogroups = std::fs::exists("/proc/self/autogroup").unwrap();
+        if !is_permitted()
+            || !has_autogroups
+            || !std::fs::exists("/proc/thread-self/children").unwrap()
         {
             return;
         }

@@ -1,15 +1,14 @@
 //! Reads the processes of this machine from `/proc`.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::path::Path;
 use std::{fs, io};
 
-use procfs::process::Process;
+use procfs::FromRead;
+use procfs::process::{FDTarget, Process, Stat, StatFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, RawPid};
-
-/// `PF_FORKNOEXEC`, among the flags of a process.
-const FORK_WITHOUT_EXEC_FLAG: u32 = 0x40;
 
 /// Identifies a process within one boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,21 +35,18 @@ pub struct ProcessStat {
 
 impl ProcessStat {
     pub fn parse(text: &str) -> Option<Self> {
-        // Field 2 is the program name in parentheses, and may contain anything.
-        let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
-        // The numbers are those of proc(5).
-        let get_field = |number: usize| fields.get(number - 3).copied();
-        let pid = Pid::from_raw(text.split_once(' ')?.0.parse().ok()?)?;
+        // A record may end anywhere in this line, and `procfs` panics if that is right after the name.
+        let text = Some(text).filter(|text| !text.trim_end().ends_with(')'))?;
+        let stat = Stat::from_read(text.as_bytes()).ok()?;
         Some(Self {
-            identity: Identity { pid, start_ticks: get_field(22)?.parse().ok()? },
-            parent: get_field(4)?.parse().ok()?,
-            session: get_field(6)?.parse().ok()?,
-            has_exited: matches!((get_field(3)?, get_field(20)?), ("Z" | "X", "0" | "1")),
-            is_stopped: matches!(get_field(3)?, "T" | "t"),
-            is_runnable: get_field(3)? == "R",
-            has_completed_exec: get_field(26)? != "0"
-                && (get_field(9)?.parse::<u32>())
-                    .is_ok_and(|flags| flags & FORK_WITHOUT_EXEC_FLAG == 0),
+            identity: Identity { pid: Pid::from_raw(stat.pid)?, start_ticks: stat.starttime },
+            parent: stat.ppid,
+            session: stat.session,
+            has_exited: matches!(stat.state, 'Z' | 'X') && stat.num_threads <= 1,
+            is_stopped: matches!(stat.state, 'T' | 't'),
+            is_runnable: stat.state == 'R',
+            has_completed_exec: stat.startcode != 0
+                && stat.flags & StatFlags::PF_FORKNOEXEC.bits() == 0,
         })
     }
 
@@ -97,17 +93,17 @@ pub fn list_process_trees(is_root: impl Fn(&ProcessStat) -> bool) -> Vec<Process
 
 /// Returns whether the process `pid` was started with all of `variables`.
 pub fn has_variables(pid: Pid, variables: &[(&str, &str)]) -> bool {
-    let environment = fs::read(format!("/proc/{}/environ", pid.as_raw_pid())).unwrap_or_default();
+    let environment =
+        Process::new(pid.as_raw_pid()).and_then(|process| process.environ()).unwrap_or_default();
     variables.iter().all(|(name, value)| {
-        let expected = format!("{name}={value}");
-        environment.split(|&byte| byte == 0).any(|entry| entry == expected.as_bytes())
+        environment.get(OsStr::new(name)).is_some_and(|actual| actual == value)
     })
 }
 
 /// Returns whether the standard input of the process `pid` is a pipe.
 pub fn is_reading_pipe(pid: u32) -> bool {
-    let target = fs::read_link(format!("/proc/{pid}/fd/0"));
-    target.is_ok_and(|target| target.to_string_lossy().starts_with("pipe:"))
+    let input = Process::new(pid as RawPid).and_then(|process| process.fd_from_fd(0));
+    input.is_ok_and(|input| matches!(input.target, FDTarget::Pipe(_)))
 }
 
 pub fn read_boot_id() -> io::Result<String> {

@@ -166,6 +166,7 @@ impl MarkerSegment {
 
     /// Attaches each marker segment of this user in turn.
     pub(crate) fn iter_own_segments() -> io::Result<impl Iterator<Item = Self>> {
+        // The parser of `procfs` refuses the whole table if one user id exceeds 16 bits.
         let table = read_text(Path::new("/proc/sysvipc/shm"))?;
         let parse_id = |line: &str| line.split_whitespace().nth(1)?.parse().ok();
         Ok(Vec::from_iter(table.lines().filter_map(parse_id))

@@ -1,12 +1,11 @@
 //! Measures the processor time of one task, and the time for which threads wait for a processor.
 
 use std::collections::HashMap;
-use std::fs;
 use std::future::poll_fn;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use procfs::process::{Process, Task};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Returns the processor time that the calling thread has used.
@@ -36,23 +35,22 @@ pub async fn measure_cpu_time<T>(future: impl Future<Output = T>) -> (T, Duratio
 pub struct StarvationMeter {
     checked_at: Option<Instant>,
     /// The total time that each thread had spent in a run queue by then.
-    wait_times: HashMap<PathBuf, Duration>,
+    wait_times: HashMap<i32, Duration>,
 }
 
 impl StarvationMeter {
     /// Returns whether a thread of this process has waited for a quarter of the time since the last call.
     pub fn check_starvation(&mut self) -> bool {
-        let read_wait_time = |thread: fs::DirEntry| {
-            let path = thread.path().join("schedstat");
-            let nanoseconds = fs::read_to_string(&path).ok()?.split(' ').nth(1)?.parse().ok()?;
-            Some((path, Duration::from_nanos(nanoseconds)))
+        let read_wait_time = |thread: Task| {
+            Some((thread.tid, Duration::from_nanos(thread.schedstat().ok()?.run_delay)))
         };
-        let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+        let threads =
+            Process::myself().and_then(|process| process.tasks()).into_iter().flatten().flatten();
         let previous =
             std::mem::replace(&mut self.wait_times, threads.filter_map(read_wait_time).collect());
         let Some(start) = self.checked_at.replace(Instant::now()) else { return false };
-        self.wait_times.iter().any(|(path, total)| {
-            total.saturating_sub(*previous.get(path).unwrap_or(total)) >= start.elapsed() / 4
+        self.wait_times.iter().any(|(thread, total)| {
+            total.saturating_sub(*previous.get(thread).unwrap_or(total)) >= start.elapsed() / 4
         })
     }
 }

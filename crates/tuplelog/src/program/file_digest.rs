@@ -9,6 +9,8 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{env, thread};
 
+use procfs::FromRead;
+use procfs::process::Stat;
 use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{Digest, DigestBuilder};
@@ -17,8 +19,6 @@ use tuplelog_protocol::timing::{POLLING, SERVERS};
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// A smaller file is hashed in under a millisecond.
 const MIN_CACHED_BYTES: u64 = 1 << 20;
-/// The index of `starttime` among the fields of `/proc/self/stat` that follow the command name.
-const START_TIME_INDEX: usize = 19;
 /// The start time is rounded up to 10 ms, and the times of files are rounded down to as much.
 const START_TIME_TOLERANCE: Duration = Duration::from_millis(20);
 
@@ -32,13 +32,7 @@ pub fn get_start_time() -> io::Result<SystemTime> {
     if let Some(&start_time) = START_TIME.get() {
         return Ok(start_time);
     }
-    let stat = fs::read("/proc/self/stat")?;
-    let stat = String::from_utf8_lossy(&stat);
-    let tick_count = (stat.rsplit_once(')'))
-        .and_then(|(_, fields)| {
-            fields.split_whitespace().nth(START_TIME_INDEX)?.parse::<u64>().ok()
-        })
-        .ok_or_else(|| io::Error::other("/proc/self/stat has no start time"))?;
+    let tick_count = Stat::from_file("/proc/self/stat").map_err(io::Error::other)?.starttime;
     // The kernel rounds down, and a file that was written just before the start must count as older.
     let start_uptime =
         Duration::from_millis((tick_count + 1) * 1000 / rustix::param::clock_ticks_per_second());

@@ -41,6 +41,7 @@ fn parse_path(bytes: &[u8]) -> &Path {
 }
 
 /// Returns the addresses and the file of a line of `/proc/self/maps`, if it has a file.
+/// The parser of `procfs` refuses the whole list if one path is not UTF-8.
 fn parse_mapping(line: &[u8]) -> Option<(Range<usize>, &Path)> {
     let (fields, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
     let (start, end) = str::from_utf8(fields).ok()?.split(' ').next()?.split_once('-')?;
