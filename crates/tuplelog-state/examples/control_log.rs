@@ -92,27 +92,9 @@ fn build_registration(id: u64) -> ControlCommand {
 
 fn build_submission(count: u32) -> ControlCommand {
     let launch = Launch { command: vec!["model".into()], ..Launch::default() };
-    let group = ProcessGroup {
-        name: "worker".into(),
-        count,
-        launch,
-        stream_count: 1,
-        program_files: vec![],
-        spare_count: 0,
-        elasticity: None,
-        shape: Default::default(),
-    };
-    let spec = JobSpec {
-        space: "ocean".into(),
-        space_settings: Default::default(),
-        groups: vec![group],
-        output_directory: None,
-        max_failure_count: 5,
-        progress_timeout: None,
-        standby_mode: Default::default(),
-        evacuates_slow_machines: false,
-        context: Default::default(),
-    };
+    let group =
+        ProcessGroup { program_files: vec![], ..ProcessGroup::new("worker", count, launch) };
+    let spec = JobSpec::new("ocean", vec![group], 5);
     ControlCommand::SubmitJob { token: 1, spec }
 }
 

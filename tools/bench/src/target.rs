@@ -76,15 +76,9 @@ impl Target {
         standby_mode: StandbyMode,
     ) -> Result<()> {
         let spec = JobSpec {
-            space: self.space.name.clone(),
             space_settings: self.space.settings.clone(),
-            groups,
-            output_directory: None,
-            max_failure_count: MAX_FAILURE_COUNT,
-            progress_timeout: None,
             standby_mode,
-            evacuates_slow_machines: false,
-            context: Default::default(),
+            ..JobSpec::new(self.space.name.clone(), groups, MAX_FAILURE_COUNT)
         };
         self.admin.submit_job(spec).await?;
         Ok(())

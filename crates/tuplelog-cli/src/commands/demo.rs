@@ -154,24 +154,9 @@ async fn submit_job(admin: &Admin, display: &Display) -> Result<JobId> {
     let launch = Launch { command, ..Launch::default() };
     let limits = SpaceLimits { replay_budget: REPLAY_BUDGET, ..SpaceLimits::default() };
     let spec = JobSpec {
-        space: SPACE.to_owned(),
         space_settings: SpaceSettings { limits, ..SpaceSettings::default() },
-        groups: vec![ProcessGroup {
-            name: SPACE.to_owned(),
-            count,
-            launch,
-            program_files: Vec::new(),
-            spare_count: 0,
-            elasticity: None,
-            stream_count: 1,
-            shape: Default::default(),
-        }],
-        output_directory: None,
-        max_failure_count: 3,
-        progress_timeout: None,
         standby_mode: StandbyMode::Hot,
-        evacuates_slow_machines: false,
-        context: Default::default(),
+        ..JobSpec::new(SPACE, vec![ProcessGroup::new(SPACE, count, launch)], 3)
     };
     Ok(admin.submit_job(spec).await?.id)
 }

@@ -50,6 +50,22 @@ pub struct ProcessGroup {
     pub shape: WorkerShape,
 }
 
+impl ProcessGroup {
+    /// Returns a fixed group of `count` workers, each with one stream and one slot.
+    pub fn new(name: impl Into<String>, count: u32, launch: Launch) -> Self {
+        Self {
+            name: name.into(),
+            count,
+            launch,
+            stream_count: 1,
+            program_files: Vec::new(),
+            spare_count: 0,
+            elasticity: None,
+            shape: WorkerShape::default(),
+        }
+    }
+}
+
 /// The declaration that the program of a group handles changes of its membership.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Elasticity {
@@ -165,6 +181,27 @@ pub struct JobSpec {
     pub evacuates_slow_machines: bool,
     /// What the workers inherit from the submitter.
     pub context: SubmitterContext,
+}
+
+impl JobSpec {
+    /// Returns a job of `groups` with the default settings.
+    pub fn new(
+        space: impl Into<String>,
+        groups: Vec<ProcessGroup>,
+        max_failure_count: u32,
+    ) -> Self {
+        Self {
+            space: space.into(),
+            space_settings: SpaceSettings::default(),
+            groups,
+            output_directory: None,
+            max_failure_count,
+            progress_timeout: None,
+            standby_mode: StandbyMode::default(),
+            evacuates_slow_machines: false,
+            context: SubmitterContext::default(),
+        }
+    }
 }
 
 /// The state of a job.

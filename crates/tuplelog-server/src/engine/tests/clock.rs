@@ -16,26 +16,7 @@ fn event_times_follow_a_step_of_the_wall_clock() {
     engine.handle_input(store.now, EngineInput::UnixTime(unix_time));
 
     let launch = Launch { command: vec!["true".into()], ..Launch::default() };
-    let spec = JobSpec {
-        space: "ocean".into(),
-        space_settings: Default::default(),
-        groups: vec![ProcessGroup {
-            name: "worker".into(),
-            count: 1,
-            launch,
-            program_files: Vec::new(),
-            spare_count: 0,
-            elasticity: None,
-            stream_count: 1,
-            shape: Default::default(),
-        }],
-        output_directory: None,
-        max_failure_count: 1,
-        progress_timeout: None,
-        standby_mode: Default::default(),
-        evacuates_slow_machines: false,
-        context: Default::default(),
-    };
+    let spec = JobSpec::new("ocean", vec![ProcessGroup::new("worker", 1, launch)], 1);
     store.query_control(ControlRequest::SubmitJob { token: 1, spec });
 
     let response = store.query_control(ControlRequest::ListJobEvents { job: JobId(1), start: 0 });

@@ -215,24 +215,8 @@ impl TestStore {
         self.poll_assignments(run);
         let (space, space_settings) = (run.get_space_name(), SpaceSettings::default());
         let spec = JobSpec {
-            space,
             space_settings,
-            groups: vec![ProcessGroup {
-                name: "worker".into(),
-                count: 2,
-                launch: build_launch(),
-                program_files: Vec::new(),
-                spare_count: 0,
-                elasticity: None,
-                stream_count: 1,
-                shape: Default::default(),
-            }],
-            output_directory: None,
-            max_failure_count: 3,
-            progress_timeout: None,
-            standby_mode: Default::default(),
-            evacuates_slow_machines: false,
-            context: Default::default(),
+            ..JobSpec::new(space, vec![ProcessGroup::new("worker", 2, build_launch())], 3)
         };
         self.query_control(ControlRequest::SubmitJob { token: run.0, spec });
         self.query_control(ControlRequest::OpenStream(OpenStream {

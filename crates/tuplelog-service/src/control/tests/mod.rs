@@ -126,26 +126,7 @@ fn build_agent(id: u64) -> AgentDescriptor {
 
 fn build_job(count: u32) -> JobSpec {
     let launch = Launch { command: vec!["model".into()], ..Launch::default() };
-    JobSpec {
-        space: SPACE.into(),
-        space_settings: SpaceSettings::default(),
-        groups: vec![ProcessGroup {
-            name: "worker".into(),
-            count,
-            launch,
-            program_files: Vec::new(),
-            spare_count: 0,
-            elasticity: None,
-            stream_count: 1,
-            shape: Default::default(),
-        }],
-        output_directory: None,
-        max_failure_count: 3,
-        progress_timeout: None,
-        standby_mode: Default::default(),
-        evacuates_slow_machines: false,
-        context: Default::default(),
-    }
+    JobSpec::new(SPACE, vec![ProcessGroup::new("worker", count, launch)], 3)
 }
 
 const GUARD: OpenGuard =

@@ -96,26 +96,7 @@ fn build_job(group: &str, count: u32) -> JobSpec {
         environment: vec![("THREADS".into(), "1".into())],
         working_directory: Some("/run".into()),
     };
-    JobSpec {
-        space: SPACE.into(),
-        space_settings: SpaceSettings::default(),
-        groups: vec![ProcessGroup {
-            name: group.into(),
-            count,
-            launch,
-            program_files: Vec::new(),
-            spare_count: 0,
-            elasticity: None,
-            stream_count: 1,
-            shape: Default::default(),
-        }],
-        output_directory: None,
-        max_failure_count: 3,
-        progress_timeout: None,
-        standby_mode: Default::default(),
-        evacuates_slow_machines: false,
-        context: Default::default(),
-    }
+    JobSpec::new(SPACE, vec![ProcessGroup::new(group, count, launch)], 3)
 }
 
 fn build_manifest(incarnation: u64, counter: u64, sequence: u64) -> CheckpointManifest {

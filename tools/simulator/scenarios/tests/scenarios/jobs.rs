@@ -42,26 +42,7 @@ pub fn poll_agent(cluster: &mut Cluster, id: AgentId, slot_count: u32) -> Vec<As
 /// Returns a job of the processes `worker-0` and so on, which fails at the first crash.
 pub fn build_job_spec(count: u32) -> JobSpec {
     let launch = Launch { command: vec!["model".into()], ..Launch::default() };
-    JobSpec {
-        space: SPACE_NAME.into(),
-        space_settings: Default::default(),
-        groups: vec![ProcessGroup {
-            name: "worker".into(),
-            count,
-            launch,
-            program_files: Vec::new(),
-            spare_count: 0,
-            elasticity: None,
-            stream_count: 1,
-            shape: Default::default(),
-        }],
-        output_directory: None,
-        max_failure_count: 1,
-        progress_timeout: None,
-        standby_mode: Default::default(),
-        evacuates_slow_machines: false,
-        context: Default::default(),
-    }
+    JobSpec::new(SPACE_NAME, vec![ProcessGroup::new("worker", count, launch)], 1)
 }
 
 pub fn submit_job(cluster: &mut Cluster, spec: JobSpec) {
