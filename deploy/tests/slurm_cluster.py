@@ -3,17 +3,18 @@
 Each node has its own network, PID, mount, UTS and time namespace.
 """
 
+import functools
 import json
+import math
 import os
 import re
 import subprocess
 import sys
 import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
-T = TypeVar("T")
+from testbed import waiting
 
 SCRIPT = os.environ.get("SLURM_SCRIPT", str(Path(__file__).parents[1] / "slurm.sh"))
 END_STATES = ("COMPLETED", "FAILED", "CANCELLED", "TIMEOUT", "NODE_FAIL")
@@ -58,11 +59,8 @@ DEFAULT_VARIABLES = {
 }
 
 
-def wait_until(get_result: Callable[[], T | None]) -> T:
-    """Return the first true result. The caller of the scenario enforces the timeout."""
-    while not (result := get_result()):
-        time.sleep(0.5)
-    return result
+# The caller of the scenario enforces the timeout.
+wait_until = functools.partial(waiting.wait_until, timeout_seconds=math.inf, interval_seconds=0.5)
 
 
 def run_shell(command: str) -> None:

@@ -18,6 +18,8 @@ SLURM_COMMANDS = ["slurmctld", "slurmd", "sbatch", "munged"]
 MPI_COMMANDS = ["mpicc", "mpiexec", "mpifort"]
 REQUIRED_COMMANDS = [*SLURM_COMMANDS, *MPI_COMMANDS, "ip", "nsenter", "ps", "setpriv", "unshare"]
 SEARCH_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
+TOOLS_DIRECTORY = str(Path(__file__).parents[2] / "tools")
+PYTHON_PATH = ":".join(filter(None, [os.environ.get("PYTHONPATH"), TOOLS_DIRECTORY]))
 # The end of the first process of a PID namespace kills all others.
 UNSHARE = ["unshare", "--net", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc", "--uts"]
 
@@ -36,7 +38,7 @@ def start_scenario(name: str, search_path: str) -> ScenarioRun:
         process = subprocess.Popen(
             ["setpriv", "--pdeathsig=KILL", *command],
             cwd=directory,
-            env=os.environ | {"PATH": search_path},
+            env=os.environ | {"PATH": search_path, "PYTHONPATH": PYTHON_PATH},
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,

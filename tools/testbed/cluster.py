@@ -79,6 +79,8 @@ class Cluster:
         self.directory = directory
         self.client_file = directory / "client.toml"
         self.executable = "tuplelog"
+        self.working_directory = directory.parent
+        self.command_timeout_seconds: float | None = COMMAND_TIMEOUT_SECONDS
 
     def start(self, *options: str) -> None:
         """Creates the cluster, or starts its nodes that are not running."""
@@ -99,12 +101,12 @@ class Cluster:
     def run(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run(
             [self.executable, *arguments],
-            cwd=self.directory.parent,
+            cwd=self.working_directory,
             stdin=subprocess.DEVNULL,
             env=self.get_environment(),
             capture_output=True,
             text=True,
-            timeout=COMMAND_TIMEOUT_SECONDS,
+            timeout=self.command_timeout_seconds,
         )
 
     def run_checked(self, *arguments: str) -> str:
@@ -113,8 +115,8 @@ class Cluster:
             raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr}")
         return result.stdout
 
-    def query_json(self, *arguments: str) -> Any:
-        return json.loads(self.run_checked("--json", *arguments))
+    def query_json(self, *arguments: object) -> Any:
+        return json.loads(self.run_checked("--json", *map(str, arguments)))
 
     def get_status(self) -> dict[str, Any]:
         return dict(self.query_json("status"))

@@ -16,6 +16,7 @@ import pytest
 from conftest import Opener, find_job, run_command, run_job
 
 import tuplelog
+from testbed.waiting import wait_until
 from tuplelog import ANY, Group, Process
 
 ANY_MESSAGE = (ANY,) * 19
@@ -201,10 +202,7 @@ def test_job_that_waits_for_a_nonexistent_rank_resumes_with_a_corrected_program(
     path.write_text(RESUMED_WORKER.format(4, None, "barrier()"))
     run_job(job_cluster, space, "-n", "3", "--detach", "--", sys.executable, path)
     options = ["--cluster", str(job_cluster), find_job(job_cluster, space)]
-    deadline = time.monotonic() + 60
-    while "absent ones are [3]" not in run_command("job", "logs", *options):
-        assert time.monotonic() < deadline
-        time.sleep(0.5)
+    wait_until(lambda: "absent ones are [3]" in run_command("job", "logs", *options), 60, 0.5)
     run_command("job", "suspend", "--timeout", "0s", *options)
     check_corrected_job(job_cluster, space, path)
 

@@ -1,10 +1,10 @@
 """Elastic groups: retirement, `job scale`, and the model time in `status`."""
 
+import functools
 import itertools
 import json
 import sys
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +13,9 @@ import pytest
 from conftest import list_tuples, run_command, run_job, run_tuplelog, start_cluster, write_program
 
 import tuplelog
+from testbed import waiting
+
+wait_until = functools.partial(waiting.wait_until, timeout_seconds=120)
 
 ELASTIC = ["--name=member", "--min-count=2", "--on-failure=retire", "--max-failures=1"]
 
@@ -138,13 +141,6 @@ with tuplelog.open() as process:
     process.put(("admitted",))
     process.update_members()
 """
-
-
-def wait_until(condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 def get_json(cluster: Path, *arguments: str) -> Any:
