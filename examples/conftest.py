@@ -3,47 +3,51 @@
 import contextlib
 import ctypes
 import fcntl
-import json
+import math
 import os
 import struct
 import subprocess
 import tempfile
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, Final
+from typing import Final
 
 import psutil
 import pytest
 
+from testbed.cluster import Cluster, Node
+from testbed.network import CLONE_NEWNS
+from testbed.waiting import wait_until
+
 RACK_COUNT: Final = 3
-CLONE_NEWNS: Final = 0x20000
 # From fs/ext4/ext4.h: ends all I/O of a file system, and discards its journal and dirty pages.
 EXT4_IOC_SHUTDOWN: Final = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH: Final = 2
 
 
-class FaultyCluster:
+class FaultyCluster(Cluster):
     """Each rack has a server and an agent. All their data is on one file system, at `disk`."""
 
     def __init__(self, directory: Path) -> None:
         self.disk = directory / "disk"
-        self.cluster_file = self.disk / "cluster/client.toml"
+        super().__init__(self.disk / "cluster")
+        # Not `disk`, where a sync of the working directory would hide a missing one.
+        self.working_directory = Path.cwd()
+        self.command_timeout_seconds = None
         self._image = directory / "disk.img"
         self.disk.mkdir()
         subprocess.run(["mkfs.ext4", "-q", "-b4096", self._image, "16G"], check=True)
 
-    def run_command(self, *arguments: object) -> Any:
-        command = ["tuplelog", "--json", "--cluster", *map(str, [self.cluster_file, *arguments])]
-        result = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
-        assert result.returncode == 0, result.stdout
-        return json.loads(result.stdout)
-
-    def wait_until(self, condition: Callable[[], object]) -> None:
+    def wait_during_job(self, condition: Callable[[], object]) -> None:
         """Wait for `condition`, which must hold before the job ends."""
-        while not condition():
-            assert self.run_command("job", "list")[0]["state"] == "running" or condition()
-            time.sleep(0.1)
+
+        def is_satisfied() -> bool:
+            if condition():
+                return True
+            assert self.query_json("job", "list")[0]["state"] == "running" or condition()
+            return False
+
+        wait_until(is_satisfied, math.inf, 0.1)
 
     def create_directory(self, name: str) -> Path:
         """Return a new, durable directory on `disk`."""
@@ -52,15 +56,14 @@ class FaultyCluster:
         return self.disk / name
 
     def get_incarnations(self, space: str) -> dict[str, int]:
-        rows = self.run_command("process", "list", "--space", space)
+        rows = self.query_json("process", "list", "--space", space)
         return {row["name"]: row["incarnation"] for row in rows}
 
     def mount(self) -> None:
         subprocess.run(["mount", "-o", "loop", self._image, self.disk], check=True)
 
-    def start(self) -> None:
-        options = ["--agents", RACK_COUNT, "--", "--disk-quota=1GiB"]
-        self.run_command("local", "start", "--dir", self.cluster_file.parent, *options)
+    def start(self, *options: str) -> None:
+        super().start("--agents", str(RACK_COUNT), *options, "--", "--disk-quota=1GiB")
 
     def stop(self) -> None:
         if self.disk.is_mount():
@@ -69,9 +72,9 @@ class FaultyCluster:
 
     def kill_rack_of(self, process_name: str) -> None:
         """Kill the server, the agent and the workers of a rack at the same instant."""
-        agent = self.run_command("process", "inspect", process_name)["agent"]
-        (rack,) = [node["rack"] for node in self._list_nodes() if node["name"] == agent]
-        self._kill_processes(self._pause_nodes(lambda node: node["rack"] == rack))
+        agent = self.inspect_process(process_name)["agent"]
+        (rack,) = [node.rack for node in self.get_nodes("agent") if node.name == agent]
+        self._kill_processes(self._pause_nodes(lambda node: node.rack == rack))
 
     def cycle_power(self) -> None:
         self.cut_power()
@@ -88,10 +91,7 @@ class FaultyCluster:
         self._unmount()
         self.mount()
 
-    def _list_nodes(self) -> Any:
-        return json.loads(self.cluster_file.with_name("nodes.json").read_text())
-
-    def _pause_nodes(self, is_selected: Callable[[Any], bool]) -> list[psutil.Process]:
+    def _pause_nodes(self, is_selected: Callable[[Node], bool]) -> list[psutil.Process]:
         """Pause the selected nodes that still run, and their descendants, and return them all."""
         paused: list[psutil.Process] = []
 
@@ -102,9 +102,9 @@ class FaultyCluster:
                 for child in process.children():
                     pause_tree(child)
 
-        for node in filter(is_selected, self._list_nodes()):
+        for node in filter(is_selected, self.get_nodes("server") + self.get_nodes("agent")):
             with contextlib.suppress(psutil.NoSuchProcess):
-                process = psutil.Process(node["pid"])
+                process = psutil.Process(node.pid)
                 if any(str(self.disk) in argument for argument in process.cmdline()):
                     pause_tree(process)
         return paused
@@ -116,8 +116,10 @@ class FaultyCluster:
 
     def _unmount(self) -> None:
         """Wait until the killed processes have closed their files."""
-        while subprocess.run(["umount", self.disk], capture_output=True).returncode != 0:
-            time.sleep(0.1)
+        command = ["umount", self.disk]
+        wait_until(
+            lambda: subprocess.run(command, capture_output=True).returncode == 0, math.inf, 0.1
+        )
 
 
 @pytest.fixture

@@ -52,13 +52,13 @@ def test_files_from_before_a_power_loss_are_complete(faulty_cluster, tmp_path, m
     directory, gate = faulty_cluster.create_directory("output"), tmp_path / "gate"
     command = [sys.executable, "-c", WORKER, directory, method, gate]
     options = list_sync_options(directory, is_declared)
-    faulty_cluster.run_command("run", "--detach", "--space", "test", *options, "--", *command)
-    faulty_cluster.wait_until(gate.exists)
+    faulty_cluster.query_json("run", "--detach", "--space", "test", *options, "--", *command)
+    faulty_cluster.wait_during_job(gate.exists)
     faulty_cluster.cut_power()
     last_durable_step = 20 if method == "publish" else 15
     assert min(list_lost_steps(directory)) > last_durable_step
     faulty_cluster.start()
-    assert faulty_cluster.run_command("job", "attach", "test")["state"] == "finished"
+    assert faulty_cluster.query_json("job", "attach", "test")["state"] == "finished"
     assert list_lost_steps(directory) == []
 
 
@@ -67,6 +67,6 @@ def test_files_of_a_finished_job_are_complete(faulty_cluster, tmp_path, is_decla
     directory = faulty_cluster.create_directory("output")
     command = [sys.executable, "-c", WORKER, directory, "after finish", tmp_path]
     options = list_sync_options(directory, is_declared)
-    faulty_cluster.run_command("run", "--space", "test", *options, "--", *command)
+    faulty_cluster.query_json("run", "--space", "test", *options, "--", *command)
     faulty_cluster.cycle_power()
     assert list_lost_steps(directory) == []

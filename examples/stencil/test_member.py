@@ -32,7 +32,7 @@ def start_job(cluster, program, space, machine_count):
     options = ["--detach", "--space", space, "-n", MEMBER_COUNT, "--stream-count", RANK_COUNT]
     options += ["--machine-count", machine_count]
     command = ["mpiexec", "-n", RANK_COUNT, program, STEP_COUNT, EXTENT, directory]
-    cluster.run_command("run", *options, "--", *command)
+    cluster.query_json("run", *options, "--", *command)
     return directory
 
 
@@ -45,7 +45,7 @@ def hash_files(directory):
 def test_output_after_a_rack_loss_and_a_power_loss_equals_that_of_an_undisturbed_run(
     program, faulty_cluster, machine_count
 ):
-    cluster, run_command = faulty_cluster, faulty_cluster.run_command
+    cluster, query_json = faulty_cluster, faulty_cluster.query_json
     directory = start_job(cluster, program, "actual", machine_count)
 
     def count_files():
@@ -53,12 +53,12 @@ def test_output_after_a_rack_loss_and_a_power_loss_equals_that_of_an_undisturbed
 
     def wait_for_further_files():
         expected_count = count_files() + 10 * MEMBER_COUNT * RANK_COUNT
-        cluster.wait_until(lambda: count_files() >= expected_count)
+        cluster.wait_during_job(lambda: count_files() >= expected_count)
 
-    cluster.wait_until(
-        lambda: run_command("process", "inspect", "worker-1")["held_checkpoint_sequence"]
+    cluster.wait_during_job(
+        lambda: query_json("process", "inspect", "worker-1")["held_checkpoint_sequence"]
     )
-    members = [run_command("process", "inspect", name) for name in ["worker-0", "worker-1"]]
+    members = [query_json("process", "inspect", name) for name in ["worker-0", "worker-1"]]
     # The gangs share one of the three agents, or two if the third was suspected at their start.
     is_shared = machine_count > 1 and members[1]["agent"] in (
         members[0]["agent"],
@@ -67,15 +67,15 @@ def test_output_after_a_rack_loss_and_a_power_loss_equals_that_of_an_undisturbed
     cluster.kill_rack_of("worker-1")
     wait_for_further_files()
     expected_incarnations = {"worker-0": 1 + is_shared, "worker-1": 2}
-    assert cluster.get_incarnations("actual") == expected_incarnations, run_command(
+    assert cluster.get_incarnations("actual") == expected_incarnations, query_json(
         "job", "events", "actual"
     )
     cluster.cycle_power()
     assert count_files() < FILE_COUNT
-    assert run_command("job", "attach", "actual")["state"] == "finished"
+    assert query_json("job", "attach", "actual")["state"] == "finished"
 
     expected_directory = start_job(cluster, program, "expected", machine_count)
-    assert run_command("job", "attach", "expected")["restart_count"] == 0
+    assert query_json("job", "attach", "expected")["restart_count"] == 0
     expected = hash_files(expected_directory)
     assert len(expected) == FILE_COUNT
     # The members converge, but each step of each rank has other contents.

@@ -23,7 +23,7 @@ def plain_run(tmp_path, monkeypatch):
 
 def list_restored_starts(cluster):
     """Return the process of each start that has read a restart file."""
-    logs = cluster.run_command("job", "logs", "veros")
+    logs = cluster.query_json("job", "logs", "veros")
     return [log["process"] for log in logs if "restored cycle" in log["output"]]
 
 
@@ -40,24 +40,24 @@ def read_contents(path: Path) -> dict[str, object]:
 def test_output_after_a_rack_loss_a_suspension_and_a_power_loss_equals_that_of_a_plain_run(
     tmp_path, plain_run, faulty_cluster
 ):
-    cluster, run_command = faulty_cluster, faulty_cluster.run_command
+    cluster, query_json = faulty_cluster, faulty_cluster.query_json
     actual_directory, expected_directory = cluster.create_directory("actual"), tmp_path / "expected"
     worker = [sys.executable, EXAMPLE_DIRECTORY / "worker.py", actual_directory, CYCLE_COUNT]
-    run_command("run", "--detach", "--space", "veros", "-n", MEMBER_COUNT, "--", *worker)
+    query_json("run", "--detach", "--space", "veros", "-n", MEMBER_COUNT, "--", *worker)
 
-    cluster.wait_until(
-        lambda: run_command("process", "inspect", "worker-1")["held_checkpoint_sequence"]
+    cluster.wait_during_job(
+        lambda: query_json("process", "inspect", "worker-1")["held_checkpoint_sequence"]
     )
     cluster.kill_rack_of("worker-1")
-    cluster.wait_until((actual_directory / f"member-1.{CYCLE_COUNT // 2:04}.nc").exists)
+    cluster.wait_during_job((actual_directory / f"member-1.{CYCLE_COUNT // 2:04}.nc").exists)
     assert cluster.get_incarnations("veros") == {"worker-0": 1, "worker-1": 2, "worker-2": 1}
     assert list_restored_starts(cluster) == ["worker-1"]
-    job = run_command("job", "suspend", "veros")
+    job = query_json("job", "suspend", "veros")
     assert (job["state"], job["finished_count"]) == ("suspended", 0)
-    run_command("job", "resume", "veros")
-    cluster.wait_until((actual_directory / f"member-1.{CYCLE_COUNT - 5:04}.nc").exists)
+    query_json("job", "resume", "veros")
+    cluster.wait_during_job((actual_directory / f"member-1.{CYCLE_COUNT - 5:04}.nc").exists)
     cluster.cycle_power()
-    assert run_command("job", "attach", "veros")["state"] == "finished"
+    assert query_json("job", "attach", "veros")["state"] == "finished"
 
     assert cluster.get_incarnations("veros") == {"worker-0": 3, "worker-1": 4, "worker-2": 3}
     assert plain_run.wait() == 0
