@@ -157,6 +157,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Recovery faults in the fault harness](recovery-faults.md)
 - [An independent audit](audit.md)
 - [One harness for real processes](one-harness.md)
+- [Durations in validated configurations](timing-configurations.md)
 - [The reproduction scripts of 0.2.0, run on 0.7.0](old-reproductions.md)
 - [Review of the tests that changed after 0.1.0](changed-tests.md)
 - [CI in concurrent stages](concurrent-ci.md)

@@ -38,5 +38,6 @@ client that the simulator does not run.
 
 ## Not merged
 
-The Slurm tests and the power-loss tests of the examples keep their cluster classes, since one runs Slurm and the other a loop device. The Rust tests of the command keep their
+The cluster of the examples is a subclass of the testbed's that adds a loop device, and all Python tests poll through `testbed.waiting`. `SlurmCluster` stays, since it starts Slurm and no
+tuplelog node. The Rust tests of the command keep their
 `PrivateNetwork`: a test binary has threads, so it must start itself again to get a user namespace, and the two types share only their calls of `nft`.
