@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::timing::{CALLS, SERVERS};
+
 use crate::links::ProbeConfig;
 
 /// The timeouts and thresholds of a [`Router`](crate::Router) and a [`Forwarder`](crate::Forwarder).
@@ -105,5 +107,18 @@ impl Default for RouterConfig {
             forward_expiry_time: Duration::from_secs(5),
             forward_expiry_interval: Duration::from_millis(250),
         }
+    }
+}
+
+impl RouterConfig {
+    pub(crate) fn assert_valid(&self) {
+        assert!(self.min_backoff <= self.max_backoff, "{self:?}");
+        assert!(self.failover_timeout.max(self.retransmit_timeout) <= self.max_timeout, "{self:?}");
+        assert!(self.min_query_interval <= self.max_query_interval, "{self:?}");
+        // Otherwise the deadline of a blocked take could expire on a healthy shard.
+        assert!(self.max_query_interval < CALLS.min_deadline, "{self:?}");
+        assert!(self.subscription_delay < SERVERS.min_election_timeout, "{self:?}");
+        assert!(self.min_forward_timeout <= self.max_forward_timeout, "{self:?}");
+        assert!(self.max_forward_timeout < self.forward_expiry_time, "{self:?}");
     }
 }

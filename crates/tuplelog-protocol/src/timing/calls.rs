@@ -50,8 +50,7 @@ define_timing! {
         /// not have heard from a healthy shard.
         max_check_delay = 2 * stall_check_interval;
         /// The lowest deadline of a call, and the time that closing a handle waits for a
-        /// withdrawal. The router confirms the health of a shard with a blocked take only every 2
-        /// s.
+        /// withdrawal.
         min_deadline = 3 * SECOND;
         /// A call outlasts a change of leader within this time. The new leader keeps the inherited
         /// takers this long, and a client reports a longer stall even if no connection has failed.

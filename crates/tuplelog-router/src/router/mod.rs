@@ -87,6 +87,7 @@ impl Router {
 
     /// Like [`Self::new`], with other tuning than the default.
     pub fn with_config(seed: u64, config: RouterConfig) -> Self {
+        config.assert_valid();
         let mut random = fastrand::Rng::with_seed(seed);
         Self {
             seed,
