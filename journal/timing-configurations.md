@@ -14,9 +14,9 @@ exceed another was at best a comment, often in another crate: `MAX_RENEWAL_GAP` 
 
 | When the change was made | Before | After |
 |---|---|---|
-| `const X: Duration` | 253 | 19 |
-| Those constants and the new fields together | 253 | 175 |
-| Of these, independent values: a literal, and not an expression of others | 238 | 127 |
+| `const X: Duration` | 253 | 18 |
+| Those constants and the new fields together | 253 | 174 |
+| Of these, independent values: a literal, and not an expression of others | 238 | 126 |
 | Relations that the compiler checks | 2 | 58 |
 
 Two of the new fields were Raft tick counts and one was the bound of a range, so they are not in the first column. Neither column counts about 55 durations in the

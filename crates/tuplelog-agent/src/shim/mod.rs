@@ -122,7 +122,7 @@ pub fn run_shim() -> io::Result<()> {
             drop(listener);
             // This exit may finish the worker, and then nothing writes its files again (R32).
             let scope = metadata.get_variable(environment::SYNC_OUTPUT);
-            let scope: OutputScope = scope.and_then(|it| it.parse().ok()).unwrap_or_default();
+            let scope: OutputScope = scope.and_then(|text| text.parse().ok()).unwrap_or_default();
             if cause == ExitCause::Code(0)
                 && let Err(error) = scope.sync_file_systems()
             {

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags};
+use tuplelog_protocol::timing::POLLING;
 
 use super::describe_error;
 use crate::limits::MAX_CHECKPOINT_BYTES;
@@ -16,7 +17,6 @@ use crate::{ArgumentError, CheckpointBuffer, Error, Result};
 
 /// The child of a fork has the descriptors of its parent until it executes a program.
 const WRITER_TIMEOUT: Duration = Duration::from_millis(200);
-const WRITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const COMPARED_BLOCK_BYTES: usize = 1 << 20;
 /// The magic numbers of NFS, SMB2 and CIFS, which also refuse a lease when the server has delegated
 /// nothing to this machine.
@@ -185,7 +185,7 @@ impl WriterCheck {
             if Instant::now() >= deadline {
                 return Err(create_writer_error());
             }
-            std::thread::sleep(WRITER_POLL_INTERVAL);
+            std::thread::sleep(POLLING.local_interval);
             self.written_files = None;
         }
     }
