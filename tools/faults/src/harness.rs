@@ -17,6 +17,7 @@ use crate::injector::Injector;
 use crate::job::{Job, Operator, WorkloadOptions, get_history_directory, list_job_directories};
 use crate::network::PrivateNetwork;
 use crate::schedule::{PersistentFault, RecoveryFault, RecoveryRound, Schedule};
+use crate::upgrade::ReleaseSelector;
 use crate::zombies::check_zombies;
 
 /// Short enough for a long fault to make the cluster rebuild the replicas of a server.
@@ -57,6 +58,9 @@ pub struct RunOptions {
     #[arg(long = "only-recovery", value_name = "FAULT", value_delimiter = ',')]
     #[arg(conflicts_with = "persistent_faults")]
     recovery_faults: Vec<RecoveryFault>,
+    /// Found the cluster with this tuplelog executable, and upgrade it under the faults
+    #[arg(long = "previous", value_name = "FILE")]
+    previous_executable: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -71,6 +75,10 @@ pub struct RecordOptions {
 pub fn run_with_faults(options: &RunOptions) -> Result<()> {
     let network = PrivateNetwork::enter()?;
     options.common.run_and_check(|executable, output_directory| {
+        let selector = (options.previous_executable.as_ref())
+            .map(|previous| ReleaseSelector::create(output_directory, previous, executable))
+            .transpose()?;
+        let executable = selector.as_ref().map_or(executable, |selector| &selector.script_path);
         let settings = ClusterSettings::new(options.server_count);
         let local_options = LocalOptions {
             server_count: options.server_count,
@@ -90,7 +98,7 @@ pub fn run_with_faults(options: &RunOptions) -> Result<()> {
             network: &network,
             initial_server_count: options.server_count,
         };
-        let result = run_schedule(injector, options, output_directory);
+        let result = run_schedule(injector, options, selector.as_ref(), output_directory);
         fs::rename(owner.directory().join("logs"), output_directory.join("nodes"))?;
         result.and(
             ["nodes", "workers"]
@@ -103,13 +111,14 @@ pub fn run_with_faults(options: &RunOptions) -> Result<()> {
 fn run_schedule(
     mut injector: Injector,
     options: &RunOptions,
+    selector: Option<&ReleaseSelector>,
     output_directory: &Path,
 ) -> Result<()> {
     let mut job = Job::start(injector.operator, &options.common.workload, output_directory)?;
     let (operator, is_stopped) = (injector.operator, AtomicBool::new(false));
     std::thread::scope(|scope| {
         let zombies = scope.spawn(|| check_zombies(&operator.cluster_file, &is_stopped));
-        let result = run_rounds(&mut injector, &mut job, options, output_directory);
+        let result = run_rounds(&mut injector, &mut job, options, selector, output_directory);
         is_stopped.store(true, Ordering::Relaxed);
         result.and(zombies.join().expect("the check of zombies does not panic"))
     })?;
@@ -121,6 +130,7 @@ fn run_rounds(
     injector: &mut Injector,
     job: &mut Job,
     options: &RunOptions,
+    selector: Option<&ReleaseSelector>,
     output_directory: &Path,
 ) -> Result<()> {
     let history_directory = get_history_directory(output_directory);
@@ -133,8 +143,17 @@ fn run_rounds(
         histories.iter_mut().try_for_each(|file| file.append_event(Event::Fault(fault.clone())))
     };
     let mut schedule = Schedule::new(options.common.workload.seed);
-    let start = Instant::now();
-    while start.elapsed().as_secs() < options.common.workload.seconds {
+    if let Some(selector) = selector {
+        record_fault(injector.start_upgrade(selector)?)?;
+    }
+    let (start, seconds) = (Instant::now(), options.common.workload.seconds);
+    let mut unfinished_upgrade = selector;
+    while start.elapsed().as_secs() < seconds || unfinished_upgrade.is_some() {
+        if let Some(selector) =
+            unfinished_upgrade.take_if(|_| start.elapsed().as_secs() >= seconds * 2 / 3)
+        {
+            record_fault(injector.finish_upgrade(selector)?)?;
+        }
         if options.persistent_faults.is_empty()
             && let Some(round) = schedule.draw_recovery_round(&options.recovery_faults)
         {

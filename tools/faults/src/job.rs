@@ -116,6 +116,9 @@ pub struct WorkloadOptions {
     /// The machines of each worker with several streams; with more than one, it is a gang
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=3))]
     pub machine_count: u32,
+    /// The tuplelog-faults executable that the workers run, as of another release [default: this one]
+    #[arg(long = "worker", value_name = "FILE")]
+    pub worker_executable: Option<PathBuf>,
 }
 
 /// `tuplelog run` of the random steps, and the other jobs beside it.
@@ -134,6 +137,11 @@ impl Job {
         fs::create_dir(&history_directory)?;
         let log = File::create(output_directory.join("job.log"))?;
         let count = options.process_count + workload::SUPPORT_PROCESS_COUNT;
+        let program = options.worker_executable.clone().unwrap_or(std::env::current_exe()?);
+        let build_worker_command = |directory: &Path| {
+            let program = program.canonicalize()?;
+            workload::build_command(&program, directory, options.seed, options.step_rate)
+        };
         let build_run_command = |count: u32, stream_count: u32| {
             let mut command = operator.build_command();
             command.args(["run", "-n", &count.to_string(), "--progress-timeout", PROGRESS_TIMEOUT]);
@@ -162,7 +170,7 @@ impl Job {
             let status = build_run_command(count, stream_count)
                 .args(["--detach", "--space", name, "--name", name])
                 .args(["--retention-limit", limit, "--"])
-                .args(workload::build_command(&directory, options.seed, options.step_rate)?)
+                .args(build_worker_command(&directory)?)
                 .stdout(log.try_clone()?)
                 .status()
                 .with_context(|| format!("cannot start {:?}", operator.executable))?;
@@ -170,7 +178,7 @@ impl Job {
         }
         let child = build_run_command(count, 1)
             .arg("--")
-            .args(workload::build_command(&history_directory, options.seed, options.step_rate)?)
+            .args(build_worker_command(&history_directory)?)
             .stdout(log.try_clone()?)
             .stderr(log)
             .spawn()

@@ -19,6 +19,7 @@ mod recovery;
 mod schedule;
 mod slow_consumer;
 mod slow_disk;
+mod upgrade;
 mod workload;
 mod zombies;
 

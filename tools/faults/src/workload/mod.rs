@@ -60,9 +60,14 @@ pub struct WorkerOptions {
 }
 
 /// Returns the command of a worker.
-pub fn build_command(history_directory: &Path, seed: u64, step_rate: u32) -> Result<Vec<String>> {
+pub fn build_command(
+    program: &Path,
+    history_directory: &Path,
+    seed: u64,
+    step_rate: u32,
+) -> Result<Vec<String>> {
     let convert = |path: &Path| path.to_str().map(String::from).context("a path is not UTF-8");
-    let (program, directory) = (convert(&std::env::current_exe()?)?, convert(history_directory)?);
+    let (program, directory) = (convert(program)?, convert(history_directory)?);
     Ok(vec![program, "worker".into(), directory, seed.to_string(), step_rate.to_string()])
 }
 

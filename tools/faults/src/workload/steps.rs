@@ -30,7 +30,8 @@ pub fn run_steps(client: &mut Client, own_key: i64, options: &WorkerOptions) -> 
             }
             898..900 => {
                 let WorkerOptions { history_directory, seed, step_rate, .. } = options;
-                let mut command = build_command(history_directory, *seed, *step_rate)?;
+                let program = std::env::current_exe()?;
+                let mut command = build_command(&program, history_directory, *seed, *step_rate)?;
                 command.push(own_key.to_string());
                 client.spawn_process(&command)?;
                 receive_reply(client, own_key)?;
