@@ -291,7 +291,7 @@ impl World {
             FaultKind::ReplaceMachine => {
                 machine.cut_power(environment, &mut self.job, end_time)?;
                 machine.wipe_disk(environment);
-                self.job.supervision.record_wipe(index);
+                self.job.record_wipe(index);
             }
             FaultKind::BreakMachine => machine.broken_until = end_time,
             FaultKind::IsolateMachine => {

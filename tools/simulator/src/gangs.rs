@@ -2,7 +2,7 @@
 //!
 //! No launcher is trusted: the streams of a machine run until its own shim ends, whatever happens to the others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::gang::GangEndpoint;
@@ -20,6 +20,8 @@ const MEAN_LAUNCHER_EXIT_DELAY: Duration = Duration::from_millis(300);
 pub(crate) struct Gang {
     /// The indexes of the simulated machines whose shim has ended.
     ended_machines: BTreeSet<usize>,
+    /// The machines that have started a shim, and whether each has lost its data directory since.
+    is_wiped_by_machine: BTreeMap<usize, bool>,
     /// Present once its command has started.
     worker_id: Option<usize>,
 }
@@ -64,8 +66,8 @@ impl Job {
                 Event::GangLaunched(id, own),
             );
         }
-        self.supervision.record_gang(worker_id, &machines);
         let gang = self.gangs.entry(id).or_default();
+        self.supervision.record_gang(worker_id, &machines, &gang.is_wiped_by_machine);
         gang.worker_id = Some(worker_id);
         for machine in gang.ended_machines.clone() {
             self.end_gang_machine(environment, id, machine);
@@ -75,7 +77,17 @@ impl Job {
 
     /// A machine that has lost power before it reported its endpoint starts its shim again.
     pub fn record_gang_shim(&mut self, id: AssignmentId, machine: usize) {
-        self.gangs.entry(id).or_default().ended_machines.remove(&machine);
+        let gang = self.gangs.entry(id).or_default();
+        gang.ended_machines.remove(&machine);
+        gang.is_wiped_by_machine.insert(machine, false);
+    }
+
+    /// The command of a gang may start after one of its machines has been replaced.
+    pub fn record_wipe(&mut self, machine: usize) {
+        self.supervision.record_wipe(machine);
+        for gang in self.gangs.values_mut() {
+            gang.is_wiped_by_machine.entry(machine).and_modify(|is_wiped| *is_wiped = true);
+        }
     }
 
     /// Returns whether a machine of the gang `id` has ended.

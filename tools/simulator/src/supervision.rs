@@ -199,10 +199,16 @@ impl SupervisionHistory {
     }
 
     /// The cause of a move may precede the start of the command, which waits for every machine.
-    pub fn record_gang(&mut self, worker_id: usize, machines: &[usize]) {
+    pub fn record_gang(
+        &mut self,
+        worker_id: usize,
+        machines: &[usize],
+        is_wiped_by_machine: &BTreeMap<usize, bool>,
+    ) {
         let worker = self.workers.get_mut(&worker_id).expect("the worker has just started");
         worker.gang_machines.extend(machines.iter().map(|&index| {
-            (index, GangMachine { silence: self.machines[index].agent_silence, is_wiped: false })
+            let is_wiped = is_wiped_by_machine.get(&index) == Some(&true);
+            (index, GangMachine { silence: self.machines[index].agent_silence, is_wiped })
         }));
         worker.lost_at = machines.iter().filter_map(|&index| self.machines[index].expired_at).max();
     }
