@@ -326,3 +326,15 @@ A model that wrote none of these features read each hunk since d6af04a5 that rem
 That model changed these itself, so they have had no second reader. The checker excuses a restart by a fault on the machine of any stream of the incarnation, which differs only in a gang. One
 in four processes of the harness saves directories, which changes the format of some ranks. The new fault `remove-server` changes the order of the recovery faults of a seed, and no other round.
 The testbed waits until a paused process has stopped, which [a measurement](fault-check-of-scale.md#findings) justifies.
+
+## Rolling upgrades, owners of restart paths, and the last known issues
+
+A model that wrote none of these changes read each hunk since 327fb7b9 that removes a line from a test, the simulator or the checker. Changes that only follow a new name are omitted.
+
+| Test | Verdict |
+|---|---|
+| The harness injects at most four crashes after `finish` into one worker. | As strict. A fifth in a row must fail the job, and the failure limit keeps its default. |
+| `test_files_from_before_a_power_loss_are_complete` lists the files before the nodes start again. | Stricter: it sees the disk as the power loss left it, and still requires a loss. |
+| The assimilation example holds one cycle until its suspension is pending. | As strict. The suspension keeps its timeout, and still waits for checkpoints. |
+| `equally_many_checkpoints_in_each_incarnation_hide_only_10_crashes` | One case is reversed with the behaviour, and a new one keeps a job running. A program that does advance, makes no call, and always crashes after equally many checkpoints now fails its job too. |
+| `agent_writes_below_a_directory_of_the_submitter…` declares the id of the submitter. | As strict, since `run` stores that id. A job of 0.8.0 has none and is not checked, which **no test** shows any more. |
