@@ -25,11 +25,14 @@ pytestmark = [
 SCRIPT = """#!/bin/sh
 set -eu
 cycle=$(cat state/cycle 2>/dev/null || echo 0)
-until "$1" tuple read --timeout 0 stop >/dev/null; do
-    "$1" tuple put cycle "$("$TUPLELOG_LAUNCH" "$(tail -n 1 "$TUPLELOG_HOST_FILE")" echo $cycle)"
+until "$1" tuple read --timeout 0 stop; do
+    [ $? = 3 ]
+    echoed=$("$TUPLELOG_LAUNCH" "$(tail -n 1 "$TUPLELOG_HOST_FILE")" echo $cycle)
+    "$1" tuple put cycle "$echoed" >/dev/null
     "$1" tuple take --timeout 0 cycle $cycle >/dev/null
     cycle=$((cycle + 1))
     echo $cycle >state/cycle
+    echo cycle $cycle
     "$1" checkpoint --if-due
     sleep 0.2
 done
@@ -52,8 +55,11 @@ class Upgrade:
         script_path = cluster.directory.with_name("script")
         script_path.write_text(SCRIPT)
         script_path.chmod(0o755)
-        command = f"{self.installed_path} exec --state-dir state -- {script_path}"
-        self.gang.submit_job("--machine-count=2", "--", *command.split(), str(self.installed_path))
+        scratch_path = cluster.directory.with_name("scratch")
+        command = f"{self.installed_path} exec --scratch-dir {scratch_path} --state-dir state"
+        command += f" -- {script_path} {self.installed_path}"
+        self.gang.submit_job("--machine-count=2", "--", *command.split())
+        self.gang.wait_for_output("cycle 3\n", 1)
         self.job.wait_for_progress()
         cluster.executable = str(self.new_path)
         self.nodes = {
