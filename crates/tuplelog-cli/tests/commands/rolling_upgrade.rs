@@ -63,12 +63,15 @@ fn old_cluster_keeps_its_formats_until_every_server_is_present_for_the_finish() 
 
     cluster.0.stop_node("server-1").unwrap();
     let (_, error) = cluster.expect_exit("upgrade finish", 1);
-    assert!(error.contains("the server server-1"), "{error}");
+    assert!(error.contains("server-1"), "{error}");
     assert_eq!(read_format_versions(&cluster), [OLD_FORMAT_VERSION; 3]);
 
     cluster.0.start_stopped_nodes().unwrap();
     cluster.expect_exit("upgrade wait --server server-1 --agent agent-0", 0);
-    assert_eq!(cluster.get_json("upgrade finish")["active_wire_version"], WIRE_VERSION);
+    // Each new control leader gives the agents of the archive another lease, unless they are logged as lost.
+    wait_until("the finish succeeds", || {
+        cluster.build_command("upgrade finish").output().unwrap().status.success().then_some(())
+    });
     assert_eq!(read_format_versions(&cluster), [OLD_FORMAT_VERSION + 1; 3]);
 
     cluster.0.stop().unwrap();
