@@ -26,15 +26,13 @@ pub enum Phase {
     Open,
     /// The initial items and the first checkpoint are durable.
     Preparation,
-    /// The benchmark has opened its channel and read the schedule.
-    Channel,
     /// The last replayed call has returned.
     Replay,
     /// The first call after the replay has returned.
     FirstNewCall,
     /// The last step has ended.
     LastStep,
-    /// The worker has slept for `EXIT_DELAY` and taken its backlog.
+    /// The worker has slept for `REPORT_DELAY` and taken its backlog.
     Backlog,
     /// `finish` has returned.
     Finish,

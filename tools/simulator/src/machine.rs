@@ -305,13 +305,12 @@ impl Machine {
                         .is_some_and(|group| group.can_serve(&assignment));
                     ensure!(is_match, "{spare:?} cannot be the worker of {assignment:?}");
                 }
-                let store = self.store.as_mut().expect("an agent has a store");
-                assignment
-                    .prefetch_queries
-                    .iter()
-                    .for_each(|&query| store.start_prefetch(environment.now, query));
                 self.remove_record(assignment.process)?;
                 self.spawn_worker(environment, job, assignment, &[])?;
+            }
+            Action::Prefetch(query) => {
+                let store = self.store.as_mut().expect("an agent has a store");
+                store.start_prefetch(environment.now, query);
             }
             Action::Activate(worker) => {
                 let record = self.records.get_mut(&worker.process).expect("a worker has a record");

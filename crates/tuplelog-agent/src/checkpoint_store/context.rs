@@ -1,13 +1,15 @@
 //! What the parts of a checkpoint store share: the time, the copies and the actions.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyQuery, Holder};
 
 use super::StoreConfig;
 use super::copies::CopyTable;
+use super::search::Prefetch;
 
 /// One connection of a local worker. The runtime never reuses an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +63,7 @@ pub(super) struct Context<D> {
     pub report_delay: Duration,
     pub identity: Holder,
     pub copies: CopyTable<D>,
+    pub prefetches: BTreeMap<ProcessId, Prefetch>,
     pub actions: VecDeque<StoreAction<D>>,
 }
 
@@ -73,6 +76,7 @@ impl<D> Context<D> {
             report_delay: Duration::ZERO,
             identity,
             copies,
+            prefetches: BTreeMap::new(),
             actions: VecDeque::new(),
         }
     }

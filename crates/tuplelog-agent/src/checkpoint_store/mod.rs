@@ -134,17 +134,19 @@ impl<D: Clone> CheckpointStore<D> {
 
     /// Starts to look for the newest match of `query`. A [`StoreAction::Reply`] follows.
     pub fn start_search(&mut self, now: Instant, worker: WorkerId, query: CopyQuery) {
-        if !self.searches.values_mut().any(|search| search.adopt_prefetch(worker, &query)) {
+        if !self.searches.values_mut().any(|search| search.adopt_prefetch(now, worker, &query)) {
             let timeout_at = now + self.context.config.absent_holder_timeout;
             self.deferred_searches.push((timeout_at, Some(worker), query));
         }
         self.advance_state(now);
     }
 
-    /// Starts to download the newest match of `query` for a standby, unless this store has it. The standby
-    /// checks it in its own search, so an outdated copy costs only time.
+    /// Starts to download the newest match of `query` for a standby, unless this store has it. Its own search
+    /// takes the result, if it starts within [`StoreConfig::search_timeout`]. An outdated copy costs only time.
     pub fn start_prefetch(&mut self, now: Instant, query: CopyQuery) {
-        self.deferred_searches.push((now, None, query));
+        if !self.searches.values().any(|search| search.is_prefetching(now, &query)) {
+            self.deferred_searches.push((now, None, query));
+        }
         self.advance_state(now);
     }
 

@@ -29,12 +29,22 @@ enum Phase {
     Ended,
 }
 
+/// The result of a prefetch, which spares the next search for the same query its requests.
+#[derive(Clone, Copy)]
+pub(super) struct Prefetch {
+    query: CopyQuery,
+    id: CheckpointId,
+    current_until: Instant,
+}
+
 pub(super) struct Search {
     id: SearchId,
     /// `None` for a prefetch, which leaves its copy in the store.
     worker: Option<WorkerId>,
     query: CopyQuery,
     phase: Phase,
+    /// Until then its result serves a worker as well as that of a new search.
+    current_until: Instant,
     /// When the search stops waiting for the leader and for reported copies. A download postpones it.
     deadline: Instant,
     /// When the worker is next told that the search goes on.
@@ -59,12 +69,17 @@ impl Search {
         worker: Option<WorkerId>,
         query: CopyQuery,
     ) -> Self {
+        context.prefetches.retain(|_, prefetch| context.now < prefetch.current_until);
+        let prefetch = context.prefetches.remove(&query.process).filter(|_| worker.is_some());
         // If the last incarnation ran here, no holder can have a newer copy. A part has no newer match.
         let has_newest = context.copies.find_entry(&query).is_some_and(|entry| {
             let incarnation = entry.get_id().incarnation.next();
             let next_id = CheckpointId { counter: entry.get_id().counter + 1, ..entry.get_id() };
             entry.origin != Origin::Peer && query.end_id == CheckpointId { incarnation, counter: 0 }
                 || (query.min_id, query.end_id) == (entry.get_id(), next_id)
+                || prefetch.is_some_and(|prefetch| {
+                    (prefetch.query, prefetch.id) == (query, entry.get_id())
+                })
         });
         let Context { now, ref config, .. } = *context;
         Self {
@@ -72,6 +87,7 @@ impl Search {
             worker,
             query,
             phase: Phase::Finding,
+            current_until: now + config.search_timeout,
             deadline: now + config.absent_holder_timeout,
             notify_at: now + config.search_notification_interval,
             locations: has_newest.then(|| (now, Vec::new())),
@@ -84,10 +100,15 @@ impl Search {
         }
     }
 
-    /// Gives its result to `worker`, and returns true, if it is a prefetch that is downloading for `query`.
-    pub fn adopt_prefetch(&mut self, worker: WorkerId, query: &CopyQuery) -> bool {
+    /// Returns whether it is a prefetch for `query` that is current or downloading.
+    pub fn is_prefetching(&self, now: Instant, query: &CopyQuery) -> bool {
         let is_fetching = matches!(self.phase, Phase::Fetching { .. });
-        let is_adopted = is_fetching && self.worker.is_none() && self.query == *query;
+        (is_fetching || now < self.current_until) && self.worker.is_none() && self.query == *query
+    }
+
+    /// Gives its result to `worker`, and returns true, if it [is prefetching](Self::is_prefetching).
+    pub fn adopt_prefetch(&mut self, now: Instant, worker: WorkerId, query: &CopyQuery) -> bool {
+        let is_adopted = self.is_prefetching(now, query);
         self.worker = self.worker.or(is_adopted.then_some(worker));
         is_adopted
     }
@@ -258,7 +279,12 @@ impl Search {
                 let message = AgentMessage::Restored(header);
                 context.actions.push_back(StoreAction::Reply { worker, message, data });
             }
-            (None, Some(copy)) => keep_copy(context, copy),
+            (None, Some(copy)) => {
+                let Self { query, current_until, .. } = *self;
+                let prefetch = Prefetch { query, id: copy.header.label.id, current_until };
+                context.prefetches.insert(query.process, prefetch);
+                keep_copy(context, copy);
+            }
             (None, None) => {}
         }
         self.phase = Phase::Ended;

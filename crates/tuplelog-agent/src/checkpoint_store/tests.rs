@@ -527,10 +527,21 @@ fn prefetched_copy_is_restored_without_another_download() {
     store.handle_fetch_result(store.context.now, store.last_search, Some(build_copy(1, 7, 1)));
     assert_eq!((take_messages(&mut store), list_processes(&store)), (vec![], vec![1]));
 
+    store.context.now += store.context.config.search_timeout;
     start_search(&mut store, &[(1, 7)]);
     store.handle_timeout(store.context.now + Duration::from_secs(1));
 
     assert_eq!(store.poll_action(), build_reply(7, 1));
+}
+
+#[test]
+fn search_after_a_recent_prefetch_asks_neither_the_leader_nor_a_holder() {
+    let mut store = start_prefetch();
+    store.handle_fetch_result(store.context.now, store.last_search, Some(build_copy(1, 7, 1)));
+
+    store.start_search(store.context.now, WORKER, build_query());
+
+    assert_eq!((store.poll_action(), store.poll_action()), (build_reply(7, 1), None));
 }
 
 #[test]

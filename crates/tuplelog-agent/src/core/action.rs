@@ -10,6 +10,7 @@ use tuplelog_protocol::message::Refusal;
 
 use super::ControlResult;
 use crate::checkpoint_store::StorePurpose;
+use tuplelog_protocol::peer::CopyQuery;
 
 /// What the runtime must do, in order.
 #[derive(Clone, Debug, PartialEq)]
@@ -23,6 +24,8 @@ pub enum Action {
     Signal(AssignmentId, StopSignal),
     /// Tell this worker that it is no longer a standby, if it has been one.
     Activate(AssignmentId),
+    /// Call [`start_prefetch`](crate::checkpoint_store::CheckpointStore::start_prefetch).
+    Prefetch(CopyQuery),
     /// Tell this machine of a gang of a phase after `Forming`. Its `Spawn` needs a call of
     /// [`handle_gang_endpoint`](super::Agent::handle_gang_endpoint), and its shim starts nothing until `Running`.
     AdvanceGang(AssignmentId, GangPhase),

@@ -9,7 +9,10 @@ use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::gang::{GangEndpoint, GangEvent, GangPhase, GangReport};
-use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitCredentials, ExitReport};
+use tuplelog_protocol::job::{
+    Assignment, AssignmentId, ExitCause, ExitCredentials, ExitReport, StandbyMode,
+};
+use tuplelog_protocol::peer::CopyQuery;
 
 use super::context::{Context, ControlResult, Purpose};
 use super::{Action, StopSignal, WorkerExit};
@@ -69,6 +72,8 @@ pub(super) struct Supervisor {
     state: WorkerState,
     /// Whether that worker may still take itself for a standby.
     needs_activation: bool,
+    /// Those of a waiting standby. They are repeated at its activation, so that they overlap its start.
+    prefetch_queries: Vec<CopyQuery>,
     quick_failure_count: u32,
     /// The endpoint of that worker in its gang, until it is reported.
     unreported_endpoint: Option<GangEndpoint>,
@@ -86,6 +91,7 @@ impl Supervisor {
             placement_token,
             state,
             needs_activation: true,
+            prefetch_queries: Vec::new(),
             quick_failure_count: 0,
             unreported_endpoint: None,
             gang_phase: discriminant(&GangPhase::Forming),
@@ -189,6 +195,9 @@ impl Supervisor {
                             && std::mem::take(&mut self.needs_activation)
                         {
                             context.actions.push_back(Action::Activate(self.worker));
+                            context
+                                .actions
+                                .extend(self.prefetch_queries.drain(..).map(Action::Prefetch));
                         }
                         if let Some(gang) =
                             listed.gang.as_ref().filter(|_| listed.epoch == self.worker.epoch)
@@ -281,7 +290,7 @@ impl Supervisor {
     }
 
     /// A power loss can erase the record of a worker, whose epoch must still start only once.
-    fn launch_worker(&mut self, context: &mut Context, assignment: Assignment) {
+    fn launch_worker(&mut self, context: &mut Context, mut assignment: Assignment) {
         if assignment.is_opened {
             self.state = WorkerState::build_unknown_exit(assignment.get_id(), context.now);
         } else {
@@ -289,6 +298,11 @@ impl Supervisor {
             self.needs_activation = assignment.standby_mode.is_some();
             self.unreported_endpoint = None;
             self.gang_phase = discriminant(&GangPhase::Forming);
+            self.prefetch_queries = std::mem::take(&mut assignment.prefetch_queries);
+            context.actions.extend(self.prefetch_queries.iter().copied().map(Action::Prefetch));
+            if assignment.standby_mode == Some(StandbyMode::Hot) {
+                self.prefetch_queries.clear();
+            }
             context.spawn_worker(assignment);
         }
     }

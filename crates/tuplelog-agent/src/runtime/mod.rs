@@ -254,10 +254,8 @@ impl Runtime<'_> {
     /// Returns the result of the agent if `action` ends it.
     fn execute_action(&mut self, action: Action) -> Option<Result<(), AgentError>> {
         match action {
-            Action::Spawn(mut assignment, context, spare) => {
-                for query in std::mem::take(&mut assignment.prefetch_queries) {
-                    let _ = self.store.prefetches.send(query);
-                }
+            Action::Prefetch(query) => _ = self.store.prefetches.send(query),
+            Action::Spawn(assignment, context, spare) => {
                 let worker = assignment.get_id();
                 let spare = spare.map(|spare| self.spares.take_spare(spare));
                 let (directory, watchdog) =

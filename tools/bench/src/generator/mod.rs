@@ -16,7 +16,7 @@ use tuplelog::OpenOptions;
 use tuplelog_protocol::job::environment;
 
 use self::meter::Interval;
-use self::worker::{OpenWorker, Setup};
+use self::worker::{OpenWorker, REPORT_DELAY, Setup};
 use crate::channel::{Channel, Event, Summary};
 use crate::data::{self, Ledger};
 use crate::plan::{CheckpointPolicy, Group, SecondCrash};
@@ -51,7 +51,7 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
         ensemble::schedule_restore_crash()?;
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    LocalSet::new().block_on(&runtime, async {
+    runtime.block_on(async {
         let group_number = group.number;
         let event = match run_workers(group, options.rank).await {
             Ok((rank, summary)) => Event::Finished((group_number, rank), Box::new(summary)),
@@ -89,21 +89,22 @@ async fn run_workers(group: Group, rank: Option<u32>) -> Result<(u32, Summary)> 
         interval.adopt_schedule(&channel.read_schedule().await?);
         anyhow::Ok(channel)
     };
-    // The channel is an external process, which a standby cannot open before its promotion.
-    let is_standby = workers.iter().any(OpenWorker::is_standby);
-    let channel = if is_standby { None } else { Some(join_run().await?) };
+    // The channel is an external process. A real program would open none, and a standby cannot before its promotion.
+    let channel = if is_restarted { None } else { Some(join_run().await?) };
 
     let (sender, mut recoveries) = mpsc::unbounded_channel();
-    let mut tasks = JoinSet::new();
-    for worker in workers {
-        tasks.spawn_local(worker.run_steps(interval.clone(), sender.clone()));
-    }
+    let steps =
+        workers.into_iter().map(|worker| worker.run_steps(interval.clone(), sender.clone()));
+    let steps = run_concurrently(steps.collect());
     drop(sender);
     let report_recoveries = async {
         let mut next_recovery = recoveries.recv().await;
         let mut channel = match channel {
             Some(channel) => channel,
-            None => join_run().await?,
+            None => {
+                tokio::time::sleep(REPORT_DELAY).await;
+                join_run().await?
+            }
         };
         while let Some(recovery) = next_recovery {
             channel.send_event(&Event::Recovered(recovery)).await?;
@@ -111,7 +112,7 @@ async fn run_workers(group: Group, rank: Option<u32>) -> Result<(u32, Summary)> 
         }
         channel.close().await
     };
-    let (results, ()) = tokio::try_join!(join_tasks(tasks), report_recoveries)?;
+    let (results, ()) = tokio::try_join!(steps, report_recoveries)?;
     let (states, mut ends): (Vec<_>, Vec<_>) = results.into_iter().unzip();
     let end = ends.pop().expect("the generator has a worker");
 
@@ -124,18 +125,26 @@ async fn run_workers(group: Group, rank: Option<u32>) -> Result<(u32, Summary)> 
 
 async fn open_workers(setup: &Rc<Setup>, rank: Option<u32>) -> Result<Vec<OpenWorker>> {
     let Some(rank) = rank else { return Ok(vec![OpenWorker::open(setup.clone(), None).await?]) };
-    let mut tasks = JoinSet::new();
-    for index in setup.group.get_worker_indexes(rank) {
-        tasks.spawn_local(OpenWorker::open(setup.clone(), Some(index)));
-    }
-    join_tasks(tasks).await
+    let indexes = setup.group.get_worker_indexes(rank);
+    run_concurrently(indexes.map(|index| OpenWorker::open(setup.clone(), Some(index))).collect())
+        .await
 }
 
-/// Returns the results of `tasks`, or the first error.
-async fn join_tasks<T: 'static>(mut tasks: JoinSet<Result<T>>) -> Result<Vec<T>> {
-    let mut results = Vec::new();
-    while let Some(result) = tasks.join_next().await {
-        results.push(result??);
+/// Returns the results of `futures`, or the first error. A single one gets no task, as in a real worker.
+async fn run_concurrently<T: 'static>(
+    mut futures: Vec<impl Future<Output = Result<T>> + 'static>,
+) -> Result<Vec<T>> {
+    if futures.len() == 1 {
+        return Ok(vec![futures.remove(0).await?]);
     }
-    Ok(results)
+    let (local_set, mut tasks) = (LocalSet::new(), JoinSet::new());
+    futures.into_iter().for_each(|future| _ = tasks.spawn_local_on(future, &local_set));
+    let join_tasks = async {
+        let mut results = Vec::new();
+        while let Some(result) = tasks.join_next().await {
+            results.push(result??);
+        }
+        Ok(results)
+    };
+    local_set.run_until(join_tasks).await
 }

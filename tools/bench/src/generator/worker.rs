@@ -22,9 +22,9 @@ use crate::plan::{CheckpointPolicy, Group, Pattern, Shape};
 use crate::timeline::{Phase, Timeline};
 
 const INITIAL_BATCH_LENGTH: usize = 256;
-/// How long after the interval paced workers exit. Thousands of exits and reports at once would
-/// delay the last calls of the others by seconds, which would count as a stall of the run.
-const EXIT_DELAY: Duration = Duration::from_secs(1);
+/// How long after the interval paced workers exit, and after a recovery a worker reports that. Thousands of exits
+/// and reports at once would delay the calls of the others, which would count as a stall or a slow recovery.
+pub const REPORT_DELAY: Duration = Duration::from_secs(1);
 /// Each group has this many keys of its own.
 const GROUP_KEY_COUNT: i64 = 1 << 32;
 /// The number of keys over which a bag spreads its tasks.
@@ -111,11 +111,6 @@ impl OpenWorker {
         self.recovery.is_some()
     }
 
-    /// Returns whether the worker has yet to be promoted.
-    pub fn is_standby(&self) -> bool {
-        self.process.is_standby()
-    }
-
     async fn prepare_space(&mut self) -> Result<()> {
         let group = &self.setup.group;
         let mut rng = Rng::with_seed(data::hash_values(group.seed, [0, self.index.into(), 0]));
@@ -143,10 +138,7 @@ impl OpenWorker {
         interval: Rc<Interval>,
         sender: UnboundedSender<Recovery>,
     ) -> Result<(State, WorkerTimeline)> {
-        let Self { setup, index, process, state, mut recovery, .. } = self;
-        if let Some(recovery) = &mut recovery {
-            recovery.timeline.end_phase(Phase::Channel);
-        }
+        let Self { setup, index, process, state, recovery, .. } = self;
         let pacer = setup.group.rate.map(|rate| {
             let period = Duration::from_secs_f64(f64::from(setup.group.worker_count) / rate);
             let phase = Group::compute_phase(index, period);
@@ -200,7 +192,7 @@ impl Worker {
             && self.setup.group.rate.is_some()
             && let Some(end) = self.meter.interval.get_end()
         {
-            tokio::time::sleep_until((end + EXIT_DELAY).into()).await;
+            tokio::time::sleep_until((end + REPORT_DELAY).into()).await;
         }
         // Reading back the checkpoints of a sample keeps the end of the run short.
         if self.has_joined_storm && self.index.is_multiple_of(64) {

@@ -1,7 +1,7 @@
 //! The workloads that kill workers and time their recovery.
 //!
-//! Each worker is an operating system process under an agent. A recovery ends when the driver
-//! hears that the worker has completed a new operation.
+//! Each worker is an operating system process under an agent. A recovery ends when the worker
+//! has completed a new operation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
@@ -157,9 +157,9 @@ impl Fault {
         let mut first = BTreeMap::new();
         for (received_at, recovery) in all {
             if *received_at >= self.instant && self.worker_names.contains(&recovery.worker_name) {
-                first
-                    .entry(&recovery.worker_name)
-                    .or_insert((*received_at - self.instant, recovery));
+                let seconds = recovery.timeline.get_end_seconds(Phase::FirstNewCall, self.time);
+                let elapsed = Duration::from_secs_f64(seconds.max(0.0));
+                first.entry(&recovery.worker_name).or_insert((elapsed, recovery));
             }
         }
         first.into_values().collect()
@@ -349,11 +349,7 @@ fn add_recovery_details(
     add_figure("recovery_overhead", &|elapsed, recovery| {
         elapsed.saturating_sub(recovery.recomputation_time).as_secs_f64()
     });
-    for (name, phase) in [
-        ("process_start", Phase::ProcessStart),
-        ("replay_start", Phase::Open),
-        ("first_new_call", Phase::FirstNewCall),
-    ] {
+    for (name, phase) in [("process_start", Phase::ProcessStart), ("replay_start", Phase::Open)] {
         add_figure(name, &|_, recovery| recovery.timeline.get_end_seconds(phase, fault.time));
     }
     let get_scheduling =

@@ -28,7 +28,7 @@ struct HolderConfig {
     candidate_count: usize,
     /// `status` shows a problem that has lasted this long. Reports of different agents are not simultaneous.
     warning_delay: Duration,
-    /// The most periodic reports a second from all agents together. Each takes about 100 µs.
+    /// The most periodic reports a second from all agents together. Each takes 100 to 200 µs.
     max_report_rate: u32,
 }
 
@@ -38,7 +38,7 @@ impl Default for HolderConfig {
             warm_up_time: Duration::from_secs(2),
             candidate_count: 32,
             warning_delay: Duration::from_secs(3),
-            max_report_rate: 1000,
+            max_report_rate: 250,
         }
     }
 }

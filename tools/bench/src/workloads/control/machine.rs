@@ -212,15 +212,11 @@ impl Machine {
         action: Action,
     ) -> Result<()> {
         match action {
-            Action::Spawn(assignment, ..) => {
-                for &query in &assignment.prefetch_queries {
-                    self.store.start_prefetch(now, query);
-                }
-                match assignment.standby_mode {
-                    Some(_) => _ = self.standbys.insert(assignment.get_id(), assignment),
-                    None => self.start_worker(now, network, &assignment)?,
-                }
-            }
+            Action::Spawn(assignment, ..) => match assignment.standby_mode {
+                Some(_) => _ = self.standbys.insert(assignment.get_id(), assignment),
+                None => self.start_worker(now, network, &assignment)?,
+            },
+            Action::Prefetch(query) => self.store.start_prefetch(now, query),
             Action::Activate(id) => {
                 if let Some(assignment) = self.standbys.remove(&id) {
                     self.start_worker(now, network, &assignment)?;
