@@ -42,9 +42,14 @@ impl Watchdog {
     }
 
     pub fn restart(&self, lease: Duration) {
-        let late_duration =
-            (lease / LATE_LEASE_DIVISOR).saturating_sub(SUPERVISION.watchdog_timeout);
-        self.set_timeout(SUPERVISION.watchdog_timeout, late_duration.min(OVERDUE_TIME));
+        self.set_timeout(SUPERVISION.watchdog_timeout, compute_late_duration(lease));
+    }
+
+    /// Makes a running agent late now, and so overdue in time unless it restarts the timer.
+    pub fn make_late(&self, lease: Duration) {
+        if self.read_state() == AgentState::Running {
+            self.set_timeout(Duration::from_nanos(1), compute_late_duration(lease));
+        }
     }
 
     /// Makes the agent overdue now. A timeout of zero would stop the timer instead.
@@ -70,6 +75,10 @@ impl Watchdog {
         timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &Itimerspec { it_interval, it_value })
             .expect("the descriptor is a timer");
     }
+}
+
+fn compute_late_duration(lease: Duration) -> Duration {
+    (lease / LATE_LEASE_DIVISOR).saturating_sub(SUPERVISION.watchdog_timeout).min(OVERDUE_TIME)
 }
 
 impl AsFd for Watchdog {

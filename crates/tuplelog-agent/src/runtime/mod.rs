@@ -374,7 +374,7 @@ fn poll_action(
     let agent = driver.endpoint_mut();
     if let Some(tick) = agent.poll_tick() {
         match tick.needs_shim_heartbeats {
-            true => watchdog.expire(),
+            true => watchdog.make_late(tick.lease),
             false => watchdog.restart(tick.lease),
         }
         if let Some(is_saturated) = meter.take_due_sample(tick.time) {

@@ -80,6 +80,21 @@ mod tests {
     }
 
     #[test]
+    fn agent_without_homes_is_late_at_once_and_overdue_despite_its_ticks() {
+        let watchdog = Watchdog::start().unwrap();
+        watchdog.restart(Duration::from_hours(1));
+        watchdog.make_late(Duration::from_hours(1));
+        wait_for_expiry(&watchdog);
+        assert_eq!(watchdog.read_state(), AgentState::Late);
+
+        watchdog.restart(Duration::from_secs(2));
+        while watchdog.read_state() != AgentState::Overdue {
+            watchdog.make_late(Duration::from_secs(2));
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    #[test]
     fn late_agent_becomes_overdue_and_the_watchdog_stays_readable() {
         let watchdog = Watchdog::start().unwrap();
         watchdog.restart(Duration::from_secs(2));

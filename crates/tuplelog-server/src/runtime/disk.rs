@@ -6,12 +6,13 @@ use std::time::Instant;
 
 use crossbeam_channel::{Sender, unbounded};
 use tuplelog_bulk::Share;
+use tuplelog_protocol::ids::ShardKind;
 use tuplelog_replication::DiskJob;
 use tuplelog_storage::JobQueue;
 use tuplelog_storage::fs::RealFileSystem;
 
 use super::mailboxes::{EngineMessage, Mailboxes};
-use super::threads::spawn_thread;
+use super::threads::{raise_thread_priority, spawn_thread};
 use crate::engine::{EngineId, EngineInput};
 
 const READ_THREAD_COUNT: usize = 8;
@@ -55,8 +56,8 @@ impl DiskPools {
         let background_count =
             BACKGROUND_THREADS_PER_LOG * (mailboxes.layout.engines().count() - 1);
         Self {
-            reads: start_pool(scope, mailboxes, "disk-read", READ_THREAD_COUNT),
-            background: start_pool(scope, mailboxes, "disk-background", background_count),
+            reads: start_pool(scope, mailboxes, "disk-read", READ_THREAD_COUNT, false),
+            background: start_pool(scope, mailboxes, "disk-background", background_count, false),
         }
     }
 
@@ -69,10 +70,11 @@ impl DiskPools {
         engine_index: usize,
         file_system: Arc<RealFileSystem>,
     ) -> DiskQueues {
+        let is_control = engine.kind == ShardKind::Control;
         DiskQueues {
             pools: self.clone(),
-            writer: start_pool(scope, mailboxes, &format!("write-{engine}"), 1),
-            ownership_checker: start_pool(scope, mailboxes, "fence", 1),
+            writer: start_pool(scope, mailboxes, &format!("write-{engine}"), 1, is_control),
+            ownership_checker: start_pool(scope, mailboxes, "fence", 1, is_control),
             file_system,
             engine_index,
         }
@@ -101,11 +103,15 @@ fn start_pool<'scope>(
     mailboxes: &Arc<Mailboxes>,
     name: &str,
     thread_count: usize,
+    is_raised: bool,
 ) -> Sender<Task> {
     let (sender, receiver) = unbounded();
     for _ in 0..thread_count {
         let (receiver, thread_mailboxes) = (receiver.clone(), Arc::clone(mailboxes));
         spawn_thread(scope, mailboxes, name.to_owned(), move || {
+            if is_raised {
+                raise_thread_priority();
+            }
             receiver.into_iter().for_each(|task: Task| task.run(&thread_mailboxes));
             Ok(())
         });

@@ -60,6 +60,10 @@ impl EngineDriver {
         }
     }
 
+    pub fn is_control(&self) -> bool {
+        self.id.kind == ShardKind::Control
+    }
+
     /// Processes the inputs that have arrived; requests only if `is_round_due`. `clients` are the
     /// connections of the calling thread, which get their replies without a message.
     pub fn run_pass(
@@ -70,7 +74,7 @@ impl EngineDriver {
         clients: Option<&mut Clients>,
     ) -> Result<Progress, ServerError> {
         let now = Instant::now();
-        if self.id.kind == ShardKind::Control {
+        if self.is_control() {
             let time = UNIX_EPOCH.elapsed().unwrap_or_default();
             self.engine.handle_input(now, EngineInput::UnixTime(time));
         }

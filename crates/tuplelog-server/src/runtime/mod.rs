@@ -193,10 +193,16 @@ fn run_store(
     let metrics_listener = config.metrics_address.map(bind_metrics_listener).transpose()?;
     thread::scope(|scope| {
         let disk_pools = DiskPools::start(scope, &mailboxes);
-        let spawn_unpaced_loop = |name, clients, engine| {
+        let spawn_unpaced_loop = |name, clients, engine: Option<EngineDriver>| {
+            let is_control = engine.as_ref().is_some_and(EngineDriver::is_control);
             let pacing = PacingConfig::new(Duration::ZERO);
             let event_loop = EventLoop::new(clients, engine, pacing, None);
-            spawn_async_thread(scope, &mailboxes, name, move || event_loop.run());
+            spawn_async_thread(scope, &mailboxes, name, move || {
+                if is_control {
+                    threads::raise_thread_priority();
+                }
+                event_loop.run()
+            });
         };
         spawn_async_thread(scope, &mailboxes, "markers".into(), || {
             keep_rollback_markers(directory, &logs, &stop_record)

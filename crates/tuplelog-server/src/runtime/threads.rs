@@ -6,6 +6,16 @@ use std::thread::{self, Scope};
 use super::error::ServerError;
 use super::mailboxes::Mailboxes;
 
+/// The weight of 9 ordinary threads.
+const CONTROL_NICE: i32 = -10;
+
+/// Lets the calling thread, which serves the control shard, go before the others of a saturated server. Every
+/// recovery waits for several of its commits in series. Without the privilege nothing changes.
+pub(super) fn raise_thread_priority() {
+    // On Linux this sets the nice value of one thread.
+    let _ = rustix::process::setpriority_process(None, CONTROL_NICE);
+}
+
 /// Starts a thread whose error or panic stops the server.
 pub(super) fn spawn_thread<'scope>(
     scope: &'scope Scope<'scope, '_>,

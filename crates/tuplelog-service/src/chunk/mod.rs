@@ -3,10 +3,12 @@
 use std::time::Instant;
 
 use tuplelog_protocol::admission::Claim;
+use tuplelog_protocol::call::Fence;
 use tuplelog_protocol::chunk::StoreChunk;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::message::{Refusal, Request, Response};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
 use crate::admission::ChunkAdmission;
@@ -20,6 +22,9 @@ pub struct ChunkService {
     admission: ChunkAdmission,
     /// When to look for the garbage that the previous leader left.
     startup_time: Option<Instant>,
+    /// Present while fences wait, so that they share an entry. Every recovery fences every shard.
+    fence_round_end: Option<Instant>,
+    waiting_fences: Vec<(Origin, Fence)>,
 }
 
 impl ChunkService {
@@ -44,7 +49,14 @@ impl ChunkService {
                 validate_discard(&request)?;
                 ChunkCommand::Discard(request)
             }
-            Request::Fence(fence) => ChunkCommand::Fence(fence),
+            Request::Fence(fence) if self.fence_round_end.is_some() => {
+                self.waiting_fences.push((origin, fence));
+                return Ok(());
+            }
+            Request::Fence(fence) => {
+                self.fence_round_end = Some(leader.now() + SERVERS.fence_round);
+                ChunkCommand::Fence(fence)
+            }
             Request::ApplyFeed(update) => {
                 ChunkCommand::ApplyFeed(leader.state().sessions().filter_feed(update))
             }
@@ -64,6 +76,17 @@ impl ChunkService {
         };
         leader.propose(command, Some(origin));
         Ok(())
+    }
+
+    /// Proposes the waiting fences at the end of their round, and starts another if there were any.
+    fn end_fence_round(&mut self, leader: &mut impl Leader<Self>) {
+        let now = leader.now();
+        if self.fence_round_end.take_if(|end| *end <= now).is_some() {
+            for (origin, fence) in self.waiting_fences.drain(..) {
+                self.fence_round_end = Some(now + SERVERS.fence_round);
+                leader.propose(ChunkCommand::Fence(fence), Some(origin));
+            }
+        }
     }
 
     fn collect_garbage(&mut self, leader: &mut impl Leader<Self>) {
@@ -99,6 +122,8 @@ impl Service for ChunkService {
             is_collecting_garbage: false,
             admission: ChunkAdmission::default(),
             startup_time: Some(now),
+            fence_round_end: None,
+            waiting_fences: Vec::new(),
         }
     }
 
@@ -168,11 +193,15 @@ impl Service for ChunkService {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.startup_time.or(self.admission.queue.poll_timeout())
+        [self.startup_time, self.fence_round_end, self.admission.queue.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
         self.startup_time = None;
+        self.end_fence_round(leader);
         self.admission.handle_timeout(leader);
         self.collect_garbage(leader);
     }
