@@ -41,4 +41,4 @@ With one sync for each agent, 1,600 paced workers spent 0.10 cores on them, or 4
 
 A machine with a server, or with a hung mount that the job does not use, still delayed every checkpoint. No default can be narrower and safe: [durable-output.md](durable-output.md#which-file-systems-to-sync) has the attempts, and a
 seccomp filter that reports the first write would forbid setuid programs below the worker. So `TUPLELOG_SYNC_OUTPUT` now also takes directories. The worker calls `syncfs` on each by itself, which needs no new message to the agent, and also
-reports write errors. Those calls are not shared, since a machine has about one worker for each core. A missing directory is an error and not replaced by its parent, because a misspelled one would leave the output unsynced.
+reports write errors. Those calls are not shared, since a machine has about one worker for each core. A missing directory is an error and not replaced by its parent, because a misspelled one would leave the output unsynced. The shim and the launch server of a gang first used the list too. A review found that they may be in another mount namespace than the program, where the same path is missing or on another file system, so they still sync all.

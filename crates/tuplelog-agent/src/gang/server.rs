@@ -16,9 +16,7 @@ use tokio::task::spawn_blocking;
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::shim::{ShimReply, ShimRequest};
-use tuplelog_transport::{
-    Accepted, ClusterFile, Dialer, Incoming, Listener, OutputScope, Purpose, ShimSocket,
-};
+use tuplelog_transport::{Accepted, ClusterFile, Dialer, Incoming, Listener, Purpose, ShimSocket};
 
 use super::GangFiles;
 use super::messages::{LaunchConnection, LaunchRequest, LaunchResponse, read_piece};
@@ -87,17 +85,11 @@ async fn serve_requests(
                 return result.map(LaunchResponse::Exit);
             }
             LaunchRequest::Shim(request) => spawn_blocking(move || call_shim(&request)).await??,
-            LaunchRequest::Sync => spawn_blocking(sync_output).await??,
+            LaunchRequest::Sync => spawn_blocking(tuplelog_transport::sync_machine).await?,
             LaunchRequest::Input(_) => return Err(io::ErrorKind::InvalidData.into()),
         }
         connection.queue_message(&LaunchResponse::Done)?;
     }
-}
-
-/// The program may have overridden a `false`, since it has requested this.
-fn sync_output() -> io::Result<()> {
-    let scope = env::var(environment::SYNC_OUTPUT).ok().and_then(|text| text.parse().ok());
-    scope.filter(|scope: &OutputScope| !scope.is_empty()).unwrap_or_default().sync_file_systems()
 }
 
 fn call_shim(request: &ShimRequest) -> io::Result<()> {

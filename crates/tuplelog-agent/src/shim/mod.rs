@@ -41,7 +41,6 @@ use nix::sys::signal::SigSet;
 use rustix::process::{getpid, getppid};
 use tuplelog_protocol::job::{ExitCause, StandbyMode, environment};
 use tuplelog_protocol::timing::{POLLING, SUPERVISION};
-use tuplelog_transport::OutputScope;
 
 use self::connections::StreamServer;
 use self::descendants::{kill_all_at_once, list_descendants};
@@ -106,7 +105,7 @@ pub fn run_shim() -> io::Result<()> {
             (events.agent_pid, events.early_signals) = (agent_pid, early_signals);
             let mut monitor = AgentMonitor::new(watchdog);
             priority.extend();
-            let mut cause = wait_for_worker(
+            let cause = wait_for_worker(
                 worker,
                 &mut events,
                 &mut server,
@@ -121,12 +120,11 @@ pub fn run_shim() -> io::Result<()> {
             kill_descendants(&mut events);
             drop(listener);
             // This exit may finish the worker, and then nothing writes its files again (R32).
-            let scope = metadata.get_variable(environment::SYNC_OUTPUT);
-            let scope: OutputScope = scope.and_then(|text| text.parse().ok()).unwrap_or_default();
+            // Declared directories may be those of a container, or deleted by now.
             if cause == ExitCause::Code(0)
-                && let Err(error) = scope.sync_file_systems()
+                && metadata.get_variable(environment::SYNC_OUTPUT) != Some("false")
             {
-                cause = ExitCause::MachineFault(error.to_string());
+                tuplelog_transport::sync_machine();
             }
             // Whoever signals every process may have reached the worker before the shim.
             match cause {
