@@ -23,8 +23,6 @@ define_timing! {
         control_outage_timeout = 10 * SECOND;
         /// Limits the options that delay a thread.
         max_thread_delay = raft_heartbeat_interval / 2;
-        /// After a fence, a chunk shard collects further ones for this long.
-        fence_round = raft_tick / 2;
         /// How often a shard thread reports its replicas, and the control leader checks leases and
         /// timeouts.
         tick_interval = 100 * MILLISECOND;

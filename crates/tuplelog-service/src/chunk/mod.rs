@@ -8,7 +8,6 @@ use tuplelog_protocol::chunk::StoreChunk;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::message::{Refusal, Request, Response};
-use tuplelog_protocol::timing::SERVERS;
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
 use crate::admission::ChunkAdmission;
@@ -22,8 +21,9 @@ pub struct ChunkService {
     admission: ChunkAdmission,
     /// When to look for the garbage that the previous leader left.
     startup_time: Option<Instant>,
-    /// Present while fences wait, so that they share an entry. Every recovery fences every shard.
-    fence_round_end: Option<Instant>,
+    /// The sender of the last proposed fence, until that is applied. Every recovery fences every shard, so the
+    /// fences that arrive meanwhile wait, and share the next entry.
+    fence_origin: Option<Origin>,
     waiting_fences: Vec<(Origin, Fence)>,
 }
 
@@ -49,12 +49,12 @@ impl ChunkService {
                 validate_discard(&request)?;
                 ChunkCommand::Discard(request)
             }
-            Request::Fence(fence) if self.fence_round_end.is_some() => {
+            Request::Fence(fence) if self.fence_origin.is_some() => {
                 self.waiting_fences.push((origin, fence));
                 return Ok(());
             }
             Request::Fence(fence) => {
-                self.fence_round_end = Some(leader.now() + SERVERS.fence_round);
+                self.fence_origin = Some(origin);
                 ChunkCommand::Fence(fence)
             }
             Request::ApplyFeed(update) => {
@@ -76,17 +76,6 @@ impl ChunkService {
         };
         leader.propose(command, Some(origin));
         Ok(())
-    }
-
-    /// Proposes the waiting fences at the end of their round, and starts another if there were any.
-    fn end_fence_round(&mut self, leader: &mut impl Leader<Self>) {
-        let now = leader.now();
-        if self.fence_round_end.take_if(|end| *end <= now).is_some() {
-            for (origin, fence) in self.waiting_fences.drain(..) {
-                self.fence_round_end = Some(now + SERVERS.fence_round);
-                leader.propose(ChunkCommand::Fence(fence), Some(origin));
-            }
-        }
     }
 
     fn collect_garbage(&mut self, leader: &mut impl Leader<Self>) {
@@ -122,7 +111,7 @@ impl Service for ChunkService {
             is_collecting_garbage: false,
             admission: ChunkAdmission::default(),
             startup_time: Some(now),
-            fence_round_end: None,
+            fence_origin: None,
             waiting_fences: Vec::new(),
         }
     }
@@ -146,6 +135,12 @@ impl Service for ChunkService {
         self.collect_garbage(leader);
         self.admission.queue.handle_applied(origin);
         let Some(origin) = origin else { return };
+        if self.fence_origin.take_if(|sender| *sender == origin).is_some() {
+            for (origin, fence) in self.waiting_fences.drain(..) {
+                self.fence_origin = Some(origin);
+                leader.propose(ChunkCommand::Fence(fence), Some(origin));
+            }
+        }
         let result = output.and_then(|command| match command {
             ChunkCommand::Fence(fence) => (leader.state().sessions())
                 .check_incarnation(fence.space, fence.process, fence.incarnation)
@@ -193,15 +188,11 @@ impl Service for ChunkService {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        [self.startup_time, self.fence_round_end, self.admission.queue.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        self.startup_time.or(self.admission.queue.poll_timeout())
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
         self.startup_time = None;
-        self.end_fence_round(leader);
         self.admission.handle_timeout(leader);
         self.collect_garbage(leader);
     }
