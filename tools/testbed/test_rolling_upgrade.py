@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -40,17 +41,18 @@ done
 
 
 class Upgrade:
-    """A cluster of the previous release with two jobs. All nodes run one installed file."""
+    """A cluster of the previous release with two jobs. Each process runs what is installed."""
 
     def __init__(self, cluster: Cluster) -> None:
         old_directory = Path(os.environ["TESTBED_OLD_VENV"], "bin")
         self.old_path = old_directory / "tuplelog"
         self.new_path = Path(shutil.which("tuplelog") or "")
         self.installed_path = cluster.directory.with_name("tuplelog")
+        self.python_path = cluster.directory.with_name("python")
         self.install_release(self.old_path)
         cluster.executable = str(self.installed_path)
         self.cluster, self.job = cluster, RecordedJob(cluster)
-        self.job.submit(f"env -u PYTHONPATH {old_directory / 'python'}")
+        self.job.submit(f"sh {self.python_path}")
         self.gang = Space(cluster, "gang")
         script_path = cluster.directory.with_name("script")
         script_path.write_text(SCRIPT)
@@ -70,6 +72,10 @@ class Upgrade:
     def install_release(self, path: Path) -> None:
         shutil.copy(path, temporary_path := self.installed_path.with_suffix(".new"))
         temporary_path.replace(self.installed_path)
+        old_python = f"env -u PYTHONPATH {self.old_path.with_name('python')}"
+        python = old_python if path == self.old_path else sys.executable
+        temporary_path.write_text(f'exec {python} "$@"')
+        temporary_path.replace(self.python_path)
 
     def start_node(self, name: str) -> None:
         pid = self.cluster.start_node(name, self.commands[name])
@@ -120,7 +126,7 @@ class Upgrade:
         return sum(job["restart_count"] for job in self.cluster.query_json("job", "list"))
 
     def finish_and_check(self) -> None:
-        """Also restarts workers of the old client, and a gang, under new shims."""
+        """Also restarts some workers, whose new client replays the log of the old one."""
         self.cluster.run_checked("upgrade", "finish")
         agent = max(self.list_nodes("agent"), key=lambda node: len(node.list_worker_pids()))
         names = self.job.list_workers(agent.name)

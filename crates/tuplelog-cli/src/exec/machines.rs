@@ -26,7 +26,7 @@ use crate::in_worker::is_in_replay;
 pub const PART_SUBCOMMAND: &str = "exec-part";
 
 /// They follow the index of the stream and the scratch directory.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum PartRequest {
     Prepare,
     Discard,
@@ -246,4 +246,15 @@ pub async fn serve_part(global: &GlobalOptions) -> anyhow::Result<ExitCode> {
     };
     send_message(&mut output, &reply).await?;
     Ok(exit_code.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_of_part_servers_are_compatible() {
+        type Messages = (u32, ScratchDirectory, PartRequest, PartReply);
+        tuplelog_wire_fixture::assert_compatible::<Messages>("exec-part");
+    }
 }

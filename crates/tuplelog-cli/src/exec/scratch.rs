@@ -14,7 +14,7 @@ use super::owner_file::check_initial_state;
 use super::workspace::Cluster;
 
 /// Its name is `prefix`, the incarnation, `-` and a random suffix.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ScratchDirectory {
     /// It is canonical on the machine of the script.
     path: OsString,
