@@ -118,6 +118,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [One scheduler for bulk transfers](bulk-scheduler.md)
 - [Large values](large-values.md)
 - [Files, slices and labelled arrays](files-and-slices.md)
+- [Reductions whose operands are not logged](staged-reductions.md)
 
 ## The path of a call
 

@@ -79,7 +79,7 @@ addition in place were not measured apart.
 
 **The target of 25 ms is missed.** The disk, which the three replicas share, accounts for 12 ms. An imitation of the rounds with plain calls on a busy machine
 gave half of the time to the put of the slices, and a quarter to their take; with one reducer that take was twice as long. The rest of the gap to the limit has no profile. A large
-gain probably needs operands that are not logged, which a direct connection between the members would have to carry.
+gain probably needs operands that are not logged, which a direct connection between the members would have to carry. [They now pass through the memory of the servers](staged-reductions.md).
 
 The messages differ from those of version 4, so only a new space uses them. A stored log keeps its calls, and a test compares the bits of both versions.
 

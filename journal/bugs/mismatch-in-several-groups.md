@@ -15,8 +15,9 @@ are. The wrong call of the second group is logged without an abort, so a changed
   wrong call, and its message may have reached a member that has since completed. It needs a protocol that retracts messages, and so new calls.
 - *Accept the divergence, and let the member meet its own old message as a mismatch.* A member whose call has not changed would complete, while this one
   waits for its abort for ever.
+- *Keep the job running until all its other workers are blocked or have failed.* That is always correctable, but one healthy group would hide the failure for the rest of its run.
 
-Running the old program with a high `--max-failures`, until every group has aborted, should work around it.
+Running the old program with a high `--max-failures`, until every group has aborted, works around it: the program of the test then finished (one run).
 
 **Test.** `test_mismatch_in_several_groups_can_be_corrected`,
 expected to fail.

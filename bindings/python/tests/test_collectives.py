@@ -382,6 +382,23 @@ def test_allreduce_through_a_leader_keeps_dtype_and_order(open_process: Opener) 
     run_group(open_process, 18, reduce_array)
 
 
+def test_replay_of_a_large_allreduce_needs_no_operand_but_detects_another(
+    open_process: Opener,
+) -> None:
+    def run_member(rank: int, element: float) -> list[float]:
+        with contextlib.closing(open_process(f"member-{rank}")) as process:
+            operand = numpy.full(100_000, element)
+            totals = [process.allreduce(operand, "sum", create_group(3)) for _ in range(2)]
+            return [float(total[-1]) for total in totals]
+
+    with ThreadPoolExecutor(3) as executor:
+        assert list(executor.map(run_member, range(3), [1.0, 2.0, 4.0])) == [[7.0, 7.0]] * 3
+
+    assert run_member(1, 2.0) == [7.0, 7.0]
+    with pytest.raises(tuplelog.DivergenceError, match="only floats, bytes or arrays"):
+        run_member(1, 2.5)
+
+
 def test_mismatched_shapes_fail_every_handle(open_process: Opener) -> None:
     def reduce_array(process: Process, group: Group) -> None:
         with pytest.raises(

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::AgentId;
-use crate::message::{ClientMessageBody, ServerRequest};
+use crate::message::{ClientMessageBody, Request, ServerRequest};
 
 /// The newest version of the wire format. It only adds variants to the earlier ones.
 pub const WIRE_VERSION: u32 = 12;
@@ -60,6 +60,7 @@ impl ClientMessageBody {
     pub fn get_wire_version(&self) -> u32 {
         match self {
             Self::Server(ServerRequest::GetVersions | ServerRequest::ActivateVersion(_)) => 12,
+            Self::Shard(_, Request::StageSlice(..) | Request::CollectSlice(..)) => 12,
             _ => OLDEST_WIRE_VERSION,
         }
     }

@@ -96,7 +96,7 @@ fn is_urgent(request: &Request) -> bool {
             **request,
             ControlRequest::ServerHeartbeat(_) | ControlRequest::ReportLiveness(_)
         ),
-        request => matches!(request, Request::FetchChunk(..)),
+        request => matches!(request, Request::FetchChunk(..) | Request::CollectSlice(..)),
     }
 }
 

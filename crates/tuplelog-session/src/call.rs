@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::group::GroupSpec;
 use tuplelog_protocol::ids::GroupId;
 use tuplelog_protocol::join::MemberList;
+use tuplelog_protocol::staging::{SliceKey, StagedSlice};
 use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
 use tuplelog_protocol::value::Value;
 
@@ -16,6 +18,23 @@ use crate::transfer::{Transfer, TransferOutput};
 /// The first field of the messages of collectives.
 pub const COLLECTIVE_TAG: &str = "tuplelog.collective";
 
+/// The number of fields of those messages. The last is `false`, or else an *attachment*: bytes that are left out of
+/// the hash chain, because a replay need not repeat them. A shard keeps the message that it got first, so its sender
+/// must continue with what it takes or reads.
+pub const MESSAGE_FIELD_COUNT: usize = 19;
+
+/// Returns the attachment of `tuple`, if that is a message of a collective and has one.
+pub fn get_attachment(tuple: &Tuple) -> Option<&Bytes> {
+    match &tuple.0[..] {
+        fields @ [Value::Str(tag), .., Value::Bytes(attachment)]
+            if fields.len() == MESSAGE_FIELD_COUNT && tag == COLLECTIVE_TAG =>
+        {
+            Some(attachment)
+        }
+        _ => None,
+    }
+}
+
 /// Members of an elastic group, from which a call expects tuples.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Senders {
@@ -23,6 +42,17 @@ pub struct Senders {
     pub group: String,
     /// The ranks of the members.
     pub ranks: Arc<[u32]>,
+}
+
+/// A `Call::PutAndTakeEach` or a `Call::PutAndReadEach` of a collective, whose templates bind the same fields.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Exchange {
+    /// What it puts.
+    pub tuples: Vec<Tuple>,
+    /// What it waits for.
+    pub templates: Vec<Template>,
+    /// Whether it removes the matches.
+    pub access: Access,
 }
 
 /// What a program asks of its space.
@@ -42,6 +72,9 @@ pub enum Call {
     PutAndTakeEach(Vec<Tuple>, Vec<Template>),
     /// Like `PutAndTakeEach`, but the matches stay in the space.
     PutAndReadEach(Vec<Tuple>, Vec<Template>),
+    /// Has the steps of these calls, but downloads the matches of one during the next. The output is `Tuples`: all
+    /// matches in order.
+    Exchanges(Vec<Exchange>),
     /// Waits for a match, and removes up to `max_count` from its shard. The output is `Tuples`.
     TakeMany { template: Template, max_count: u64 },
     /// Removes up to `max_count` matches from one shard, without waiting. The output is `Tuples`.
@@ -56,6 +89,11 @@ pub enum Call {
     ReadAll { template: Template, max_count: Option<u64> },
     /// A part of a put, take or read whose tuple is not held in memory.
     Transfer(Transfer),
+    /// Stages slices, unless the log has later calls or the cluster is too old. It has no sequence number, so its
+    /// output may influence only an [attachment](get_attachment). That is `Value`: whether it has staged them.
+    StageSlices(Vec<(SliceKey, StagedSlice)>),
+    /// Removes staged slices, with the same conditions. The output is `Slices`.
+    CollectSlices(Vec<SliceKey>),
     /// Logs a value. The output is `Value`: the value of the first execution of this call.
     Record(Value),
     /// Waits until the group has formed. It has no sequence number, and sends no request if the process
@@ -90,6 +128,8 @@ pub enum CallOutput {
     Tuples(Vec<Tuple>),
     /// The recorded value.
     Value(Value),
+    /// The staged slices that were found, in the order of their keys.
+    Slices(Vec<StagedSlice>),
     /// The group that the process has joined.
     Group(GroupId),
     /// The result of a [`Call::Transfer`].
@@ -102,6 +142,7 @@ impl Call {
         let is_message = |template: &Template| matches!(template.0.first(), Some(Pattern::Equal(Value::Str(tag))) if tag == COLLECTIVE_TAG);
         match self {
             Self::JoinGroup(..) | Self::AbortAttempt(_) | Self::ListMembers(_) => true,
+            Self::StageSlices(_) | Self::CollectSlices(_) | Self::Exchanges(_) => true,
             Self::PutAndTakeEach(_, templates)
             | Self::PutAndReadEach(_, templates)
             | Self::MatchFrom { templates, .. } => templates.iter().all(is_message),

@@ -40,6 +40,10 @@ pub(crate) enum Purpose {
     ReportStall,
     ReportProgress,
     Fetch(Fetch),
+    /// Stages or collects the slice with this index in its call.
+    Slice {
+        index: usize,
+    },
     /// Asks whether a payload that no replica has was trimmed by someone else.
     TrimCheck,
     Checkpoint(CheckpointRequest),
@@ -124,6 +128,8 @@ pub(crate) struct Context {
     pub is_barrier_closed: bool,
     /// Whether the timeout of every take and read counts as expired.
     pub are_timeouts_expired: bool,
+    /// False once a server has refused a staged slice, because the upgrade of the cluster is not finished.
+    pub can_stage_slices: bool,
     /// Whether the program has asked for `is_suspend_requested`, and so will call `suspend`.
     pub is_cooperative: bool,
     /// See [`WorkerActivity::is_stoppable`](tuplelog_protocol::cluster::WorkerActivity::is_stoppable).
@@ -174,6 +180,7 @@ impl Context {
             open_token: 0,
             is_barrier_closed: false,
             are_timeouts_expired: false,
+            can_stage_slices: true,
             is_cooperative: false,
             is_stoppable: false,
             model_clock: ModelClock::default(),
@@ -395,6 +402,7 @@ impl Context {
         if matches!(
             purpose,
             Purpose::Gather
+                | Purpose::Slice { .. }
                 | Purpose::Step(StepRequest::Chunk { .. } | StepRequest::Part)
                 | Purpose::Checkpoint(CheckpointRequest::Chunk(_))
         ) {
@@ -404,6 +412,10 @@ impl Context {
             (Ok(response), purpose) => Ok(Some(Reply { shard, purpose, response })),
             // A `finish` that has lost its reply must still be acknowledged.
             (Err(Refusal::Finished), purpose @ Purpose::RollbackCheck) => {
+                Ok(Some(Reply { shard, purpose, response: Response::Done }))
+            }
+            (Err(Refusal::Unsupported), purpose @ Purpose::Slice { .. }) => {
+                self.can_stage_slices = false;
                 Ok(Some(Reply { shard, purpose, response: Response::Done }))
             }
             (Err(refusal), _) => Err(self.convert_refusal(refusal)),

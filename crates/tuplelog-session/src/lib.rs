@@ -25,7 +25,9 @@ mod supervision;
 mod transfer;
 
 pub use agent::{AgentEvent, AgentRequest, PeerCheckpointConfig};
-pub use call::{COLLECTIVE_TAG, Call, CallOutput, Senders};
+pub use call::{
+    COLLECTIVE_TAG, Call, CallOutput, Exchange, MESSAGE_FIELD_COUNT, Senders, get_attachment,
+};
 pub use checkpoint::Durability;
 pub use checkpoint::data::{CheckpointData, ChunkSource};
 pub use error::{DivergenceCause, Error};

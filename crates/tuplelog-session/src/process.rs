@@ -155,6 +155,7 @@ impl Process {
                 !context.is_barrier_closed
                     && self.executor.groups.requested.is_none()
                     && self.executor.ensembles.listed_group.is_none()
+                    && !self.executor.staging.is_pending()
                     && self.executor.is_step_unsent()
             }
             stage => matches!(stage, Stage::Suspending | Stage::PreparingFinish(_)),
@@ -439,6 +440,9 @@ impl Process {
                 _ => unreachable!("a gather ends with its last response"),
             },
             Purpose::Step(request) => self.executor.handle_response(shard, request, response)?,
+            Purpose::Slice { index } => {
+                self.executor.staging.handle_response(shard, index, response)?
+            }
             Purpose::Join => self.executor.groups.handle_response(context, response)?,
             Purpose::GetEnsemble => self.executor.ensembles.handle_list_response(response)?,
             Purpose::WatchEnsemble(group) => {

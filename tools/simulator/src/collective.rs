@@ -12,7 +12,8 @@ use tuplelog::collectives::{BoundGroup, Member, TupleSpace, Version};
 use tuplelog::{Array, Error, Reduction, Result, Template, Tuple, Value};
 use tuplelog_checker::history::{Collective, Operation};
 use tuplelog_protocol::ids::GroupId;
-use tuplelog_session::{Call, CallOutput};
+use tuplelog_protocol::staging::{SliceKey, StagedSlice};
+use tuplelog_session::{Call, CallOutput, Exchange};
 
 use crate::program::{format_process_name, list_tuples};
 
@@ -57,6 +58,21 @@ impl TupleSpace for RecordedSpace<'_> {
         Ok(list_tuples(&output).to_vec())
     }
 
+    async fn run_exchanges(&mut self, exchanges: Vec<Exchange>) -> Result<Vec<Tuple>> {
+        Ok(list_tuples(&self.run_call(Call::Exchanges(exchanges)).await).to_vec())
+    }
+
+    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<bool> {
+        Ok(self.run_call(Call::StageSlices(slices)).await == CallOutput::Value(true.into()))
+    }
+
+    async fn collect_slices(&mut self, keys: Vec<SliceKey>) -> Result<Vec<StagedSlice>> {
+        match self.run_call(Call::CollectSlices(keys)).await {
+            CallOutput::Slices(slices) => Ok(slices),
+            output => panic!("collecting slices returned {output:?}"),
+        }
+    }
+
     async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId> {
         match self.run_call(Call::JoinGroup(group.spec.clone(), group.members.clone())).await {
             CallOutput::Group(id) => Ok(id),
@@ -87,8 +103,8 @@ pub(crate) fn evaluate_collective(
     outputs: &[CallOutput],
 ) -> Progress {
     let mut first_outputs = outputs.iter().take_while(|output| list_tuples(output).is_empty());
-    let must_abort =
-        has_mismatch && !first_outputs.any(|output| matches!(output, CallOutput::Value(_)));
+    let must_abort = has_mismatch
+        && !first_outputs.any(|output| matches!(output, CallOutput::Value(Value::Str(_))));
     let operation = match collective.operation {
         operation if !must_abort || collective.rank > 0 => operation,
         Operation::Allreduce => Operation::Scatter,

@@ -146,6 +146,9 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
         Call::BeginAttempt
         | Call::AbortAttempt(_)
         | Call::PutAndReadEach(..)
+        | Call::Exchanges(_)
+        | Call::StageSlices(_)
+        | Call::CollectSlices(_)
         | Call::JoinGroup(..) => {
             unreachable!("it is a part of a collective")
         }
@@ -160,7 +163,9 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
 pub(crate) fn describe_output(output: &CallOutput) -> Outcome {
     match output {
         CallOutput::Done => Outcome::Done,
-        CallOutput::Group(_) => unreachable!("it is a part of a collective"),
+        CallOutput::Group(_) | CallOutput::Slices(_) => {
+            unreachable!("it is a part of a collective")
+        }
         CallOutput::Transfer(_) => unreachable!("no simulated program makes a transfer"),
         CallOutput::Value(Value::Bool(flag)) => Outcome::Flag(*flag),
         CallOutput::Value(value) => Outcome::Value(get_integer(value)),

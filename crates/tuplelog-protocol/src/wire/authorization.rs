@@ -158,7 +158,9 @@ impl Request {
             Self::AwaitCapacity(request) => Write(Target::from_header(&request.header)),
             Self::Watch(watch) => Write(Target::from_session(watch.space, watch.process)),
             Self::Fence(fence) => Write(Target::from_session(fence.space, fence.process)),
-            Self::DeclineHint { space, .. } => Write(Target::from_space(*space)),
+            Self::DeclineHint { space, .. }
+            | Self::StageSlice(space, ..)
+            | Self::CollectSlice(space, _) => Write(Target::from_space(*space)),
             Self::Revoke(revocation) => {
                 let processes =
                     revocation.incarnations.iter().map(|(id, _)| ScopedId::Process(*id));

@@ -23,6 +23,7 @@ use crate::ids::{
 };
 use crate::inspect::{Inspection, Report};
 use crate::key::TemplateKey;
+use crate::staging::{SliceKey, StagedSlice};
 use crate::verification::{LossDeclaration, VerificationReport};
 use crate::version::VersionReport;
 
@@ -237,6 +238,11 @@ pub enum Request {
     /// Servers only: a request of a server that has this history. A server with a conflicting one
     /// refuses it with `NotLeader`.
     InHistory(Box<(ClusterHistory, RelayRequest)>),
+
+    /// Chunk shards: keeps a slice in the memory of the leader, in place of any with that key. The response is `Done`.
+    StageSlice(SpaceId, SliceKey, StagedSlice),
+    /// Chunk shards: removes a staged slice. The response is `Slice`, or `Done` if the leader has none.
+    CollectSlice(SpaceId, SliceKey),
 }
 
 /// The requests with which a server carries data between shards. Each stands for the request of its name.
@@ -391,6 +397,8 @@ pub enum Response {
     Stalled(Shortfall),
     /// The releases that the server knows.
     Versions(Box<VersionReport>),
+    /// The answer to `CollectSlice`.
+    Slice(StagedSlice),
 }
 
 impl From<ControlResponse> for Response {

@@ -25,4 +25,5 @@ pub mod program;
 pub mod recovery_time;
 pub mod replay_report;
 pub mod shim;
+pub mod staging;
 pub mod verification;

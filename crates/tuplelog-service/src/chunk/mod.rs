@@ -1,5 +1,7 @@
 //! The leader of a chunk shard.
 
+mod staging;
+
 use std::time::Instant;
 
 use tuplelog_protocol::admission::Claim;
@@ -7,11 +9,15 @@ use tuplelog_protocol::call::Fence;
 use tuplelog_protocol::chunk::StoreChunk;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
+use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
+use self::staging::StagedSlices;
 use crate::admission::ChunkAdmission;
-use crate::validation::{refuse_wrong_shard, require, validate_discard, validate_store};
+use crate::validation::{
+    refuse_wrong_shard, require, require_range, validate_discard, validate_store,
+};
 use crate::{Backlog, ConnectionId, Leader, Origin, Service};
 
 /// Serves the requests to a chunk shard.
@@ -19,6 +25,7 @@ use crate::{Backlog, ConnectionId, Leader, Origin, Service};
 pub struct ChunkService {
     is_collecting_garbage: bool,
     admission: ChunkAdmission,
+    staged_slices: StagedSlices,
     /// When to look for the garbage that the previous leader left.
     startup_time: Option<Instant>,
     /// The sender of the last proposed fence, until that is applied. Every recovery fences every shard, so the
@@ -43,6 +50,17 @@ impl ChunkService {
             }
             Request::AwaitCapacity(request) => {
                 self.admission.enqueue_request(leader, origin, *request);
+                return Ok(());
+            }
+            Request::StageSlice(space, key, slice) => {
+                require_range("the length of a slice", slice.payload.0.len(), 1..=CHUNK_BYTES)?;
+                self.staged_slices.insert_slice((space, key), slice);
+                leader.reply(origin, Ok(Response::Done));
+                return Ok(());
+            }
+            Request::CollectSlice(space, key) => {
+                let slice = self.staged_slices.take_slice((space, key));
+                leader.reply(origin, Ok(slice.map_or(Response::Done, Response::Slice)));
                 return Ok(());
             }
             Request::DiscardChunks(request) => {
@@ -110,6 +128,7 @@ impl Service for ChunkService {
         Self {
             is_collecting_garbage: false,
             admission: ChunkAdmission::default(),
+            staged_slices: StagedSlices::default(),
             startup_time: Some(now),
             fence_origin: None,
             waiting_fences: Vec::new(),

@@ -25,6 +25,7 @@ use crate::execution::ensembles::Ensembles;
 use crate::execution::groups::Groups;
 use crate::execution::live::LiveStep;
 use crate::execution::plan::{OutputShape, Planner, plan_record};
+use crate::execution::staging::Staging;
 use crate::execution::step::{Expectation, Routed, Step};
 use crate::execution::upload::Upload;
 use crate::execution::watches::Watches;
@@ -48,6 +49,13 @@ struct CurrentStep {
     unfetched_count: u64,
 }
 
+struct UnfetchedStep {
+    expectation: Expectation,
+    is_replayed: bool,
+    /// As in [`CurrentStep`].
+    unfetched_count: u64,
+}
+
 pub(crate) struct CallExecutor {
     pub fetcher: Fetcher,
     /// Present from the restore of a streamed checkpoint until the program saves another.
@@ -55,6 +63,7 @@ pub(crate) struct CallExecutor {
     pub watches: Watches,
     pub groups: Groups,
     pub ensembles: Ensembles,
+    pub staging: Staging,
     pub statistics: RecoveryStatistics,
     /// Whether a standby has reached a step that its log cannot answer (R20).
     pub needs_promotion: bool,
@@ -69,6 +78,10 @@ pub(crate) struct CallExecutor {
     /// Whether the remaining step is the record of an abort.
     is_aborting: bool,
     current: Option<CurrentStep>,
+    /// Whether the call starts each step without waiting for the payloads of the previous one.
+    is_pipelined: bool,
+    /// The steps that have their outcomes, but not all their payloads.
+    unfetched_steps: VecDeque<UnfetchedStep>,
     later_steps: VecDeque<Step>,
     output_shape: OutputShape,
     tuples: Vec<Tuple>,
@@ -93,6 +106,7 @@ impl CallExecutor {
                 may_be_stale: false,
             },
             ensembles: Ensembles::new(opened.ensemble.clone()),
+            staging: Staging::default(),
             needs_promotion: false,
             log: ReplayLog::default(),
             statistics: RecoveryStatistics::default(),
@@ -103,6 +117,8 @@ impl CallExecutor {
             is_attempt_admitted: None,
             is_aborting: false,
             current: None,
+            is_pipelined: false,
+            unfetched_steps: VecDeque::new(),
             later_steps: VecDeque::new(),
             output_shape: OutputShape::Done,
             tuples: Vec::new(),
@@ -161,6 +177,7 @@ impl CallExecutor {
 
     pub fn start_call(&mut self, context: &mut Context, call: Call) -> Result<(), Error> {
         self.is_aborting = false;
+        self.is_pipelined = matches!(call, Call::Exchanges(_));
         self.is_attempt_admitted.take_if(|_| !call.continues_attempt());
         self.ensembles.senders = match &call {
             Call::MatchFrom { senders, .. }
@@ -174,6 +191,19 @@ impl CallExecutor {
                     (Some(group), OutputShape::Value);
             }
             Call::JoinGroup(group, members) => self.groups.requested = Some((group, members)),
+            Call::StageSlices(slices) => {
+                let is_live = self.is_live(context);
+                if is_live && context.can_stage_slices {
+                    self.staging.stage_slices(context, self.space.chunk_shard_count, slices);
+                }
+                self.output_shape = OutputShape::Staged { is_live };
+            }
+            Call::CollectSlices(keys) => {
+                if self.is_live(context) {
+                    self.staging.collect_slices(context, self.space.chunk_shard_count, &keys);
+                }
+                self.output_shape = OutputShape::Slices;
+            }
             Call::BeginAttempt => self.begin_attempt(),
             Call::AbortAttempt(value) => {
                 self.plan_abort(plan_record(create_abort_record(value, self.attempt_hash))?);
@@ -197,6 +227,11 @@ impl CallExecutor {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the next call would go to the shards at once.
+    fn is_live(&self, context: &Context) -> bool {
+        self.has_completed_frontier() && !context.is_read_only() && !context.is_barrier_closed
     }
 
     fn get_upload(&mut self) -> Option<&mut Upload> {
@@ -275,6 +310,11 @@ impl CallExecutor {
             self.later_steps.push_back(plan_record(record)?);
         }
         match self.output_shape {
+            _ if self.staging.is_pending() => return Ok(None),
+            OutputShape::Staged { is_live } => {
+                return Ok(Some(CallOutput::Value((is_live && context.can_stage_slices).into())));
+            }
+            OutputShape::Slices => return Ok(Some(CallOutput::Slices(self.staging.take_slices()))),
             OutputShape::Chunk => {
                 let Some(chunk) = self.fetcher.poll_requested(context)? else { return Ok(None) };
                 checkpointer.schedule.record_download(chunk.len());
@@ -439,7 +479,34 @@ impl CallExecutor {
             self.fetcher.push_determinants(determinants);
         }
         let is_replayed = current.call.sequence <= self.log.frontier();
-        while current.unfetched_count > 0 {
+        let (call, expectation) = (current.call, current.expectation);
+        if let unfetched_count @ 1.. = std::mem::take(&mut current.unfetched_count) {
+            self.unfetched_steps.push_back(UnfetchedStep {
+                expectation,
+                is_replayed,
+                unfetched_count,
+            });
+        }
+        let may_continue = self.is_pipelined && !self.later_steps.is_empty();
+        if !self.consume_payloads(context, checkpointer)? && !may_continue {
+            return Ok(false);
+        }
+        assert!(call.sequence >= self.last_call.sequence, "calls complete in order (I2)");
+        checkpointer.record_call(context, call.sequence, expectation);
+        self.statistics.replayed_call_count += u64::from(is_replayed);
+        self.last_call = call;
+        self.current = None;
+        Ok(true)
+    }
+
+    /// Adds the payloads that have arrived to the output, and returns whether those were all.
+    fn consume_payloads(
+        &mut self,
+        context: &mut Context,
+        checkpointer: &mut Checkpointer,
+    ) -> Result<bool, Error> {
+        while let Some(step) = self.unfetched_steps.front_mut() {
+            let UnfetchedStep { expectation, is_replayed, .. } = *step;
             let body = match self.is_downloading {
                 true => self
                     .fetcher
@@ -449,7 +516,7 @@ impl CallExecutor {
             };
             let Some(body) = body else { return Ok(false) };
             let length = body.get_length();
-            let is_returned = (self.tuples.len() as u64) < current.expectation.max_match_count;
+            let is_returned = (self.tuples.len() as u64) < expectation.max_match_count;
             let is_located = matches!(self.output_shape, OutputShape::Located(_));
             self.is_downloading = false;
             match &body {
@@ -467,11 +534,12 @@ impl CallExecutor {
                     checkpointer.schedule.record_located_match(length, is_new);
                 }
             }
-            current.unfetched_count -= 1;
+            step.unfetched_count -= 1;
+            self.unfetched_steps.pop_front_if(|step| step.unfetched_count == 0);
             if !is_returned {
                 continue;
             }
-            if current.expectation.is_take {
+            if expectation.is_take {
                 context.freed_capacity.record_take(length as usize);
                 context.is_consumer = true;
             }
@@ -485,11 +553,6 @@ impl CallExecutor {
                 body => self.output_shape = OutputShape::Located(Some(body)),
             }
         }
-        assert!(current.call.sequence >= self.last_call.sequence, "calls complete in order (I2)");
-        checkpointer.record_call(context, current.call.sequence, current.expectation);
-        self.statistics.replayed_call_count += u64::from(is_replayed);
-        self.last_call = current.call;
-        self.current = None;
         Ok(true)
     }
 }

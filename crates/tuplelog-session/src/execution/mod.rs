@@ -9,6 +9,7 @@ pub(crate) mod live;
 pub(crate) mod long_strings;
 pub(crate) mod plan;
 pub(crate) mod scatter;
+pub(crate) mod staging;
 mod starvation;
 pub(crate) mod step;
 pub(crate) mod upload;

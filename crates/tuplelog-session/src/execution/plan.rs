@@ -20,7 +20,7 @@ use tuplelog_protocol::space::{Candidates, KeyRouting, Space, SpaceVersion};
 use tuplelog_protocol::tuple::{ArgumentError, Pattern, Template, Tuple, validate_name};
 use tuplelog_protocol::value::Value;
 
-use crate::call::{COLLECTIVE_TAG, Call, CallOutput};
+use crate::call::{COLLECTIVE_TAG, Call, CallOutput, Exchange};
 use crate::execution::step::{PlannedTuple, Routed, Step, Storage};
 use crate::transfer::{StreamedTuple, Transfer, TransferOutput};
 
@@ -37,6 +37,11 @@ pub(crate) enum OutputShape {
     Value,
     /// The match is neither decoded nor, if it is large, downloaded. It is here once the step has it.
     Located(Option<TupleBody>),
+    /// Whether the slices were staged.
+    Staged {
+        is_live: bool,
+    },
+    Slices,
     /// The next requested chunk.
     Chunk,
     /// `Done`, once the control shard has confirmed the incarnation.
@@ -49,7 +54,9 @@ impl OutputShape {
         match self {
             Self::Done | Self::IncarnationCheck => CallOutput::Done,
             Self::Located(body) => CallOutput::Transfer(TransferOutput::Located(body.take())),
-            Self::Chunk => unreachable!("the executor returns a chunk"),
+            Self::Chunk | Self::Staged { .. } | Self::Slices => {
+                unreachable!("the executor returns it")
+            }
             Self::Tuple => CallOutput::Tuple(tuples.drain(..).next()),
             Self::Tuples => CallOutput::Tuples(std::mem::take(tuples)),
             Self::ReorderedTuples(indexes) => {
@@ -94,6 +101,16 @@ impl Planner {
             Call::PutAndReadEach(tuples, templates) => {
                 return self.plan_exchange(tuples, &templates, Access::Read, steps);
             }
+            Call::Exchanges(exchanges) => {
+                let mut all_steps = VecDeque::new();
+                for Exchange { tuples, templates, access } in exchanges {
+                    let mut own_steps = VecDeque::new();
+                    self.plan_exchange(tuples, &templates, access, &mut own_steps)?;
+                    all_steps.append(&mut own_steps);
+                }
+                steps.append(&mut all_steps);
+                return Ok(OutputShape::Tuples);
+            }
             Call::IsSuspendRequested => unreachable!("the process replaces it by a `Record`"),
             Call::Finish => return Ok(OutputShape::Done),
             Call::Take { template, timeout } => {
@@ -132,6 +149,8 @@ impl Planner {
             }
             Call::JoinGroup(..)
             | Call::ListMembers(_)
+            | Call::StageSlices(_)
+            | Call::CollectSlices(_)
             | Call::BeginAttempt
             | Call::AbortAttempt(_)
             | Call::Transfer(_) => {

@@ -9,10 +9,12 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::gang::WorkerShape;
 use tuplelog_protocol::ids::{CallHash, Digest, ShardId};
 use tuplelog_protocol::key::TupleKey;
-use tuplelog_protocol::space::Candidates;
+use tuplelog_protocol::space::{Candidates, SpaceVersion};
 use tuplelog_protocol::tuple::Tuple;
 use tuplelog_protocol::value::Value;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::call::{MESSAGE_FIELD_COUNT, get_attachment};
 
 /// The parts of a step, each with its shard. Most steps have one.
 pub(crate) type Routed<T> = SmallVec<[(ShardId, T); 1]>;
@@ -22,6 +24,16 @@ pub(crate) struct PlannedTuple {
     pub key: TupleKey,
     pub tuple: Tuple,
     pub storage: Storage,
+}
+
+impl PlannedTuple {
+    /// Returns the tuple without its attachment, if it has one.
+    fn remove_attachment(&self) -> Option<Self> {
+        get_attachment(&self.tuple)?;
+        let mut tuple = self.tuple.clone();
+        tuple.0[MESSAGE_FIELD_COUNT - 1] = Value::Bool(false);
+        Some(Self { key: TupleKey::new(&tuple, SpaceVersion::default()), tuple, ..*self })
+    }
 }
 
 /// Where the encoding of a tuple is stored.
@@ -170,6 +182,9 @@ impl Step {
         buffer: &mut Vec<u8>,
         append_tuple: impl Fn(&mut Vec<u8>, &PlannedTuple),
     ) {
+        let append_tuple = |buffer: &mut Vec<u8>, planned: &PlannedTuple| {
+            append_tuple(buffer, planned.remove_attachment().as_ref().unwrap_or(planned));
+        };
         buffer.clear();
         match self {
             Self::Put(tuples) => {

@@ -1,22 +1,26 @@
 //! The tuples of collectives: `(TAG, routing key, recipient, sender, signature, kind, value)`, and
-//! padding.
+//! padding. The last field may be an [attachment](get_attachment), which release 0.8.0 ignores.
 //!
 //! A template binds only the first four fields. A member thus receives the message of a different
 //! collective or version, and can report it.
 
 use tuplelog_protocol::call::Access;
-use tuplelog_protocol::codec;
+use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::ids::{Digest, GroupId};
-use tuplelog_session::{COLLECTIVE_TAG as TAG, Call, Transfer};
+use tuplelog_session::{
+    COLLECTIVE_TAG as TAG, Call, MESSAGE_FIELD_COUNT, Transfer, get_attachment,
+};
 
 use super::{
     BoundGroup, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, ResultLayout, Version,
 };
-use crate::{ANY, ArgumentError, FieldType, Pattern, Template, Tuple, Value, template, tuple};
+use crate::{
+    ANY, ArgumentError, Bytes, FieldType, Pattern, Template, Tuple, Value, template, tuple,
+};
 
 /// A template matches only tuples of its own length, so this uncommon one keeps
 /// [`check_take_templates`] from refusing ordinary templates.
-pub(super) const FIELD_COUNT: usize = 19;
+pub(super) const FIELD_COUNT: usize = MESSAGE_FIELD_COUNT;
 const HEADER_TYPES: [FieldType; 6] = {
     use FieldType::{Int, Str};
     [Str, Str, Int, Int, Str, Int]
@@ -68,6 +72,11 @@ impl Body {
     }
 }
 
+/// Returns the value that [stands for](Envelope::has_attached_strings) `text` and `attachment`.
+pub(super) fn attach_to_string(text: &str, attachment: Bytes) -> Value {
+    Value::Bytes(codec::encode(&(text, Payload(attachment))))
+}
+
 /// Returns the failure among `bodies`. A misalignment takes precedence, because it forbids a retry.
 pub(super) fn find_failure<'a>(bodies: impl IntoIterator<Item = &'a Body>) -> Option<Failure> {
     let failures = bodies.into_iter().filter_map(|body| match body {
@@ -89,6 +98,8 @@ pub(super) struct Envelope {
     pub result_layout: Option<String>,
     /// Fills the first field after the value.
     operand_digest: Value,
+    /// Whether bytes stand for a string and its attachment, as they do in the first round of a reduction.
+    pub has_attached_strings: bool,
 }
 
 impl Envelope {
@@ -108,6 +119,7 @@ impl Envelope {
             signature,
             result_layout: None,
             operand_digest: PADDING,
+            has_attached_strings: false,
         }
     }
 
@@ -125,7 +137,14 @@ impl Envelope {
     }
 
     pub fn create_message(&self, recipient: u32, body: Body) -> Tuple {
+        let mut attachment = PADDING;
         let (kind, value) = match body {
+            Body::Value(Value::Bytes(bytes)) if self.has_attached_strings => {
+                let (text, attached): (String, Payload) =
+                    codec::decode(&bytes).expect("no operand of a reduction is bytes");
+                attachment = Value::Bytes(attached.0);
+                (VALUE_KIND, text.into())
+            }
             Body::Value(value) => (VALUE_KIND, value),
             Body::Deferred => (DEFERRED_KIND, NO_VALUE),
             Body::Failure(Failure::Aborted(cause)) if self.version != Version::V1 => {
@@ -142,7 +161,8 @@ impl Envelope {
         };
         let mut message = tuple![TAG, key, recipient, sender, signature, kind, value];
         message.0.push(self.operand_digest.clone());
-        message.0.resize(FIELD_COUNT, PADDING);
+        message.0.resize(FIELD_COUNT - 1, PADDING);
+        message.0.push(attachment);
         message
     }
 
@@ -150,16 +170,6 @@ impl Envelope {
         let mut template = template![TAG, self.format_routing_key(recipient), recipient, sender];
         template.0.resize(FIELD_COUNT, ANY);
         template
-    }
-
-    /// Takes a `message` of this member to itself out of that queue, by giving it a sender that no rank is.
-    pub fn mark_as_shared(&self, message: &mut Tuple) {
-        message.0[3] = self.group.size().into();
-    }
-
-    /// Matches the message that `sender` has marked as shared.
-    pub fn create_shared_template(&self, sender: u32) -> Template {
-        self.create_template(sender, self.group.size())
     }
 
     /// Returns the body of `message`, or a failure if `sender` is in a different collective.
@@ -173,6 +183,12 @@ impl Envelope {
             return Body::Failure(failure(cause));
         }
         let failure = match &message.0[4..] {
+            [_, Value::Int(VALUE_KIND), Value::Str(text), ..]
+                if self.has_attached_strings
+                    && let Some(attachment) = get_attachment(&message) =>
+            {
+                return Body::Value(attach_to_string(text, attachment.clone()));
+            }
             [_, Value::Int(VALUE_KIND), value, ..] => return Body::Value(value.clone()),
             [_, Value::Int(DEFERRED_KIND), ..] => return Body::Deferred,
             [_, Value::Int(ABORT_KIND), Value::Str(cause), ..] => Failure::Aborted(cause.clone()),
@@ -266,6 +282,9 @@ fn may_match_by_wildcard(Template(patterns): &Template) -> bool {
     patterns.len() == FIELD_COUNT
         && !matches!(patterns[0], Pattern::Equal(_))
         && patterns.iter().zip(HEADER_TYPES).all(|(pattern, header)| accepts_type(pattern, header))
-        && (patterns[HEADER_TYPES.len() + 1..].iter())
+        && (patterns[HEADER_TYPES.len() + 1..FIELD_COUNT - 1].iter())
             .all(|pattern| accepts_type(pattern, PADDING.field_type()))
+        && [PADDING.field_type(), FieldType::Bytes]
+            .into_iter()
+            .any(|last_type| accepts_type(&patterns[FIELD_COUNT - 1], last_type))
 }

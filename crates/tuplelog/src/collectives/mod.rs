@@ -24,6 +24,7 @@ mod process;
 mod promotion;
 mod reduction;
 mod sliced;
+mod staged;
 #[cfg(test)]
 mod tests;
 
@@ -31,8 +32,11 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tuplelog_protocol::call::Access;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{GroupId, JobId};
+use tuplelog_protocol::staging::{SliceKey, StagedSlice};
+use tuplelog_session::Exchange;
 
 pub(crate) use self::elastic::ElasticAttempt;
 pub(crate) use self::group::GroupCache;
@@ -86,6 +90,14 @@ pub trait TupleSpace {
         tuples: Vec<Tuple>,
         templates: &[Template],
     ) -> Result<Vec<Tuple>>;
+    /// Does `exchanges` in order, and returns all their matches.
+    async fn run_exchanges(&mut self, exchanges: Vec<Exchange>) -> Result<Vec<Tuple>> {
+        run_each_exchange(self, exchanges).await
+    }
+    /// Returns whether it has staged `slices`. A replay does not.
+    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<bool>;
+    /// Removes the slices that are staged under `keys`. A replay finds none.
+    async fn collect_slices(&mut self, keys: Vec<SliceKey>) -> Result<Vec<StagedSlice>>;
     /// Waits until `group` has formed.
     async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId>;
     /// Starts a collective. A replay skips the attempts that were aborted here.
@@ -99,6 +111,20 @@ pub trait TupleSpace {
     fn get_max_tuple_bytes(&self) -> usize {
         MAX_TUPLE_BYTES
     }
+}
+
+async fn run_each_exchange(
+    space: &mut (impl TupleSpace + ?Sized),
+    exchanges: Vec<Exchange>,
+) -> Result<Vec<Tuple>> {
+    let mut matches = Vec::new();
+    for Exchange { tuples, templates, access } in exchanges {
+        matches.extend(match access {
+            Access::Take => space.exchange(tuples, &templates).await?,
+            Access::Read => space.put_and_read(tuples, &templates).await?,
+        });
+    }
+    Ok(matches)
 }
 
 /// One member of a group, for the duration of one collective.

@@ -7,13 +7,15 @@ use tuplelog_protocol::call::Access;
 use tuplelog_protocol::group::{GroupSpec, SPACE_PREFIX};
 use tuplelog_protocol::ids::{GroupId, JobId};
 use tuplelog_protocol::space::SpaceVersion;
-use tuplelog_session::{Call, CallOutput, OpenMode, Session};
+use tuplelog_protocol::staging::{SliceKey, StagedSlice};
+use tuplelog_session::{Call, CallOutput, Exchange, OpenMode, Session};
 
 use super::elastic::ElasticGroup;
 use super::message::{Envelope, Failure};
 use super::patterns::{ABORT_REMEDY, Collective};
 use super::{
     BoundGroup, ElasticAttempt, Group, Member, TupleSpace, Version, decode_value, encode_value,
+    run_each_exchange,
 };
 use crate::calls::expect_tuples;
 use crate::{AsyncProcess, Error, Result, Template, Tuple, Value};
@@ -133,6 +135,24 @@ impl TupleSpace for AsyncProcess {
             return self.match_in_attempt(templates.to_vec(), Access::Read).await;
         }
         self.run_session_call(Call::PutAndReadEach(tuples, templates.to_vec()), expect_tuples).await
+    }
+
+    async fn run_exchanges(&mut self, exchanges: Vec<Exchange>) -> Result<Vec<Tuple>> {
+        match self.elastic_attempt {
+            Some(_) => run_each_exchange(self, exchanges).await,
+            None => self.run_session_call(Call::Exchanges(exchanges), expect_tuples).await,
+        }
+    }
+
+    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<bool> {
+        let output = self.run_session_call(Call::StageSlices(slices), Some).await?;
+        Ok(output == CallOutput::Value(true.into()))
+    }
+
+    async fn collect_slices(&mut self, keys: Vec<SliceKey>) -> Result<Vec<StagedSlice>> {
+        let expect_slices =
+            |output| if let CallOutput::Slices(slices) = output { Some(slices) } else { None };
+        self.run_session_call(Call::CollectSlices(keys), expect_slices).await
     }
 
     async fn join_group(&mut self, group: &BoundGroup) -> Result<GroupId> {

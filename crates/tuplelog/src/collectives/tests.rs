@@ -32,6 +32,17 @@ struct Store {
     abort_count: u32,
     /// The sum of the hashes of the calls of all members, in no order.
     call_digest: u64,
+    staged_slices: BTreeMap<SliceKey, StagedSlice>,
+}
+
+/// What happens to the slices that a member stages.
+#[derive(Clone, Copy, PartialEq)]
+enum Staging {
+    Refused,
+    Lost,
+    Kept,
+    /// They stay after their reducers have collected them.
+    Duplicated,
 }
 
 struct MemorySpace {
@@ -40,6 +51,7 @@ struct MemorySpace {
     /// What an earlier execution has sent in each of the next calls.
     logged_values: VecDeque<Value>,
     max_tuple_bytes: usize,
+    staging: Staging,
 }
 
 fn format_queue_key(fields: &[impl ToString]) -> Vec<String> {
@@ -112,6 +124,22 @@ impl TupleSpace for MemorySpace {
         Ok(matches)
     }
 
+    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<bool> {
+        if matches!(self.staging, Staging::Kept | Staging::Duplicated) {
+            self.store.borrow_mut().staged_slices.extend(slices);
+        }
+        Ok(self.staging != Staging::Refused)
+    }
+
+    async fn collect_slices(&mut self, keys: Vec<SliceKey>) -> Result<Vec<StagedSlice>> {
+        let slices = &mut self.store.borrow_mut().staged_slices;
+        let collect_slice = |key| match self.staging {
+            Staging::Duplicated => slices.get(key).cloned(),
+            _ => slices.remove(key),
+        };
+        Ok(keys.iter().filter_map(collect_slice).collect())
+    }
+
     async fn join_group(&mut self, _: &BoundGroup) -> Result<GroupId> {
         Ok(GroupId(1))
     }
@@ -154,6 +182,7 @@ fn run_group(size: u32, program: impl AsyncFn(&mut TestProcess, u32) + Copy + 's
             let space = MemorySpace {
                 store: store.clone(),
                 max_tuple_bytes: MAX_TUPLE_BYTES,
+                staging: Staging::Kept,
                 commit_count: 0,
                 logged_values: VecDeque::new(),
             };
@@ -232,7 +261,32 @@ fn large_result_is_stored_once() {
             process.create_member().allreduce(create_array(rank.into()), Reduction::Sum).await;
         assert_eq!(result, Ok(create_array(120)));
     });
-    assert_eq!(store.byte_count, (2 + 16 + 1) * 40_000);
+    assert_eq!(store.byte_count / 40_000, 2 + 1);
+}
+
+#[test]
+fn reduction_uses_logged_slices_if_a_staged_one_is_missing_or_stale() {
+    for (size, odd_rank) in [(3, 0), (16, 15), (17, 1), (130, 65), (130, 129)] {
+        run_group(size, async move |process, rank| {
+            // After `Duplicated`, the slices of the previous operand take the place of the lost ones.
+            let faults = [
+                Staging::Refused,
+                Staging::Lost,
+                Staging::Duplicated,
+                Staging::Lost,
+                Staging::Kept,
+            ];
+            for (round, fault) in (1..).zip(faults) {
+                let is_affected = rank == odd_rank || fault == Staging::Duplicated;
+                process.0.staging = if is_affected { fault } else { Staging::Kept };
+                let value = create_vector(&vec![round * i64::from(rank + 1); 70_001]);
+                let total = process.create_member().allreduce(value, Reduction::Sum).await.unwrap();
+                assert!(
+                    total == create_vector(&vec![round * i64::from(size * (size + 1) / 2); 70_001])
+                );
+            }
+        });
+    }
 }
 
 #[test]
@@ -243,11 +297,18 @@ fn sliced_reduction_has_the_bits_of_version_4() {
             let elements = (0..length).map(|index| 1.0 / f64::from(index + 7 * rank + 3));
             let value = create_vector(&Vec::from_iter(elements));
             let mut results = Vec::new();
-            for version in [Version::V4, Version::V5, Version::V5] {
+            let (kept, refused) = (Staging::Kept, Staging::Refused);
+            for (version, staging) in [
+                (Version::V4, kept),
+                (Version::V5, kept),
+                (Version::V5, refused),
+                (Version::V5, refused),
+            ] {
+                process.0.staging = staging;
                 let member = process.select_version(version);
                 results.push(member.allreduce(value.clone(), Reduction::Sum).await.unwrap());
             }
-            assert!(results[0] == results[1] && results[0] == results[2]);
+            assert!(results.iter().all(|result| *result == results[0]));
         });
     }
 }
@@ -545,9 +606,10 @@ fn allgather_does_not_mix_executions_in_a_value_that_spans_two_rounds() {
     }
 }
 
-fn compute_call_digests(version: Version) -> [u64; 3] {
+fn compute_call_digests((version, staging): (Version, Staging)) -> [u64; 3] {
     [2, 20, 130].map(|size| {
         let store = run_group(size, async move |process, _| {
+            process.0.staging = staging;
             for (index, length) in (0..13).flat_map(|index| [(index, 1), (index, 5000)]) {
                 // An `allgather` or an `alltoall` of that many large values would take long.
                 let length = if matches!(index, 10 | 11) && size > 20 { 1 } else { length };
@@ -561,9 +623,19 @@ fn compute_call_digests(version: Version) -> [u64; 3] {
 /// Stored logs have these calls.
 #[test]
 fn versions_3_and_4_keep_their_calls() {
-    let digests = [Version::V3, Version::V4].map(compute_call_digests);
+    let digests =
+        [Version::V3, Version::V4].map(|version| compute_call_digests((version, Staging::Kept)));
     assert_eq!(digests[0], [120_407_781_220, 1_927_983_796_812, 11_842_837_182_189]);
     assert_eq!(digests[1], [106_054_090_906, 1_939_212_473_588, 11_945_760_200_746]);
+}
+
+/// Release 0.8.0 stages nothing.
+#[test]
+fn version_5_keeps_its_calls() {
+    let digests = [Staging::Refused, Staging::Kept]
+        .map(|staging| compute_call_digests((Version::V5, staging)));
+    assert_eq!(digests[0], [147_338_056_351, 2_076_461_789_068, 12_989_328_657_842]);
+    assert_eq!(digests[1], [121_953_215_885, 1_949_409_519_857, 12_199_072_177_267]);
 }
 
 #[test]

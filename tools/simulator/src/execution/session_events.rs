@@ -152,6 +152,16 @@ impl Job {
         let process = &mut self.processes[process_index];
         let program = &mut execution.program;
         let step = program.get_step(&process.script).clone();
+        if let (Step::Collective { collective, .. }, CallOutput::Slices(slices)) = (&step, output)
+            && !execution.session.is_replaying()
+        {
+            let is_complete = slices.len() == collective.size as usize;
+            environment.increment_count(if is_complete {
+                "staged slices collected"
+            } else {
+                "staged slice lost"
+            });
+        }
         let Some(outcome) = program.handle_output(&process.script, output)? else {
             execution.next_call_at = Some(environment.now);
             if program.has_aborted {
