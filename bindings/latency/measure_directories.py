@@ -15,6 +15,7 @@ import tempfile
 import time
 import uuid
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import tuplelog
@@ -32,12 +33,14 @@ def write_files(path: Path) -> None:
                 file.write((os.urandom(8) + block[8:])[: total_bytes // file_count - offset])
 
 
+def hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha1").hexdigest()
+
+
 def hash_files(path: Path) -> list[str]:
-    digests = []
-    for file_path in sorted(path.iterdir()):
-        with file_path.open("rb") as file:
-            digests.append(hashlib.file_digest(file, "sha1").hexdigest())
-    return digests
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(hash_file, sorted(path.iterdir())))
 
 
 @contextlib.contextmanager

@@ -1,6 +1,7 @@
 //! Copies a space that has nothing to replay, with its tuples and checkpoints.
 
 use std::path::Path;
+use std::task::{Poll, ready};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -175,12 +176,12 @@ impl SpaceCopy<'_> {
 
 async fn copy_file(writer: &mut AsyncProcess, file: &StoredFile<'_>) -> anyhow::Result<()> {
     let (tuple, _) = file.load_fields().await?;
-    let chunks = tokio::sync::Mutex::new(file.fetch_chunks());
-    let read_chunk = || async {
-        let chunk = chunks.lock().await.next().await.expect("a put needs no chunk past its end");
-        chunk.map_err(|cause| format!("{cause:#}"))
+    let mut chunks = file.fetch_chunks();
+    let poll_chunk = |context: &mut std::task::Context<'_>| {
+        let chunk = ready!(chunks.poll_next_unpin(context)).expect("a chunk is unsent");
+        Poll::Ready(chunk.map_err(|cause| format!("{cause:#}")))
     };
-    Ok(writer.put_streamed(tuple, read_chunk).await?)
+    Ok(writer.put_streamed(tuple, poll_chunk).await?)
 }
 
 fn get_last_call(process: &ProcessSummary) -> LastCall {

@@ -6,6 +6,7 @@ use std::mem;
 use bytes::Bytes;
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
 
+use crate::chunk_buffers::{share_buffer, take_buffer};
 use crate::error::ConnectionError;
 
 const HEADER_BYTES: usize = 4;
@@ -135,7 +136,7 @@ impl FrameDecoder {
             if self.body.len() < length {
                 return Ok(());
             }
-            self.frames.push_back(mem::take(&mut self.body).into());
+            self.frames.push_back(share_buffer(mem::take(&mut self.body)));
             self.header_length = 0;
         }
     }
@@ -143,7 +144,12 @@ impl FrameDecoder {
     /// The declared `length` is trusted only in proportion to the bytes that have arrived.
     fn extend_body(&mut self, part: &[u8], length: usize) {
         let needed = self.body.len() + part.len();
-        if needed > self.body.capacity() {
+        if self.body.capacity() == 0
+            && let Some(buffer) = take_buffer(length)
+        {
+            self.body = buffer;
+            self.body.clear();
+        } else if needed > self.body.capacity() {
             let capacity =
                 if length <= MAX_RESERVATION_FACTOR * needed { length } else { 4 * needed };
             self.body.reserve_exact(capacity - self.body.len());

@@ -16,6 +16,7 @@ mod agent_verifier;
 mod backoff;
 mod blocking_lookup;
 mod broadcast;
+mod chunk_buffers;
 mod cluster_client;
 mod cluster_file;
 pub mod config_value;
@@ -50,6 +51,7 @@ mod trusted_directory;
 mod versions;
 
 pub use backoff::Backoff;
+pub use chunk_buffers::{ChunkRecycler, create_chunk};
 pub use cluster_client::{ClusterClient, RequestError};
 pub use cluster_file::{ClusterFile, ClusterPaths, create_cluster_files};
 pub use connection::{Connection, initialize_read_buffer};

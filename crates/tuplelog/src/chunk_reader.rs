@@ -1,4 +1,4 @@
-//! Reads a streamed checkpoint ahead of its upload, on a thread of its own.
+//! Reads and hashes a streamed checkpoint ahead of its upload, on a thread of its own.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
@@ -7,7 +7,9 @@ use std::task::Waker;
 use std::time::Instant;
 
 use bytes::Bytes;
+use tuplelog_protocol::ids::{Digest, DigestBuilder};
 use tuplelog_session::{CheckpointData, ChunkSource, Session};
+use tuplelog_transport::ChunkRecycler;
 
 use crate::limits::CHUNK_BYTES;
 use crate::spawn_isolated_thread;
@@ -55,19 +57,29 @@ struct ChunkReader {
     length: u64,
     read_chunk: Arc<dyn Fn(u64, usize) -> ChunkResult + Send + Sync>,
     notifier: ReadNotifier,
-    /// The output of the thread, and the index of its next chunk. A drop ends the thread.
-    chunks: Mutex<Option<(Receiver<ChunkResult>, u32)>>,
+    chunks: Mutex<Option<ReadChunks>>,
+}
+
+/// The output of the thread. A drop ends that.
+struct ReadChunks {
+    /// Each chunk, with the digest of all up to it.
+    receiver: Receiver<(ChunkResult, Digest)>,
+    next_index: u32,
+    /// Of the chunks before `next_index`.
+    digest: Digest,
 }
 
 impl ChunkReader {
-    fn start_thread(&self) -> Result<Receiver<ChunkResult>, String> {
+    fn start_thread(&self) -> Result<ReadChunks, String> {
         let (sender, receiver) = sync_channel(READ_AHEAD_CHUNK_COUNT);
         let (length, read_chunk) = (self.length, self.read_chunk.clone());
         let ReadNotifier { has_progress, waker } = self.notifier.clone();
         let read_chunks = move || {
+            let (mut digest, _recycler) = (DigestBuilder::default(), ChunkRecycler::start());
             for offset in (0..length).step_by(CHUNK_BYTES) {
                 let result = read_chunk(offset, (length - offset).min(CHUNK_BYTES as u64) as usize);
-                if sender.send(result).is_err() {
+                result.iter().for_each(|chunk| digest.update(chunk));
+                if sender.send((result, digest.finish())).is_err() {
                     return;
                 }
                 has_progress.store(true, Ordering::Release);
@@ -76,7 +88,7 @@ impl ChunkReader {
         };
         spawn_isolated_thread(|builder| builder.spawn(read_chunks))
             .map_err(|cause| format!("cannot start a thread to read a checkpoint: {cause}"))?;
-        Ok(receiver)
+        Ok(ReadChunks { receiver, next_index: 0, digest: DigestBuilder::default().finish() })
     }
 }
 
@@ -85,21 +97,26 @@ impl ChunkSource for ChunkReader {
         self.length
     }
 
+    fn get_digest(&self) -> Digest {
+        let chunks = self.chunks.lock().unwrap_or_else(PoisonError::into_inner);
+        chunks.as_ref().expect("a streamed checkpoint has a chunk").digest
+    }
+
     fn poll_chunk(&self, index: u32) -> Option<ChunkResult> {
         let mut chunks = self.chunks.lock().unwrap_or_else(PoisonError::into_inner);
-        let (receiver, next_index) = match &mut *chunks {
-            Some(chunks) if chunks.1 == index => chunks,
+        let chunks = match &mut *chunks {
+            Some(chunks) if chunks.next_index == index => chunks,
             chunks => {
                 assert_eq!(index, 0, "an upload reads its chunks in order");
                 match self.start_thread() {
-                    Ok(receiver) => chunks.insert((receiver, 0)),
+                    Ok(started) => chunks.insert(started),
                     Err(message) => return Some(Err(message)),
                 }
             }
         };
-        match receiver.try_recv() {
-            Ok(result) => {
-                *next_index += 1;
+        match chunks.receiver.try_recv() {
+            Ok((result, digest)) => {
+                (chunks.next_index, chunks.digest) = (index + 1, digest);
                 Some(result)
             }
             Err(TryRecvError::Empty) => None,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tuplelog_protocol::ids::Digest;
 use tuplelog_protocol::limits::CHUNK_BYTES;
 
 /// The contents of a streamed checkpoint. They do not change until the source is dropped.
@@ -14,6 +15,10 @@ pub trait ChunkSource: Send + Sync {
     /// calls [`Session::handle_source_progress`](crate::Session::handle_source_progress) once it has been
     /// read. `index` is the successor of the last one that was returned, or 0.
     fn poll_chunk(&self, index: u32) -> Option<Result<Bytes, String>>;
+
+    /// Returns the digest of the chunks that were returned, once those are all. The source computes it, because
+    /// the thread of the session limits the rate of an upload.
+    fn get_digest(&self) -> Digest;
 }
 
 /// What a checkpoint stores.

@@ -12,6 +12,7 @@ use tuplelog_protocol::ids::{DigestBuilder, ShardId};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::Request;
 
+use crate::CheckpointData;
 use crate::checkpoint::SavedCheckpoint;
 use crate::context::{CheckpointRequest, Context, Purpose};
 use crate::error::Error;
@@ -23,7 +24,7 @@ pub(super) struct CheckpointUpload {
     unsent: Peekable<Box<dyn Iterator<Item = (ShardId, ChunkId)> + Send + Sync>>,
     /// By the index of the chunk.
     in_flight: BTreeMap<u32, (ShardId, StoreChunk)>,
-    /// Of the chunks that were sent. Unused if the checkpoint was hashed for the agent.
+    /// Of the chunks that were sent. Unused if the checkpoint was hashed for the agent, or is by its source.
     digest: DigestBuilder,
     /// That of the rollback detector when the upload started.
     discontinuity_count: u64,
@@ -76,7 +77,7 @@ impl CheckpointUpload {
             && let Some(result) = self.checkpoint.data.poll_chunk(chunk.part)
         {
             let payload = Payload(result.map_err(Error::Configuration)?);
-            if self.checkpoint.digest.is_none() {
+            if self.checkpoint.digest.is_none() && !self.checkpoint.data.is_streamed() {
                 self.digest.update(&payload.0);
             }
             let header = context.create_header(self.checkpoint.label.last_call);
@@ -110,7 +111,10 @@ impl CheckpointUpload {
             mark: CheckpointMark { id: label.id, sequence: label.last_call.sequence },
             call_hash: label.last_call.call_hash,
             length: data.get_length(),
-            digest: digest.unwrap_or_else(|| self.digest.finish()),
+            digest: digest.unwrap_or_else(|| match data {
+                CheckpointData::Memory(_) => self.digest.finish(),
+                CheckpointData::Streamed(source) => source.get_digest(),
+            }),
             is_streamed: data.is_streamed(),
         })
     }

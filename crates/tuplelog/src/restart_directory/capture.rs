@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags};
+use tuplelog_transport::create_chunk;
 
 use super::index::{Entry, EntryKind, Extent, Index, SET_ID_BITS};
 use super::name_path;
@@ -183,21 +184,25 @@ impl Capture {
 
     /// Returns `length` bytes of the stored form. The read of its end fails unless the tree is unchanged.
     pub fn read_range(&self, start: u64, length: usize) -> io::Result<Bytes> {
-        let (mut buffer, end) = (vec![0; length], start + length as u64);
+        create_chunk(length, |buffer| self.fill_range(start, buffer))
+    }
+
+    fn fill_range(&self, start: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let end = start + buffer.len() as u64;
         let header = self.index.header.get(start as usize..).unwrap_or_default();
-        let header = &header[..header.len().min(length)];
-        buffer[..header.len()].copy_from_slice(header);
+        let mut filled_length = header.len().min(buffer.len());
+        buffer[..filled_length].copy_from_slice(&header[..filled_length]);
         let extents = &self.index.extents;
         let extents = extents[extents.partition_point(|extent| extent.end <= start)..].iter();
         for extent in extents.take_while(|extent| extent.start < end) {
             let (first, last) = (extent.start.max(start), extent.end.min(end));
-            let destination = &mut buffer[(first - start) as usize..(last - start) as usize];
+            let range = (first - start) as usize..(last - start) as usize;
+            buffer[std::mem::replace(&mut filled_length, range.end)..range.start].fill(0);
+            let destination = &mut buffer[range];
             self.read_file(extent, |file| file.read_exact_at(destination, first - extent.start))?;
         }
-        if end == self.get_length() {
-            self.check_unchanged()?;
-        }
-        Ok(buffer.into())
+        buffer[filled_length..].fill(0);
+        if end == self.get_length() { self.check_unchanged() } else { Ok(()) }
     }
 
     /// Writes the stored form to the empty `snapshot`, within the kernel or the file server.

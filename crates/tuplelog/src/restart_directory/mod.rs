@@ -19,6 +19,7 @@ use std::sync::Mutex;
 use bytes::{Buf, Bytes};
 use tokio::sync::{mpsc, watch};
 use tuplelog_session::{CheckpointData, Durability, Session};
+use tuplelog_transport::{ChunkRecycler, create_chunk};
 
 use self::capture::Capture;
 pub use self::capture::{ChangeTime, read_change_time};
@@ -105,9 +106,8 @@ impl AsyncProcess {
         }
         let snapshot = self.create_snapshot(capture).await?.map_err(&describe)?;
         self.create_streamed_checkpoint(length, move |offset, length| {
-            let mut chunk = vec![0; length];
-            let result = snapshot.read_exact_at(&mut chunk, offset);
-            result.map(|()| chunk.into()).map_err(|cause| describe(cause).to_string())
+            create_chunk(length, |chunk| snapshot.read_exact_at(chunk, offset))
+                .map_err(|cause| describe(cause).to_string())
         })
     }
 
@@ -193,7 +193,7 @@ impl AsyncProcess {
             let _ = sender.send(self.share_restored_checkpoint().unwrap_or_default()).await;
             return Ok(());
         };
-        let mut offset = 0;
+        let (mut offset, _recycler) = (0, ChunkRecycler::start());
         while offset < length && !sender.is_closed() {
             let chunk = self.download_checkpoint_chunk(offset).await?;
             offset += chunk.len() as u64;

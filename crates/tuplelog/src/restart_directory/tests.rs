@@ -56,6 +56,22 @@ fn list_names(path: &Path) -> Vec<String> {
 }
 
 #[test]
+fn recycled_buffer_adds_no_old_bytes_to_the_padding_of_a_tree() {
+    let (_directory, root) =
+        create_files(&[("a", "short"), ("b", &"long".repeat(CHUNK_BYTES / 4))]);
+    let capture = Capture::start(&root).unwrap();
+    let expected = read_capture(&capture).unwrap().slice(..CHUNK_BYTES);
+    let _recycler = ChunkRecycler::start();
+    let fill_buffer = |buffer: &mut [u8]| {
+        buffer.fill(0xff);
+        io::Result::Ok(())
+    };
+    drop(create_chunk(CHUNK_BYTES, fill_buffer));
+
+    assert!(capture.read_range(0, CHUNK_BYTES).unwrap() == expected);
+}
+
+#[test]
 fn restore_gives_the_saved_tree_however_that_was_read() {
     let large_contents = "0123456789".repeat(200_001);
     let files = [("a/b/large", &*large_contents), ("a/empty", ""), ("z", "text"), ("zz", "")];

@@ -5,19 +5,23 @@
 //! staging file before it confirms that it is current, and a successor deletes that before its own rename.
 
 use std::fs::{self, File};
+use std::future::poll_fn;
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use rustix::fs::{AtFlags, CWD, linkat};
 use tempfile::TempPath;
+use tokio::sync::mpsc;
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{DigestBuilder, Incarnation};
 use tuplelog_protocol::job::is_shell_process_name;
 use tuplelog_session::{Session, StreamedTuple, Transfer};
+use tuplelog_transport::{ChunkRecycler, create_chunk};
 
 use super::ActiveTransfer;
 use super::match_reader::{MatchReader, MatchWait};
@@ -30,6 +34,9 @@ use crate::{ArgumentError, AsyncProcess, Bytes, Error, FieldType, Result, Templa
 const HASHED_BLOCK_BYTES: usize = 256 << 10;
 /// The hash of a file can be interrupted, and counts as progress, after this many bytes.
 const HASHED_RANGE_BYTES: u64 = 256 << 20;
+
+/// The chunks that may wait between the session and the thread of the file.
+const QUEUED_CHUNK_COUNT: usize = 2;
 
 /// An encoded tuple whose last bytes are in a file.
 struct FileEncoding {
@@ -45,12 +52,22 @@ impl FileEncoding {
     }
 
     fn read_chunk(&self, start: u64) -> io::Result<Bytes> {
-        let mut chunk = vec![0; (self.get_length() - start).min(CHUNK_BYTES as u64) as usize];
-        let prefix = self.prefix.get(start as usize..).unwrap_or_default();
-        let (head, tail) = chunk.split_at_mut(prefix.len().min(CHUNK_BYTES));
-        head.copy_from_slice(&prefix[..head.len()]);
-        self.file.read_exact_at(tail, start.saturating_sub(self.prefix.len() as u64))?;
-        Ok(chunk.into())
+        create_chunk((self.get_length() - start).min(CHUNK_BYTES as u64) as usize, |chunk| {
+            let prefix = self.prefix.get(start as usize..).unwrap_or_default();
+            let (head, tail) = chunk.split_at_mut(prefix.len().min(CHUNK_BYTES));
+            head.copy_from_slice(&prefix[..head.len()]);
+            self.file.read_exact_at(tail, start.saturating_sub(self.prefix.len() as u64))
+        })
+    }
+
+    /// Reads ahead of the receiver of `sender`, until that is dropped.
+    fn send_chunks(&self, sender: mpsc::Sender<io::Result<Bytes>>) {
+        let _recycler = ChunkRecycler::start();
+        for start in (0..self.get_length()).step_by(CHUNK_BYTES) {
+            if sender.blocking_send(self.read_chunk(start)).is_err() {
+                return;
+            }
+        }
     }
 
     /// Adds the bytes of the file from `start`, up to `HASHED_RANGE_BYTES`, to each of `digests`.
@@ -136,6 +153,18 @@ impl StagingFile {
         Ok(())
     }
 
+    /// The disk writes each piece meanwhile, so the final sync has little left to do.
+    fn write_pieces(mut self, mut pieces: mpsc::Receiver<Bytes>) -> io::Result<Self> {
+        while let Some(piece) = pieces.blocking_recv() {
+            self.file.write_all(&piece)?;
+            // SAFETY: the descriptor is open. This only starts writes, whose errors the sync reports.
+            unsafe {
+                libc::sync_file_range(self.file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE)
+            };
+        }
+        Ok(self)
+    }
+
     /// The file is durable before its name is, and both before the tuple can be freed.
     fn replace_destination(mut self) -> io::Result<()> {
         let directory = File::open(self.get_directory())?;
@@ -193,28 +222,28 @@ impl AsyncProcess {
         }
         let ([digest, contents_digest], length) =
             (digests.map(|digest| digest.finish()), encoding.get_length());
-        let mut starts = (0..length).step_by(CHUNK_BYTES);
-        let read_chunk = || {
-            let (encoding, start) = (encoding.clone(), starts.next().expect("a chunk is unsent"));
-            let chunk = run_blocking(move || encoding.read_chunk(start));
-            async { chunk.await.map_err(describe) }
+        let (sender, mut chunks) = mpsc::channel::<io::Result<Bytes>>(QUEUED_CHUNK_COUNT);
+        let poll_chunk = move |context: &mut Context<'_>| {
+            let chunk = ready!(chunks.poll_recv(context)).expect("a chunk is unsent");
+            Poll::Ready(chunk.map_err(describe))
         };
-        self.put_streamed(StreamedTuple { fields, contents_digest, length, digest }, read_chunk)
-            .await
+        let tuple = StreamedTuple { fields, contents_digest, length, digest };
+        let reader = run_blocking(move || encoding.send_chunks(sender));
+        tokio::join!(reader, self.put_streamed(tuple, poll_chunk)).1
     }
 
-    /// Puts `tuple`. `read_chunk` returns the next chunk of its encoding, or an error that fails the handle.
+    /// Puts `tuple`. `poll_chunk` returns the next chunk of its encoding, or an error that fails the handle.
     #[doc(hidden)]
-    pub async fn put_streamed<F: Future<Output = Result<Bytes, String>>>(
+    pub async fn put_streamed(
         &mut self,
         tuple: StreamedTuple,
-        mut read_chunk: impl FnMut() -> F,
+        mut poll_chunk: impl FnMut(&mut Context<'_>) -> Poll<Result<Bytes, String>>,
     ) -> Result<()> {
         let (mut transfer, mut request) =
             ActiveTransfer::start(self, Transfer::Put(Box::new(tuple))).await?;
         let upload = async {
             while request.is_some() {
-                let chunk = read_chunk().await.map_err(Error::Configuration)?;
+                let chunk = poll_fn(&mut poll_chunk).await.map_err(Error::Configuration)?;
                 request = transfer.run_call(Transfer::Supply(chunk)).await?;
             }
             Ok(())
@@ -235,8 +264,7 @@ impl AsyncProcess {
         let describe = |cause: io::Error| format!("cannot write the file {path:?}: {cause}");
         self.check_writable(&path)?;
         let staging_file = self.create_staging_file(path.clone()).await?;
-        let mut staging_file =
-            staging_file.map_err(|cause| ArgumentError::Other(describe(cause)))?;
+        let staging_file = staging_file.map_err(|cause| ArgumentError::Other(describe(cause)))?;
         let is_replayed = self.is_replaying() && !self.is_read_only;
         let template = Template([&template.0[..], &[FieldType::Bytes.into()]].concat());
         let Some(mut reader) = MatchReader::locate(self, template, access, wait).await? else {
@@ -255,10 +283,17 @@ impl AsyncProcess {
                 )?);
             }
             reader.request_last_field().await?;
-            while let Some(piece) = reader.read_piece().await? {
-                let write = move || staging_file.file.write_all(&piece).map(|()| staging_file);
-                staging_file = run_blocking(write).await.map_err(fail)?;
-            }
+            let (sender, pieces) = mpsc::channel(QUEUED_CHUNK_COUNT);
+            let send_pieces = async {
+                let (sender, _recycler) = (sender, ChunkRecycler::start());
+                while let Some(piece) = reader.read_piece().await?
+                    && sender.send(piece).await.is_ok()
+                {}
+                Ok::<_, Error>(())
+            };
+            let writer = run_blocking(move || staging_file.write_pieces(pieces));
+            let (staging_file, download) = tokio::join!(writer, send_pieces);
+            let staging_file = download.and(staging_file.map_err(fail))?;
             if is_replayed {
                 reader.transfer.run_call(Transfer::CheckIncarnation).await?;
             }
