@@ -14,6 +14,7 @@ use bytes::Bytes;
 use tuplelog_protocol::call::{Determinant, DeterminantPosition, Match, MatchBody, TupleBody};
 use tuplelog_protocol::chunk::{ChunkId, ChunkedValue};
 use tuplelog_protocol::codec::Payload;
+use tuplelog_protocol::flush::get_flush_window;
 use tuplelog_protocol::ids::{Digest, ShardId, ShardKind, TupleId};
 use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH};
 use tuplelog_protocol::message::{FetchMode, Request, Response};
@@ -23,8 +24,8 @@ use crate::context::{Context, Purpose, reject_response};
 use crate::error::Error;
 use crate::fetch::assembly::Assembly;
 
-/// The most bytes that are requested but not consumed. The window is refilled when it is half
-/// empty, so that small tuples are requested in large batches.
+/// The most bytes that are requested but not consumed. Before small tuples, the window is refilled when it
+/// is half empty, so that they are requested in large batches.
 const WINDOW_BYTES: usize = 32 << 20;
 /// What a slot counts for besides its payload.
 const SLOT_OVERHEAD_BYTES: usize = 256;
@@ -120,6 +121,8 @@ struct Queue {
     window: VecDeque<Slot>,
     first_slot_number: u64,
     window_bytes: usize,
+    /// By how much the window may exceed `WINDOW_BYTES`.
+    extra_window_bytes: usize,
     is_listing: bool,
     assembly: Option<Assembly>,
 }
@@ -214,11 +217,13 @@ impl Queue {
     }
 
     fn fill_window(&mut self, context: &mut Context, is_taking: bool) {
-        if self.window_bytes > WINDOW_BYTES / 2 {
+        if self.window_bytes > WINDOW_BYTES / 2
+            && !matches!(self.backlog.front(), Some(Source::Chunk(_)))
+        {
             return;
         }
         let mut batches: BTreeMap<ShardId, (Vec<(u64, TupleId)>, usize)> = BTreeMap::new();
-        while self.window_bytes < WINDOW_BYTES && !self.is_listing {
+        while self.window_bytes < WINDOW_BYTES + self.extra_window_bytes && !self.is_listing {
             let slot_number = self.first_slot_number + self.window.len() as u64;
             match self.backlog.pop_front() {
                 None => break,
@@ -342,6 +347,13 @@ impl Fetcher {
     /// Queues a checkpoint.
     pub fn push_chunked(&mut self, value: &ChunkedValue, kind: ShardKind, digest: Digest) {
         self.log.push_value(value, kind, digest);
+    }
+
+    /// Gives a streamed checkpoint of `length` bytes the window of its flush, if that is larger. A server reads
+    /// eight chunks in turns, so they end together, and its disk needs further ones while it sends those.
+    pub fn widen_window(&mut self, length: u64) {
+        let window_bytes = get_flush_window(length, 1) as usize * CHUNK_BYTES;
+        self.log.extra_window_bytes = window_bytes.saturating_sub(WINDOW_BYTES);
     }
 
     /// Returns the next checkpoint if all of it has arrived.

@@ -46,6 +46,7 @@ impl Download {
             let value =
                 shards.describe_checkpoint(context.process, manifest.mark.id, manifest.length);
             self.fetcher.push_chunked(&value, shards.kind, manifest.digest);
+            self.fetcher.widen_window(manifest.length);
         }
         assert!(offset == self.received_bytes && !self.is_complete, "offset {offset} is not next");
         self.is_requested = true;
