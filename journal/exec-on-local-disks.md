@@ -20,6 +20,9 @@ The directory has the same path everywhere, because `mpiexec` passes its own to 
 A checkpoint first copies the files on every machine, and only then saves the parts. Otherwise an open file on one machine would leave the others with a part of a checkpoint
 that can never complete. Several streams may save only when a checkpoint is due, so `checkpoint` skips the others, which costs at most one period of replay.
 
+My first version let each machine copy whatever initial state it had. A review found that a replacement without one, before the first checkpoint, would start its ranks from nothing beside
+the others. Several streams cannot force an initial checkpoint, so the machines now compare a digest of that state, and any difference is refused.
+
 `--marker` is refused. A set is complete if no file is newer than the marker, and a model writes the marker within a millisecond of its last file. No two clocks agree that well:
 an allowance for their offset either accepts the start of the next set, or refuses most sets.
 

@@ -8,11 +8,13 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::process::{ExitCode, Stdio};
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 use tuplelog::{ArgumentError, AsyncProcess, Error, OpenOptions, SUSPENDED_EXIT_CODE};
+use tuplelog_protocol::ids::Digest;
 use tuplelog_protocol::job::environment;
 
 use super::calls::CheckpointMode;
@@ -70,14 +72,30 @@ impl Machines {
         !self.hosts.is_empty()
     }
 
-    /// Returns once each machine after the first has `scratch`, with its state if it has a part.
-    pub async fn distribute_directory(&self, scratch: &ScratchDirectory) -> anyhow::Result<Parts> {
+    /// Returns once every machine has `scratch`, with the state of its part.
+    pub async fn restore_state(
+        &self,
+        scratch: &ScratchDirectory,
+        process: &mut AsyncProcess,
+        cluster: &Cluster,
+    ) -> anyhow::Result<Parts> {
         if !self.has_parts {
             try_join_all(self.hosts.iter().map(|host| check_shared(host, scratch))).await?;
-            return Ok(Parts::default());
+            return scratch.restore_state(process, cluster).await.map(|()| Parts::default());
         }
         let starts = (1..).zip(&self.hosts).map(|(index, host)| Part::start(host, index, scratch));
-        try_join_all(starts).await.map(Parts)
+        let ((), parts) =
+            tokio::try_join!(scratch.restore_state(process, cluster), try_join_all(starts))?;
+        // Any machine may be replaced before the first checkpoint, so none may have a state of its own.
+        let own_digest = scratch.compute_initial_digest(process).await?;
+        if let Some((part, _)) = parts.iter().find(|(_, digest)| *digest != own_digest) {
+            bail!(
+                "machine {} has another initial --state-dir than the first machine, or lacks it; \
+                 put it on a file system that all machines share",
+                part.host
+            );
+        }
+        Ok(Parts(parts.into_iter().map(|(part, _)| part).collect()))
     }
 }
 
@@ -109,27 +127,34 @@ struct Part {
 }
 
 impl Part {
-    async fn start(host: &str, index: u32, scratch: &ScratchDirectory) -> anyhow::Result<Self> {
+    /// Also returns the digest of its initial state, unless it has restored a checkpoint.
+    async fn start(
+        host: &str,
+        index: u32,
+        scratch: &ScratchDirectory,
+    ) -> anyhow::Result<(Self, Option<Digest>)> {
         // Any machine may be the first, so this name is valid on each.
         let program = std::env::args_os().next().unwrap_or_default();
         let script = format!(r#"exec "$ARGUMENT" {PART_SUBCOMMAND}"#);
         let mut command = create_launch_command(host, &script, program.as_ref());
         let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let mut part = Self { host: host.to_owned(), child };
-        part.send_request(&(index, scratch)).await?.map_err(|message| anyhow!(message))?;
-        Ok(part)
+        let digest = part.send_request(&(index, scratch)).await?;
+        Ok((part, digest))
     }
 
-    async fn send_request(&mut self, request: &impl Serialize) -> tuplelog::Result<PartReply> {
+    async fn send_request<T: DeserializeOwned>(
+        &mut self,
+        request: &impl Serialize,
+    ) -> tuplelog::Result<T> {
         let Self { host, child } = self;
         let exchange = async {
             send_message(child.stdin.as_mut().expect("it is piped"), request).await?;
-            receive_message::<PartReply>(child.stdout.as_mut().expect("it is piped")).await
+            receive_message(child.stdout.as_mut().expect("it is piped")).await
         };
-        let reply = exchange.await.map_err(|_| {
+        exchange.await.map_err(|_| {
             Error::Configuration(format!("`tuplelog exec` has ended on machine {host}"))
-        })?;
-        Ok(reply.map_err(|message| format!("on machine {host}: {message}")))
+        })
     }
 }
 
@@ -143,8 +168,8 @@ impl Parts {
     }
 
     async fn broadcast_request(&mut self, request: PartRequest) -> tuplelog::Result<PartReply> {
-        let replies = try_join_all(self.0.iter_mut().map(|part| part.send_request(&request)));
-        Ok(replies.await?.into_iter().collect())
+        let requests = self.0.iter_mut().map(|part| part.send_request::<PartReply>(&request));
+        Ok(try_join_all(requests).await?.into_iter().collect())
     }
 
     /// Saves `state_directory` on every machine. Several streams may do so only when it is due, or to suspend.
@@ -210,9 +235,10 @@ pub async fn serve_part(global: &GlobalOptions) -> anyhow::Result<ExitCode> {
     let mut process = options.open_async().await?;
     scratch.restore_state(&mut process, &cluster).await?;
     process.complete_restore().await?;
-    let (mut reply, mut checkpoint): (PartReply, _) = (Ok(()), None);
+    send_message(&mut output, &scratch.compute_initial_digest(&process).await?).await?;
+    let mut checkpoint = None;
     let exit_code = loop {
-        send_message(&mut output, &std::mem::replace(&mut reply, Ok(()))).await?;
+        let mut reply: PartReply = Ok(());
         // The first machine has ended, and reports why.
         let Ok(request) = receive_message(&mut input).await else { return Ok(ExitCode::FAILURE) };
         match (request, checkpoint.take()) {
@@ -223,7 +249,7 @@ pub async fn serve_part(global: &GlobalOptions) -> anyhow::Result<ExitCode> {
                 {
                     Ok(prepared) => checkpoint = Some(prepared),
                     Err(error) if error.is_fatal() => return Err(error.into()),
-                    Err(error) => reply = Err(error.to_string()),
+                    Err(error) => reply = Err(format!("on machine {index}: {error}")),
                 }
             }
             (PartRequest::Discard, _) => {}
@@ -243,8 +269,9 @@ pub async fn serve_part(global: &GlobalOptions) -> anyhow::Result<ExitCode> {
                 break 0;
             }
         }
+        send_message(&mut output, &reply).await?;
     };
-    send_message(&mut output, &reply).await?;
+    send_message(&mut output, &PartReply::Ok(())).await?;
     Ok(exit_code.into())
 }
 

@@ -88,10 +88,7 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
         Some(parent) => {
             let scratch =
                 ScratchDirectory::create(&process, &cluster, &parent, state_dir.as_ref())?;
-            let ((), parts) = tokio::try_join!(
-                scratch.restore_state(&mut process, &cluster),
-                machines.distribute_directory(&scratch)
-            )?;
+            let parts = machines.restore_state(&scratch, &mut process, &cluster).await?;
             (Workspace::from_scratch_directory(scratch), parts)
         }
         None => {

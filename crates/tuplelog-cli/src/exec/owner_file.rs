@@ -1,11 +1,12 @@
 //! The file beside a state directory that names the last process that has used it in place.
 //!
-//! Its lines are the cluster with the space, the name, and `finished` once that is so.
+//! Its lines are the cluster with the space, the name, and `finished` once that is so. Whoever can read it can
+//! take its lock, so other users can only then.
 
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -33,7 +34,12 @@ impl Owner {
         let path = get_path(directory);
         let text = match fs::read_to_string(&path) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
-            result => result.with_context(|| format!("cannot read {path:?}"))?,
+            result => result.with_context(|| {
+                format!(
+                    "cannot read {path:?}, so the job that has used {directory:?} may not have \
+                     finished; to start from that state, use a copy of the directory"
+                )
+            })?,
         };
         let parse = || {
             let (cluster_id, rest) = text.split_once(' ')?;
@@ -148,6 +154,7 @@ impl OwnerFile {
             check_initial_state(process, cluster, directory).await?;
         }
         let text = own.encode();
+        set_mode(&file, 0o600);
         if fs::read(&path)? != text.as_bytes() {
             file.write_all_at(text.as_bytes(), 0)?;
             file.set_len(text.len() as u64).and_then(|()| file.sync_all())?;
@@ -157,8 +164,15 @@ impl OwnerFile {
 
     /// Lets a job of any cluster start from the final state.
     pub fn record_finish(&self) -> io::Result<()> {
-        self.file.write_all_at(FINISHED_LINE.as_bytes(), self.text.len() as u64)
+        self.file.write_all_at(FINISHED_LINE.as_bytes(), self.text.len() as u64)?;
+        set_mode(&self.file, 0o644);
+        Ok(())
     }
+}
+
+/// Some file systems have no modes.
+fn set_mode(file: &File, mode: u32) {
+    let _ = file.set_permissions(PermissionsExt::from_mode(mode));
 }
 
 fn get_path(directory: &Path) -> PathBuf {

@@ -7,8 +7,9 @@ use std::{fs, io};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
-use tuplelog::restart_directory::{copy_tree, remove_tree};
+use tuplelog::restart_directory::{compute_tree_digest, copy_tree, remove_tree};
 use tuplelog::{AsyncProcess, Incarnation};
+use tuplelog_protocol::ids::Digest;
 
 use super::owner_file::check_initial_state;
 use super::workspace::Cluster;
@@ -87,6 +88,18 @@ impl ScratchDirectory {
                 .with_context(|| format!("cannot copy the initial state {state_path:?}"))?;
         }
         Ok(())
+    }
+
+    /// Returns that of the state directory, if [`Self::restore_state`] has made that the initial one.
+    pub async fn compute_initial_digest(
+        &self,
+        process: &AsyncProcess,
+    ) -> io::Result<Option<Digest>> {
+        if process.restored_checkpoint().is_some() {
+            return Ok(None);
+        }
+        let path = self.get_state_directory();
+        spawn_blocking(move || compute_tree_digest(&path).map(Some)).await?
     }
 
     /// After a failure the directory stays for inspection, until the successor starts.

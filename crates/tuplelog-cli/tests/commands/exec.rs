@@ -309,6 +309,8 @@ fn new_job_starts_from_the_state_of_another_only_once_that_has_ended() {
 
     fixture.cluster.expect_exit("job cancel test", 0);
     fixture.start_job_in_space("second", "", "").expect_exit(0);
+    let owner_file = fs::metadata(fixture.get_path(".RESTART.tuplelog-owner")).unwrap();
+    assert_eq!(owner_file.permissions().mode() & 0o777, 0o644, "other users may start from it");
     let fixture = Fixture { cluster: Fixture::create(1, "").cluster, ..fixture };
     fixture.start_job_in_space("third", "", "").expect_exit(0);
     assert_eq!(fixture.read_file("RESTART/state"), "test\nsecond\nthird\n");
@@ -496,6 +498,33 @@ fn gang_with_local_disks_restores_the_part_of_a_lost_machine_and_is_suspended() 
     let starts = fixture.read_file("starts");
     assert!(starts.contains("1\n1\n") && starts.ends_with("3\n"), "{starts}");
     assert!(fixture.read_file("refusal").contains("on machine"));
+}
+
+#[test]
+fn gang_with_local_disks_is_refused_an_initial_state_that_differs_between_its_machines() {
+    let fixture = Fixture::create(0, "touch $home/started");
+    let _machines = start_machines(&fixture, 3);
+    let state_option = "--scratch-dir scratch --state-dir scratch/RESTART";
+    for (space, script) in [
+        ("missing", "[ $TUPLELOG_MACHINE_INDEX = 2 ] || echo 0 > scratch/RESTART/state"),
+        ("different", "echo $TUPLELOG_MACHINE_INDEX > scratch/RESTART/state"),
+    ] {
+        let mut command = fixture.cluster.build_command(&format!(
+            "run --space stage-{space} --machine-count 3 --stream-count 0 -- sh -ec"
+        ));
+        command.arg(format!(
+            r#"for host in $(cat "$TUPLELOG_HOST_FILE"); do
+                "$TUPLELOG_LAUNCH" $host 'mkdir -p scratch/RESTART; {script}'
+            done"#
+        ));
+        fixture.spawn_command(&mut command).expect_exit(0);
+
+        let job = fixture.start_job_in_space(space, GANG_OPTIONS, state_option);
+
+        let (output, error) = job.expect_exit(1);
+        assert!(format!("{output}{error}").contains("another initial"), "{output}{error}");
+    }
+    assert!(!fixture.get_path("started").exists());
 }
 
 #[test]

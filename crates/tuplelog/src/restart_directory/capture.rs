@@ -14,6 +14,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags};
+use tuplelog_protocol::codec;
+use tuplelog_protocol::ids::{Digest, DigestBuilder};
+use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_transport::create_chunk;
 
 use super::index::{Entry, EntryKind, Extent, Index, SET_ID_BITS};
@@ -228,6 +231,22 @@ impl Capture {
         }
         super::close_file(snapshot.try_clone()?)?;
         self.check_unchanged()
+    }
+
+    /// Returns a digest of the names and the contents, without modes and times.
+    pub fn compute_digest(&self) -> io::Result<Digest> {
+        let (mut digest, mut buffer) = (DigestBuilder::default(), vec![0; CHUNK_BYTES]);
+        for Entry { path, kind, .. } in &self.index.entries {
+            digest.update(&codec::encode(&(path, kind)));
+        }
+        for extent in &self.index.extents {
+            for start in (extent.start..extent.end).step_by(CHUNK_BYTES) {
+                let block = &mut buffer[..CHUNK_BYTES.min((extent.end - start) as usize)];
+                self.read_file(extent, |file| file.read_exact_at(block, start - extent.start))?;
+                digest.update(block);
+            }
+        }
+        Ok(digest.finish())
     }
 
     fn read_file(

@@ -18,6 +18,7 @@ use std::sync::Mutex;
 
 use bytes::{Buf, Bytes};
 use tokio::sync::{mpsc, watch};
+use tuplelog_protocol::ids::Digest;
 use tuplelog_session::{CheckpointData, Durability, Session};
 use tuplelog_transport::{ChunkRecycler, create_chunk};
 
@@ -243,6 +244,11 @@ pub fn copy_tree(source: &Path, destination: &Path) -> io::Result<()> {
     });
     StagedTree::extract(destination.to_owned(), ConcatenatedChunks::new(chunks))?
         .create_destination()
+}
+
+/// Returns a digest of the names and the contents below `path`, without modes and times.
+pub fn compute_tree_digest(path: &Path) -> io::Result<Digest> {
+    Capture::start(path)?.compute_digest()
 }
 
 fn is_working_directory_in(path: &Path) -> bool {

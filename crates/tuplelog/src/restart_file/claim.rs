@@ -173,22 +173,26 @@ impl DirectoryClaim {
         FileLock::open_file(&get_lock_path(&self.path))?.write_all(&mark.encode())
     }
 
-    /// Returns the process that has last used the path, if the lock file has stayed since then.
-    pub fn read_owner(&self) -> io::Result<Option<u64>> {
-        let _guard = defer_fork();
-        let bytes = fs::read(get_lock_path(&self.path))?;
-        Ok(bytes.get(MARK_BYTES..).and_then(|id| id.try_into().ok()).map(u64::from_le_bytes))
+    /// Returns whether the process `owner_id` has last used the path, and the lock file has stayed since then.
+    pub fn has_owner(&self, owner_id: u64) -> io::Result<bool> {
+        let bytes = self.read_lock_file()?;
+        Ok(bytes.get(MARK_BYTES..) == Some(&encode_owner(&bytes, owner_id)))
     }
 
     /// Lets a later restore by the process `owner_id` delete what the path has then.
     pub fn record_owner(&mut self, owner_id: u64, is_restore: bool) -> io::Result<()> {
         self.keeps_lock_file |= is_restore && self.claimant.is_writable();
-        if self.read_owner()? == Some(owner_id) {
+        if self.has_owner(owner_id)? {
             return Ok(());
         }
+        let owner = encode_owner(&self.read_lock_file()?, owner_id);
         let _guard = defer_fork();
-        let file = FileLock::open_file(&get_lock_path(&self.path))?;
-        file.write_all_at(&owner_id.to_le_bytes(), MARK_BYTES as u64)
+        FileLock::open_file(&get_lock_path(&self.path))?.write_all_at(&owner, MARK_BYTES as u64)
+    }
+
+    fn read_lock_file(&self) -> io::Result<Vec<u8>> {
+        let _guard = defer_fork();
+        fs::read(get_lock_path(&self.path))
     }
 
     /// Records that the handle is the live incarnation, so that no other needs its mark.
@@ -251,6 +255,12 @@ pub(super) fn remove_stale_lock_file(path: &Path, claimant: Claimant) -> io::Res
         }
         Ok(())
     })
+}
+
+/// It depends on the mark in `lock_contents`, because a restore by release 0.8.0 changes only that.
+fn encode_owner(lock_contents: &[u8], owner_id: u64) -> [u8; 8] {
+    let mark = lock_contents.first_chunk().unwrap_or(&[0; MARK_BYTES]);
+    xxhash_rust::xxh3::xxh3_64_with_seed(mark, owner_id).to_le_bytes()
 }
 
 /// Returns 0 if the numbers do not fit. `counter` is an incarnation or an epoch.

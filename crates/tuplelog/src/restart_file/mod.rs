@@ -194,7 +194,7 @@ impl RestartFiles {
     /// Returns whether the process is known to be the last one that has used the last claimed path.
     pub(crate) fn is_owner(&self) -> io::Result<bool> {
         let Some(claim) = self.claims.back() else { return Ok(false) };
-        Ok(self.is_private(claim.path()) || claim.read_owner()? == Some(self.owner_id))
+        Ok(self.is_private(claim.path()) || claim.has_owner(self.owner_id)?)
     }
 
     fn record_owner(&mut self, is_restore: bool) -> io::Result<()> {

@@ -115,6 +115,21 @@ fn restore_of_a_replay_leaves_a_mark() {
 }
 
 #[test]
+fn restore_that_records_no_owner_ends_the_ownership() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name| directory.path().join(name);
+    open_incarnation(1).write_file(&get_path("state"), b"saved").unwrap();
+    fs::write(get_path("state"), "of another job").unwrap();
+    let mark = mark::RestoreMark::new(1, &fs::metadata(get_path("state")).unwrap());
+    let lock_file = FileLock::open_file(&get_path(".state.tuplelog-lock"));
+    lock_file.unwrap().write_all(&mark.encode()).unwrap();
+
+    open_incarnation(2).write_file(&get_path("state"), b"saved").unwrap();
+
+    assert_eq!(fs::read(get_path("state.displaced-1")).unwrap(), b"of another job");
+}
+
+#[test]
 fn restore_creates_the_directory_of_its_file() {
     let directory = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink("scratch/run/restart", directory.path().join("link")).unwrap();
