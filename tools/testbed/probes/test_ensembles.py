@@ -5,6 +5,7 @@ import os
 import random
 import time
 from collections import Counter, defaultdict
+from functools import partial
 from typing import Any
 
 import pytest
@@ -173,3 +174,46 @@ def test_members_agree_under_retirements_scaling_and_kills(
         assert (cycle, f"has_message_of_{sender}") not in outcomes
     counts = Counter((key.rstrip("0123456789"), *values) for (_, key), values in outcomes.items())
     print({outcome: count for outcome, count in counts.items() if outcome[0] != "ranks"})
+
+
+def test_mismatch_is_corrected_whenever_a_member_is_retired_during_it(cluster: Cluster) -> None:
+    program = """
+    import os, sys, threading, numpy, tuplelog
+    victim, delay, is_corrected = int(sys.argv[1]), float(sys.argv[2]), "IS_CORRECTED" in os.environ
+    with tuplelog.open() as process:
+        while True:
+            ranks = process.update_members()
+            # A call that has raised MembershipChangedError is logged, so the correction repeats it.
+            marker = f"interrupted-{sys.argv[3]}-{len(ranks)}"
+            is_wrong = process.rank % 2 == 0 and (not is_corrected or os.path.exists(marker))
+            operation = "max" if is_wrong else "sum"
+            if process.rank == victim and not is_corrected:
+                threading.Timer(delay, os._exit, [1]).start()
+            try:
+                group = tuplelog.Group("ensemble", ranks)
+                total = process.allreduce(numpy.full(50_000, 2**process.rank), operation, group)
+                break
+            except tuplelog.MembershipChangedError:
+                open(marker, "w").close()
+        process.put(("total", process.rank, int(total[-1]), sum(2**rank for rank in ranks)))
+    """
+
+    def has_failed(space: Space) -> bool:
+        return space.get_job_state() == "failed"
+
+    cluster.start("--agents", "1", "--", *SERVER_OPTIONS)
+    generator, survivor_counts = random.Random(SEEDS[0]), Counter[int]()
+    for index in range(40):
+        space = Space(cluster, f"mismatch-{index}")
+        options = ["-n", "4", "--min-count", "2", "--on-failure", "retire", "--max-failures", "1"]
+        victim, delay = generator.randrange(4), generator.expovariate(15)
+        command = create_command(program, victim, delay, index)
+        space.submit_job(*options, *command)
+        wait_until(partial(has_failed, space), 90)
+        space.control_job("update", "--env", "IS_CORRECTED=1")
+        space.control_job("resume")
+        assert space.wait_for_job_end(60) == "finished", space.control_job("logs")
+        totals = space.read_all(("total", int, int, int))
+        assert {row[2:] for row in totals} == {(sum(2 ** row[1] for row in totals),) * 2}
+        survivor_counts[len(totals)] += 1
+    print(survivor_counts)
