@@ -180,9 +180,12 @@ impl JobMonitor {
     async fn copy_in_thread(&self, progress: Progress) -> io::Result<()> {
         let (copier, job) = (Arc::clone(&self.copier), self.job);
         let (sender, receiver) = oneshot::channel();
-        thread::Builder::new()
-            .spawn(move || sender.send(lock_copier(&copier).copy_or_warn(job, progress)))?;
-        self.filter_write_error(receiver.await.expect("the copy does not panic"))
+        let copy_output = move || sender.send(lock_copier(&copier).copy_or_warn(job, progress));
+        self.filter_write_error(match thread::Builder::new().spawn(copy_output) {
+            Ok(_) => receiver.await.expect("the copy does not panic"),
+            // The process ids are exhausted, which must not look like a failure of the job.
+            Err(_) => lock_copier(&self.copier).copy_or_warn(job, progress),
+        })
     }
 
     /// Makes the monitor follow and report the job even if the reader has closed the pipe.

@@ -286,3 +286,20 @@ fn agent_refuses_an_output_directory_that_another_user_has_created() {
     assert!(stderr.contains("belongs to user id 12345"), "{stderr}");
     assert_eq!(fs::read_dir(&directory).unwrap().count(), file_count);
 }
+
+#[test]
+fn run_follows_its_job_while_no_thread_can_start() {
+    let cluster = TestCluster::start(1);
+    let directory = cluster.0.directory();
+    let library = directory.join("thread_limit.so");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).arg(&library);
+    compiler.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/thread_limit.c"));
+    assert!(compiler.status().unwrap().success());
+    let mut command = cluster.build_command("run --stream-count 0 --from-agent variables --");
+    command.args(["sh", "-c", "touch no-threads; echo done"]);
+
+    let job = Background::spawn(command.current_dir(directory).env("LD_PRELOAD", library));
+
+    assert_eq!(job.expect_exit(0).0, "[worker-0] done\n");
+}
