@@ -3,6 +3,7 @@
 import contextlib
 import json
 import multiprocessing
+import os
 import subprocess
 import sys
 import textwrap
@@ -122,7 +123,13 @@ def expect_error(expected: type[Exception], description: str = "the call") -> It
 @contextlib.contextmanager
 def fork_client(function: Callable[..., object], *arguments: object) -> Iterator[int]:
     """Runs `function` in a child, yields its pid, and kills it at the exit of the block."""
-    child = multiprocessing.get_context("fork").Process(target=function, args=arguments)
+
+    def run_child() -> None:
+        # The group of the tests is orphaned when their shell exits, which kills a paused member.
+        os.setpgid(0, 0)
+        function(*arguments)
+
+    child = multiprocessing.get_context("fork").Process(target=run_child)
     child.start()
     assert child.pid is not None
     try:
