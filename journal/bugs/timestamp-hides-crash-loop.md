@@ -18,11 +18,9 @@ allowance, and kills do not use it. It is two because a restored peer checkpoint
 **Cost.** One field in control format 7. Such a job fails only after 15 crashes instead of 5. A program without calls that keeps crashing after one or two
 real checkpoints now fails its job too, and `job resume` continues it.
 
-**Three checkpoints** in each incarnation still hid the loop. Any fixed number has that gap, so the number is now relative: a checkpoint is early if the incarnation before
-its own has saved as many. A deterministic loop repeats its count. Crashes at random times give ten counts in a row that do not rise with a probability of about 1/11!.
-The count is that of the checkpoint that was restored last, so no field was added. A bound at the highest count so far was rejected, by reasoning: records become rare
-in a long run, so a healthy job would fail.
+**Limit.** A program that saves three different checkpoints in each incarnation, without advancing, looks like one that advances.
 
-**Limit.** A loop whose count of checkpoints varies still looks like a program that advances. One without calls that advances, but always crashes after equally many checkpoints, fails its job.
+**Built and reverted.** A checkpoint was no progress after 10 crashes if the incarnation before its own had saved as many, since a deterministic loop repeats its count. So does a
+program that advances, and dies of a leak after equally many steps, as a model that read the change pointed out. If it has several streams or makes no calls, its job then failed.
 
-**Tests.** `equally_many_checkpoints_in_each_incarnation_hide_only_10_crashes` and `equally_many_checkpoints_of_several_streams_hide_only_10_crashes`.
+**Test.** `first_checkpoint_of_each_incarnation_hides_only_10_crashes`.

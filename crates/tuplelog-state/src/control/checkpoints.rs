@@ -124,8 +124,10 @@ impl ControlState {
         {
             // An incarnation that resumes from holders saves that state again, as its first checkpoint.
             let is_restored = checkpoint.counter == 1 && worker.complete_checkpoint > durable_id;
-            let previous = worker.complete_checkpoint.replace(checkpoint);
-            worker.failures.record_checkpoint(checkpoint, previous, is_restored);
+            worker.complete_checkpoint = Some(checkpoint);
+            if !is_restored {
+                worker.failures.record_checkpoint(checkpoint);
+            }
         }
     }
 

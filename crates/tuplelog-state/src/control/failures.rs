@@ -10,12 +10,11 @@ use tuplelog_protocol::job::ExitCause;
 /// about the program, but an endless series of them (the OOM killer) must also end.
 const CRASH_WEIGHT: u64 = 50;
 
-/// A checkpoint is *early* if the incarnation before its own has saved as many. It may be the restored state with
-/// another timestamp. So are those up to this counter: a restored peer checkpoint under its new id, and the first
-/// one of the program.
-const MIN_EARLY_CHECKPOINT_COUNT: u64 = 2;
+/// The checkpoints up to this counter are *initial*: a restored peer checkpoint under its new id, and the
+/// first one of the program. That may be the restored state with another timestamp.
+const MAX_INITIAL_CHECKPOINT_COUNTER: u64 = 2;
 
-/// After this many crashes whose only progress was an early checkpoint, that no longer counts as progress.
+/// After this many crashes whose only progress was an initial checkpoint, that no longer counts as progress.
 const MAX_EARLY_CRASH_COUNT: u32 = 10;
 
 /// How a worker ended, and the end of its output.
@@ -56,10 +55,9 @@ pub(super) struct FailureCounter {
     pub settled_counts: BTreeMap<AgentId, FailureCount>,
     /// The agent of the failure in `provisional_weight`.
     pub provisional_agent: Option<AgentId>,
-    /// The newest checkpoint that an incarnation has restored. With several streams, the last one of the
-    /// incarnation before that of their newest, without a digest.
+    /// The newest checkpoint that an incarnation has restored.
     pub restored: Option<(CheckpointId, Digest)>,
-    /// The crashes after an early checkpoint, since the last other progress.
+    /// The crashes after an initial checkpoint, since the last other progress.
     pub early_crash_count: u32,
 }
 
@@ -98,7 +96,7 @@ impl FailureCounter {
         restored: Option<(CheckpointId, Digest)>,
     ) {
         if frontier > self.frontier || self.is_new_state(restored) {
-            if frontier > self.frontier || !self.is_early(restored.unzip().0) {
+            if frontier > self.frontier || !is_initial_checkpoint(restored) {
                 self.early_crash_count = 0;
             } else if self.provisional_weight == CRASH_WEIGHT {
                 self.early_crash_count += 1;
@@ -110,16 +108,12 @@ impl FailureCounter {
     }
 
     /// Returns whether `restored` is newer than every restored checkpoint, and has other contents. An
-    /// early checkpoint does not qualify after `MAX_EARLY_CRASH_COUNT` crashes.
+    /// initial checkpoint does not qualify after `MAX_EARLY_CRASH_COUNT` crashes.
     fn is_new_state(&self, restored: Option<(CheckpointId, Digest)>) -> bool {
         let ((id, digest), (old_id, old_digest)) = (restored.unzip(), self.restored.unzip());
-        let is_crash_loop = self.early_crash_count >= MAX_EARLY_CRASH_COUNT && self.is_early(id);
+        let is_crash_loop =
+            self.early_crash_count >= MAX_EARLY_CRASH_COUNT && is_initial_checkpoint(restored);
         id > old_id && digest != old_digest && !is_crash_loop
-    }
-
-    fn is_early(&self, checkpoint: Option<CheckpointId>) -> bool {
-        let previous_count = self.restored.map_or(0, |(id, _)| id.counter);
-        checkpoint.is_some_and(|id| id.counter <= previous_count.max(MIN_EARLY_CHECKPOINT_COUNT))
     }
 
     /// Learns that the current incarnation has completed call `sequence`.
@@ -130,21 +124,10 @@ impl FailureCounter {
         }
     }
 
-    /// Learns that all streams have saved `checkpoint`, after `previous`. It is no progress if it `is_restored`.
-    pub fn record_checkpoint(
-        &mut self,
-        checkpoint: CheckpointId,
-        previous: Option<CheckpointId>,
-        is_restored: bool,
-    ) {
-        if let Some(id) = previous.filter(|id| id.incarnation < checkpoint.incarnation) {
-            self.restored = Some((id, Digest([0; 16])));
-        }
-        if is_restored {
-            return;
-        }
+    /// Learns that all streams have saved `checkpoint`.
+    pub fn record_checkpoint(&mut self, checkpoint: CheckpointId) {
         let has_crashed = self.settled_counts.values().any(|count| count.crash_count > 0);
-        if !self.is_early(Some(checkpoint)) {
+        if checkpoint.counter > MAX_INITIAL_CHECKPOINT_COUNTER {
             self.reset_weight();
         } else if self.early_crash_count < MAX_EARLY_CRASH_COUNT {
             self.early_crash_count += u32::from(has_crashed);
@@ -164,6 +147,10 @@ impl FailureCounter {
         }
         self.provisional_weight = 0;
     }
+}
+
+fn is_initial_checkpoint(restored: Option<(CheckpointId, Digest)>) -> bool {
+    restored.is_some_and(|(id, _)| id.counter <= MAX_INITIAL_CHECKPOINT_COUNTER)
 }
 
 fn get_weight(cause: &ExitCause) -> u64 {

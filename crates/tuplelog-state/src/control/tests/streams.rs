@@ -172,20 +172,3 @@ fn spawned_worker_has_its_own_stream_count() {
     let child = state.list_assignments(1).remove(1);
     assert_eq!((child.stream_count, child.job), (1, JOB));
 }
-
-#[test]
-fn equally_many_checkpoints_of_several_streams_hide_only_10_crashes() {
-    let (mut state, mut worker) = start_one_worker(2);
-    for start_count in 1..=13 {
-        let incarnation = state.start_worker(&worker)[0].incarnation;
-        for counter in 1..=4 {
-            let checkpoint = CheckpointId { incarnation, counter };
-            let command = ControlCommand::CompleteCheckpoint(worker.process, checkpoint);
-            state.run_command(command).unwrap();
-        }
-        let history = state.get_failure_history(worker.process);
-        let has_crashes = history.is_some_and(|history| !history.counts.is_empty());
-        assert_eq!(has_crashes, start_count > 11, "start {start_count}");
-        worker = state.exit_worker(&worker, CRASH).unwrap();
-    }
-}

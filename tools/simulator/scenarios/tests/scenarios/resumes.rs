@@ -151,12 +151,11 @@ fn r26_nothing_is_committed_before_a_program_fails_on_its_checkpoint() {
 }
 
 #[test]
-fn equally_many_checkpoints_in_each_incarnation_hide_only_10_crashes() {
-    for (mut cluster, checkpoint_counts, expected_count, expected_state) in [
-        (Cluster::default(), [1, 1], 10 + 3, JobState::Failed),
-        (Cluster::with_peer_checkpoints(), [1, 1], 10 + 3, JobState::Failed),
-        (Cluster::default(), [3, 3], 1 + 10 + 3, JobState::Failed),
-        (Cluster::default(), [3, 4], 20, JobState::Running),
+fn first_checkpoint_of_each_incarnation_hides_only_10_crashes() {
+    for (mut cluster, checkpoint_count, expected_count, expected_state) in [
+        (Cluster::default(), 1, 10 + 3, JobState::Failed),
+        (Cluster::with_peer_checkpoints(), 1, 10 + 3, JobState::Failed),
+        (Cluster::default(), 3, 20, JobState::Running),
     ] {
         submit_job(&mut cluster, JobSpec { max_failure_count: 3, ..build_job_spec(1) });
         list_assignments(&mut cluster, AGENT);
@@ -166,7 +165,7 @@ fn equally_many_checkpoints_in_each_incarnation_hide_only_10_crashes() {
         {
             start_count += 1;
             let worker = open_worker(&mut cluster, &assignment);
-            for index in 0..checkpoint_counts[start_count % 2] {
+            for index in 0..checkpoint_count {
                 cluster.start_checkpoint(worker, &format!("time {start_count}.{index}"));
             }
             cluster.crash_client(worker);
