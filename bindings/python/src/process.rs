@@ -177,6 +177,20 @@ impl Process {
         })
     }
 
+    /// Lets the main thread end although it has opened this stream.
+    fn record_end(&self, py: Python<'_>) -> PyResult<()> {
+        if self.stream_count > 1 {
+            get_module(py, "tuplelog._shutdown")
+                .call_method1("record_end", (self.stream_index,))?;
+        }
+        Ok(())
+    }
+
+    fn raise_suspension(&self, py: Python<'_>) -> PyResult<()> {
+        self.record_end(py)?;
+        Err(PySystemExit::new_err(tuplelog::SUSPENDED_EXIT_CODE))
+    }
+
     fn begin_call(&self, py: Python<'_>) -> PyResult<ActiveCall<'_>> {
         Ok(ActiveCall::new(self.lock_process(py)?, &self.progress, &self.interrupts))
     }
@@ -796,7 +810,7 @@ impl Process {
     /// Commit `data` as `checkpoint` does, and raise SystemExit(75) without finishing the process.
     fn suspend(&self, data: &Object<'_>) -> PyResult<()> {
         self.store_checkpoint(data, |process, data| process.suspend(data))?;
-        Err(PySystemExit::new_err(tuplelog::SUSPENDED_EXIT_CODE))
+        self.raise_suspension(data.py())
     }
 
     /// Like `suspend`, with the contents of the file `path`, which the program has closed.
@@ -806,7 +820,7 @@ impl Process {
         #[pyo3(from_py_with = extract_path)] path: PathBuf,
     ) -> PyResult<()> {
         self.store_checkpoint_file(py, |process| process.suspend_file(path))?;
-        Err(PySystemExit::new_err(tuplelog::SUSPENDED_EXIT_CODE))
+        self.raise_suspension(py)
     }
 
     /// Like `suspend`, with the tree below the directory `path`.
@@ -816,7 +830,7 @@ impl Process {
         #[pyo3(from_py_with = extract_path)] path: PathBuf,
     ) -> PyResult<()> {
         self.store_checkpoint_file(py, |process| process.suspend_directory(path))?;
-        Err(PySystemExit::new_err(tuplelog::SUSPENDED_EXIT_CODE))
+        self.raise_suspension(py)
     }
 
     /// Declare the work of this stream complete. A worker is finished once all its streams are, and
@@ -836,10 +850,7 @@ impl Process {
             })?;
             drop(process);
             *self.lock_handle(py)? = Handle::Finished;
-            if self.stream_count > 1 {
-                get_module(py, "tuplelog._shutdown")
-                    .call_method1("record_finish", (self.stream_index,))?;
-            }
+            self.record_end(py)?;
             crate::exits::install_exit_hooks(py)?;
         }
         Ok(())

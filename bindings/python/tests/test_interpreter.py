@@ -6,7 +6,9 @@ from pathlib import Path
 
 import numpy
 import pytest
-from conftest import Opener, run_job
+from conftest import Opener, list_tuples, run_job, run_tuplelog
+
+from testbed.waiting import wait_until
 
 
 def run_program(cluster: Path, space: str, program: str) -> str:
@@ -140,3 +142,26 @@ def test_uncaught_exception_restarts_a_worker_whose_thread_waits(
         process.finish()
     """
     run_job(job_cluster, space, "--stream-count=2", "--", sys.executable, "-c", program)
+
+
+def test_suspension_in_the_main_thread_is_no_crash(job_cluster: Path, space: str) -> None:
+    """The worker may be stopped before its main thread ends, which prints nothing either."""
+    program = """if True:
+        import threading, time, tuplelog
+        barrier = threading.Barrier(2)
+        def run_stream(index):
+            with tuplelog.open(stream=index) as process:
+                process.complete_restore()
+                process.put(("started", index))
+                while index == 0 and not process.is_suspend_requested():
+                    time.sleep(0.05)
+                barrier.wait()
+                process.suspend(b"state")
+        threading.Thread(target=time.sleep, args=[600]).start()
+        threading.Thread(target=run_stream, args=[1]).start()
+        run_stream(0)
+    """
+    run_job(job_cluster, space, "--detach", "--stream-count=2", "--", sys.executable, "-c", program)
+    wait_until(lambda: len(list_tuples(job_cluster, space, "started", int)) == 2)
+    run_tuplelog(job_cluster, "job", "suspend", space)
+    assert "main thread" not in run_tuplelog(job_cluster, "job", "logs", space).stdout

@@ -10,7 +10,7 @@ import sys
 import threading
 from typing import Final
 
-# The indexes of the unfinished streams that the main thread of this OS process has opened.
+# The streams that the main thread has opened, and that have neither finished nor suspended.
 _MAIN_THREAD_STREAMS: Final[set[int]] = set()
 os.register_at_fork(after_in_child=_MAIN_THREAD_STREAMS.clear)
 
@@ -20,7 +20,7 @@ def record_open(stream_index: int) -> None:
         _MAIN_THREAD_STREAMS.add(stream_index)
 
 
-def record_finish(stream_index: int) -> None:
+def record_end(stream_index: int) -> None:
     _MAIN_THREAD_STREAMS.discard(stream_index)
 
 
