@@ -336,5 +336,4 @@ A model that wrote none of these changes read each hunk since 327fb7b9 that remo
 | The harness injects at most four crashes after `finish` into one worker. | As strict. A fifth in a row must fail the job, and the failure limit keeps its default. |
 | `test_files_from_before_a_power_loss_are_complete` lists the files before the nodes start again. | Stricter: it sees the disk as the power loss left it, and still requires a loss. |
 | The assimilation example holds one cycle until its suspension is pending. | As strict. The suspension keeps its timeout, and still waits for checkpoints. |
-| `equally_many_checkpoints_in_each_incarnation_hide_only_10_crashes` | One case is reversed with the behaviour, and a new one keeps a job running. A program that does advance, makes no call, and always crashes after equally many checkpoints now fails its job too. |
 | `agent_writes_below_a_directory_of_the_submitter…` declares the id of the submitter. | As strict, since `run` stores that id. A job of 0.8.0 has none and is not checked, which **no test** shows any more. |

@@ -14,7 +14,7 @@ Each of these failed a full run, or a run of the fault harness, and passed when 
 | The fault harness, with a failed job `streams` | The harness. It killed one stream in six after its `finish`, so a worker of three streams failed five times in a row in about 1% of the runs, which rightly fails a job. | **Open.** One such crash for each worker passed, but is narrower, and was reverted. A higher failure limit for that job would keep every crash. |
 | The assimilation example | The test. The job could finish before its suspension. | **Open.** Delaying two cycles passed, but the suspension then timed out instead of saving checkpoints, so a second reader judged it weaker, and it was reverted. End the delay once the suspension is pending. |
 | `test_files_from_before_a_power_loss_are_complete` | The test. It required that some file was lost, but another test's sync of the whole machine probably saved them all. | **Open.** Accepting a run without a loss is weaker, and was reverted. The test should run while no other agent does. |
-| `resume_keeps_the_context_until_an_update_replaces_it`, once at a load of 200 | **Unknown.** The worker ran, and `run` exited with 1 without its output. 600 repetitions passed. An error of `run` itself, such as a thread that could not start, would look the same. | The assertion now prints the errors. |
+| `resume_keeps_the_context_until_an_update_replaces_it`, once at a load of 200 | The worker ran, and `run` exited with 1 without its output. It started a thread for each copy of the output, and ended if that failed, as with exhausted process ids. That gives exactly this result, though the original run kept no error message. 4,246 repetitions on a loaded machine passed. | It then copies in its main thread; `run_follows_its_job_while_no_thread_can_start`. |
 
 A test that fails with a temporary cluster now prints the end of each node's log.
 

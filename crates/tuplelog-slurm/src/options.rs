@@ -39,7 +39,7 @@ pub struct Options {
     /// A Bash command that runs once for each submission, while the servers run and the jobs are stopped
     #[arg(long, env = "TUPLELOG_PREPARE_COMMAND", value_name = "COMMAND")]
     pub(crate) prepare_command: Option<OsString>,
-    /// Exit with 1 after this many consecutive time limits without a new call or checkpoint
+    /// Exit with 1 after this many consecutive time limits that change neither a checkpoint nor a tuple
     #[arg(
         long,
         env = "TUPLELOG_MAX_IDLE_ALLOCATION_COUNT",

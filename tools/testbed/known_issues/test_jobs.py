@@ -21,3 +21,19 @@ def test_mismatch_in_several_groups_can_be_corrected(space: Space, is_control: b
     space.control_job("update", "--env", "IS_CORRECTED=1")
     space.control_job("resume")
     assert space.wait_for_job_end(150) == "finished"
+
+
+def test_crash_loop_with_three_checkpoints_fails_its_job(space: Space, is_control: bool) -> None:
+    program = """
+    import sys, time, tuplelog
+    with tuplelog.open() as process:
+        for _ in range(3):
+            process.checkpoint(b"%d" % (time.time_ns() * int(sys.argv[1])), wait=True)
+        with open("crashes", "a") as file:
+            print("crash", file=file)
+        raise RuntimeError("the first step always fails")
+    """
+    space.submit_job("--max-failures", "2", *create_command(program, int(not is_control)))
+    # 15 is above the 10 crashes that first checkpoints may hide, and --max-failures.
+    wait_until(lambda: len(space.read_lines("crashes")) > 15 or space.get_job_state() == "failed")
+    assert space.get_job_state() == "failed"
