@@ -131,3 +131,16 @@ def test_credential_allows_only_its_commands(
         assert own.get_job_state() == "running"
         assert space.cluster.inspect_process("worker-0")["incarnation"] == 1
         assert len(own.read_all(("secret", int, bytes))) == 1
+
+
+def test_tuple_of_exactly_the_limit_arrives_intact_and_is_replayed(space: Space) -> None:
+    """It needs about 13 GB of memory, and 5 GB of disk."""
+    payload = numpy.arange(4096 * MIB // 8, dtype="u8").tobytes()
+    options = ("--servers", "1", "--agents", "0", "--", "--disk-quota", "24GiB")
+    with space.start_own_cluster(*options) as own_space:
+        for incarnation in (1, 2):
+            process = own_space.open(deadline=300)
+            process.put((payload,))
+            is_intact = process.take((bytes,)) == (payload,)
+            assert (is_intact, process.incarnation) == (True, incarnation)
+            process.close()
