@@ -39,9 +39,24 @@ until "$1" tuple read --timeout 0 stop; do
 done
 """
 
+#: Reductions of large arrays, which use new requests once every member and every server has them.
+SUMS_PROGRAM = """
+import time, numpy, tuplelog
+with tuplelog.open() as process:
+    step, values = int(process.restored_checkpoint or 0), numpy.arange(2**17)
+    while not process.allreduce(int(process.try_read(("stop",)) is not None)):
+        total = process.allreduce(values * step + process.rank)
+        assert (total == values * step * 3 + 3).all()
+        step += 1
+        print("step", step, flush=True)
+        if step % 10 == 0:
+            process.checkpoint(b"%d" % step)
+        time.sleep(0 if process.is_replaying else 0.2)
+"""
+
 
 class Upgrade:
-    """A cluster of the previous release with two jobs. Each process runs what is installed."""
+    """A cluster of the previous release with three jobs. Each process runs what is installed."""
 
     def __init__(self, cluster: Cluster) -> None:
         old_directory = Path(os.environ["TESTBED_OLD_VENV"], "bin")
@@ -53,7 +68,9 @@ class Upgrade:
         cluster.executable = str(self.installed_path)
         self.cluster, self.job = cluster, RecordedJob(cluster)
         self.job.submit(f"sh {self.python_path}")
-        self.gang = Space(cluster, "gang")
+        self.gang, self.sums = Space(cluster, "gang"), Space(cluster, "sums")
+        self.sums.submit_job("-n", "3", "--", "sh", str(self.python_path), "-c", SUMS_PROGRAM)
+        self.sums.wait_for_output("step 1\n", 3)
         script_path = cluster.directory.with_name("script")
         script_path.write_text(SCRIPT)
         script_path.chmod(0o755)
@@ -133,9 +150,14 @@ class Upgrade:
         kill_processes(agent.list_worker_pids())
         self.job.record_restarts(names)
         self.job.wait_for_progress()
-        self.cluster.run_checked("tuple", "put", "--space", "gang", "stop")
-        self.gang.wait_for_job()
-        self.cluster.run_checked("space", "delete", "gang")
+        for rank in range(3):
+            self.cluster.run_checked("process", "restart", "--space", "sums", f"worker-{rank}")
+            line_count = self.sums.control_job("logs").count("step")
+            self.sums.wait_for_output("step", line_count + 30)
+        for space in (self.gang, self.sums):
+            self.cluster.run_checked("tuple", "put", "--space", space.name, "stop")
+            assert "Traceback" not in space.wait_for_job()
+            self.cluster.run_checked("space", "delete", space.name)
         self.job.finish_and_check()
 
 

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use serde_json::Value;
-use tuplelog_protocol::ids::StoreId;
-use tuplelog_protocol::message::ServerRequest;
+use tuplelog_protocol::ids::{GroupId, ShardId, SpaceId, StoreId};
+use tuplelog_protocol::message::{Refusal, Request, Response, ServerRequest};
+use tuplelog_protocol::staging::SliceKey;
 use tuplelog_protocol::version::{OLDEST_WIRE_VERSION, WIRE_VERSION};
-use tuplelog_transport::{ClusterFile, Dialer};
+use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, RequestError};
 
 use crate::support::{TestCluster, wait_until};
 use crate::upgrade::start_model;
@@ -39,6 +40,16 @@ fn wait_for_releases(cluster: &TestCluster) -> Value {
     })
 }
 
+/// Returns the answer to a request of the newest wire version.
+#[tokio::main(flavor = "current_thread")]
+async fn send_new_request(cluster: &TestCluster) -> Result<Response, RequestError> {
+    let dialer = Dialer::new(ClusterFile::load(cluster.0.cluster_file()).unwrap(), None);
+    let key = SliceKey { group: GroupId(1), sender: 0, reducer: 0 };
+    ClusterClient::new(dialer)
+        .request(ShardId::chunk(0), Request::CollectSlice(SpaceId(1), key))
+        .await
+}
+
 #[test]
 fn new_cluster_has_the_newest_version_and_wait_names_what_it_lacks() {
     let cluster = TestCluster::start(1);
@@ -55,11 +66,13 @@ fn new_cluster_has_the_newest_version_and_wait_names_what_it_lacks() {
 }
 
 #[test]
-fn old_cluster_keeps_its_formats_until_every_server_is_present_for_the_finish() {
+fn old_cluster_keeps_its_formats_and_refuses_new_requests_until_a_finish_with_every_server() {
     let mut cluster = start_old_cluster();
     let status = wait_for_releases(&cluster);
     assert_eq!(status["active_wire_version"], OLDEST_WIRE_VERSION);
     assert!(status["warnings"].to_string().contains("upgrade finish"), "{status}");
+
+    assert!(matches!(send_new_request(&cluster), Err(RequestError::Refused(Refusal::Unsupported))));
 
     cluster.0.stop_node("server-1").unwrap();
     let (_, error) = cluster.expect_exit("upgrade finish", 1);
@@ -77,6 +90,7 @@ fn old_cluster_keeps_its_formats_until_every_server_is_present_for_the_finish() 
     cluster.0.stop().unwrap();
     cluster.0.start_stopped_nodes().unwrap();
     assert_eq!(wait_for_releases(&cluster)["active_wire_version"], WIRE_VERSION);
+    assert_eq!(send_new_request(&cluster).unwrap(), Response::Done);
 }
 
 #[test]
