@@ -36,9 +36,16 @@ corruption through `parking_lot`, which can strike at any later time, remains th
   there in 3 of 3 runs, within 22 of its 200 forks. Presumably the thread must reach the pool before any other allocation: `fork` holds
   the locks of `malloc`, and stops it at its first one.
 
-## The stall is still unexplained
+## The stall of paused takers
 
 A model that tested 9b88d96 reported 2 failures in 1,868 runs of that scenario, without a cause. After the fixes of the
 [inherited connections](bugs/forked-child-kept-connections.md), the [nested deferral](bugs/fork-during-open.md) and the
 [imports](bugs/python-imports-in-calls.md), `probe_paused_takers` passed 1,133 of 1,133 runs: 8 clusters at a time for 15 minutes, in the
 development profile, on a busy machine. At the earlier rate, such a series passes by chance about three times in ten, so this proves no fix.
+
+**A cause in the test.** Six loops of that test, started in the background, all failed in the same second with the audit's result: no taker got a job, all 100 remained, and nothing warned. Each
+client had died of SIGHUP. The shell that had started them had exited during their pause, which orphans a process group with a stopped member. An exit of the launcher at that moment
+repeated it on purpose, and the same trial passed once the client had a process group of its own. The earlier failures kept no exit code, so it is likely, and not proven, that they had this cause.
+
+Besides those six, 3,237 runs on the release build of fbab1312 had no stall, on a loaded machine. At 1 in 1,000, such a series has a probability of 4%.
+One of them failed in another way: a taker was given a tuple 4 s into its pause. By reading, the lease of an invited attempt doubles, and may exceed the 4 s that the test waits. That delays a tuple, and loses none.
