@@ -1,14 +1,16 @@
 """Scripts under `tuplelog exec` give the result of a local computation, whatever is killed when."""
 
 import hashlib
+import itertools
 import os
 import random
 import sys
 import time
+from typing import Any
 
 import pytest
 
-from testbed.cluster import Cluster
+from testbed.cluster import Cluster, Node
 from testbed.processes import kill_processes, pause_processes
 from testbed.space import SERVER_OPTIONS, Space
 
@@ -124,3 +126,88 @@ def test_cycled_model_equals_its_reference(cluster: Cluster, seed: int, options:
     assert [name for name in expected if forecasts[name] != expected[name]] == []
     assert len(space.read_all(("forecast", int, int, bytes))) == MEMBER_COUNT
     print("left in scratch:", [path.name for path in (directory / "scratch").iterdir()])
+
+
+#: Each MPI rank keeps a chain of hashes on its own machine, and reports it in every cycle.
+LOCAL_DISK_SCRIPT = """
+set -eu
+cycle=0
+[ ! -e RESTART/cycle-0 ] || cycle=$(cat RESTART/cycle-0)
+while true; do
+    [ -e "$TUPLELOG_ORIGINAL_DIRECTORY/stop" ] && is_stopped=true || is_stopped=false
+    is_stopped=$(tuplelog record "$is_stopped")
+    [ "$is_stopped" = false ] || exit 0
+    cycle=$((cycle + 1))
+    CYCLE=$cycle mpiexec sh -ec '
+        echo "$CYCLE" > "RESTART/cycle-$PMI_RANK"
+        echo "$PMI_RANK $CYCLE" >> RESTART/hash
+        hash=$(sha256sum RESTART/hash)
+        echo "${hash%% *}" > RESTART/hash
+        echo "$PMI_RANK ${hash%% *}"' < /dev/null > hashes
+    sort -o hashes hashes
+    while read -r rank hash; do
+        tuplelog tuple put hash "$TUPLELOG_RANK" "$rank" "$cycle" "str:$hash" < /dev/null
+    done < hashes
+    tuplelog checkpoint
+done
+"""
+GANG_COUNT, MACHINE_COUNT = 2, 3
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_gang_on_local_disks_equals_its_reference(cluster: Cluster, seed: int) -> None:
+    cluster.start("--lease", "3s", "--", *SERVER_OPTIONS)
+    space, directory = Space(cluster, "disks"), cluster.directory.parent
+    (directory / "cycle.sh").write_text(LOCAL_DISK_SCRIPT)
+    for name in ("scratch", "RESTART"):
+        (directory / name).mkdir()
+    (directory / "RESTART/hash").write_text("\n")
+
+    def start_machine(index: int) -> Node:
+        # MPICH takes 127.0.1.1 for the local host, and would run that rank on the first machine.
+        name, ip = f"machine-{index}", f"127.31.0.{index + 1}"
+        script = f'mount -t tmpfs tmpfs {directory / "scratch"} && exec "$0" "$@"'
+        agent = f"tuplelog agent --cluster agent.toml --data-dir data/{name} --name {name}"
+        options = f"--rack {name} --source-ip {ip} --slots {GANG_COUNT}"
+        command = ["unshare", "--mount", "sh", "-c", script, *agent.split(), *options.split()]
+        pid = cluster.start_node(name, command)
+        return Node(name, "agent", name, pid, ip, cluster.directory / "data" / name)
+
+    def list_hashes() -> list[tuple[Any, ...]]:
+        return space.read_all(("hash", int, int, int, str))
+
+    machines, generator = [start_machine(index) for index in range(5)], random.Random(seed)
+    space.submit_job(
+        *f"-n {GANG_COUNT} --machine-count {MACHINE_COUNT} --stream-count {MACHINE_COUNT}".split(),
+        *["--max-failures=50", "--recovery-target=1s", "--", "tuplelog", "exec"],
+        *["--scratch-dir=scratch", "--state-dir=RESTART", "--", "sh", str(directory / "cycle.sh")],
+    )
+    for _ in range(15):
+        space.wait_for_tuples(("hash", int, int, int, str), len(list_hashes()) + 30)
+        time.sleep(generator.expovariate(0.5))
+        machine = machines[index := generator.randrange(len(machines))]
+        pids = machine.list_worker_pids()
+        match generator.randrange(5):
+            case 0 | 1:
+                machine.kill_machine()
+                time.sleep(generator.choice([0, 4]))
+                machines[index] = start_machine(index)
+            case 2:
+                with pause_processes([machine.pid, *pids], is_awaited=False):
+                    time.sleep(5)
+            case 3:
+                space.control_job("suspend", "--timeout", generator.choice(["0s", "5s"]))
+                space.control_job("resume")
+            case _:
+                kill_processes(generator.sample(pids, min(len(pids), 1)))
+    (directory / "stop").touch()
+
+    assert "diverge" not in space.wait_for_job().lower()
+    print(cluster.query_json("job", "list"))
+    hashes, expected = list_hashes(), []
+    for gang, rank in itertools.product(range(GANG_COUNT), range(MACHINE_COUNT)):
+        digest = ""
+        for cycle in range(1, 1 + max(row[3] for row in hashes if row[1] == gang)):
+            digest = hashlib.sha256(f"{digest}\n{rank} {cycle}\n".encode()).hexdigest()
+            expected.append(("hash", gang, rank, cycle, digest))
+    assert hashes == expected
