@@ -23,7 +23,27 @@ My first version was a version 6 of the collectives, in a new version of the spa
 
 A reducer cannot compute its result in a replay, so some bytes had to leave the hash chain anyway. The same *attachment* now carries the digest in the first round. An old log, an old
 member and a cluster before `upgrade finish` simply have no attachment, which means logged slices. I ran each of those three with the earlier build, also with the old member as the
-leader of 17. The acknowledgement has the digest of the operand as an ordinary field, so a replay with another operand still diverges.
+leader of 17.
+
+## A wrong answer, and its fix
+
+At first only the acknowledgement of the results put the digest of the operand into the hash chain. A member that was suspended or killed between its first message and that
+acknowledgement could continue with another operand, and got a result with the old one: 101 instead of 200, with no divergence. The old slice and the old attachment agreed with
+each other. A probe with `job update` found it. My own test had changed the operand only after a complete call.
+
+| Option | Judgement |
+|---|---|
+| A member compares its digest with the logged one after the first round | A follower gets only the sum. And the round needs the other members, so the replay barrier would be open, and they would log the changed program (R26). |
+| A member restages, so that all fall back | It comes too late once a reducer has collected the old slice. |
+| `record` the digest first | A serial commit, and old logs lack that call. |
+| Always hash the digest, in a new version of the space or process | A new stored format, which a client of 0.8.0 cannot decode. |
+| Hash the digest exactly if the first message carries it, and let the log tell a replay the form (kept) | No new commit, message or format. The form without a digest is the call of 0.8.0. |
+
+A staged result needs the digest in the first message of every member, and each of those is now in its sender's hash chain. So every incarnation that passes that message has the
+staged operand, or an accepted divergence. The acknowledgement no longer needs the digest.
+
+The put of an elastic member is a call of its own, whose hash no shard keeps after the next call. So a replay carries both chains until the next logged hash.
+The simulator cannot find this bug: it installs a changed program only where an earlier put is certain to diverge.
 
 ## Measured
 

@@ -382,21 +382,100 @@ def test_allreduce_through_a_leader_keeps_dtype_and_order(open_process: Opener) 
     run_group(open_process, 18, reduce_array)
 
 
+@pytest.mark.parametrize("size", [3, 18])
 def test_replay_of_a_large_allreduce_needs_no_operand_but_detects_another(
-    open_process: Opener,
+    open_process: Opener, size: int
 ) -> None:
     def run_member(rank: int, element: float) -> list[float]:
         with contextlib.closing(open_process(f"member-{rank}")) as process:
             operand = numpy.full(100_000, element)
-            totals = [process.allreduce(operand, "sum", create_group(3)) for _ in range(2)]
+            totals = [process.allreduce(operand, "sum", create_group(size)) for _ in range(2)]
             return [float(total[-1]) for total in totals]
 
-    with ThreadPoolExecutor(3) as executor:
-        assert list(executor.map(run_member, range(3), [1.0, 2.0, 4.0])) == [[7.0, 7.0]] * 3
+    expected = [sum(range(size))] * 2
+    with ThreadPoolExecutor(size) as executor:
+        assert (
+            list(executor.map(run_member, range(size), map(float, range(size))))
+            == [expected] * size
+        )
 
-    assert run_member(1, 2.0) == [7.0, 7.0]
-    with pytest.raises(tuplelog.DivergenceError, match="only floats, bytes or arrays"):
-        run_member(1, 2.5)
+    for rank in (0, 1):
+        assert run_member(rank, float(rank)) == expected
+        with pytest.raises(tuplelog.DivergenceError, match="only floats, bytes or arrays"):
+            run_member(rank, 2.5)
+
+
+@pytest.mark.parametrize("size", [2, 18])
+def test_member_that_crashed_in_a_large_allreduce_diverges_with_another_operand(
+    cluster: Path, space: str, open_process: Opener, size: int
+) -> None:
+    program = f"""if True:
+        import sys, numpy, tuplelog
+        process = tuplelog.open(*sys.argv[1:], "member-1")
+        group = tuplelog.Group("test", [f"member-{{rank}}" for rank in range({size})])
+        process.barrier(group)
+        process.allreduce(numpy.ones(100_000), "sum", group)
+    """
+    has_crashed = threading.Event()
+
+    def run_member(rank: int, element: float = 1.0) -> float:
+        with contextlib.closing(open_process(f"member-{rank}")) as process:
+            process.barrier(create_group(size))
+            has_crashed.wait()
+            operand = numpy.full(100_000, element)
+            return float(process.allreduce(operand, "sum", create_group(size))[-1])
+
+    with ThreadPoolExecutor(size) as executor:
+        totals = executor.map(run_member, [0, *range(2, size)])
+        with subprocess.Popen([sys.executable, "-c", program, cluster, space]) as member:
+            wait_for_staged_offer(cluster, space)
+            member.kill()
+        has_crashed.set()
+
+        with pytest.raises(tuplelog.DivergenceError, match="only floats, bytes or arrays"):
+            run_member(1, 100.0)
+        assert [run_member(1), *totals] == [size] * size
+
+
+@pytest.mark.parametrize("is_elastic", [False, True])
+def test_job_that_was_suspended_in_a_large_allreduce_diverges_with_another_operand(
+    job_cluster: Path, space: str, is_elastic: bool
+) -> None:
+    program = f"""if True:
+        import sys, numpy, tuplelog
+        with tuplelog.open() as process:
+            group = tuplelog.Group("test", process.update_members() if {is_elastic} else [0, 1])
+            process.barrier(group)
+            if process.rank == 0:
+                process.read(("gate",))
+            operand = numpy.full(100_000, float(sys.argv[1]))
+            print("total", process.allreduce(operand, "sum", group)[-1])
+    """
+    command = ["--", sys.executable, "-c", program]
+    options = ["-n", "2", "--detach", "--max-failures=1", *["--min-count=2"] * is_elastic]
+    run_job(job_cluster, space, *options, *command, "1")
+    job = ["--cluster", str(job_cluster), find_job(job_cluster, space)]
+    wait_for_staged_offer(job_cluster, space)
+    run_command("job", "suspend", "--timeout", "0s", *job)
+    with tuplelog.open(job_cluster, space, "operator") as operator:
+        operator.put(("gate",))
+
+    def resume_job(element: str) -> str:
+        run_command("job", "update", *job, *command, element)
+        run_command("job", "resume", *job)
+        return run_command("job", "attach", *job)
+
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        resume_job("100")
+    assert "DivergenceError" in failure.value.stdout
+    # The replay barrier has kept rank 0 from logging the changed operand.
+    assert resume_job("1").count("total 2.0") == 2
+
+
+def wait_for_staged_offer(cluster: Path, space: str) -> None:
+    """Wait for the first message of rank 1 to rank 0 in a reduction whose slices are staged."""
+    with tuplelog.open(cluster, space, "observer") as observer:
+        assert observer.read((ANY, ANY, 0, 1, *ANY_MESSAGE[4:-1], bytes), timeout=60)
 
 
 def test_mismatched_shapes_fail_every_handle(open_process: Opener) -> None:

@@ -20,7 +20,7 @@ pub const COLLECTIVE_TAG: &str = "tuplelog.collective";
 
 /// The number of fields of those messages. The last is `false`, or else an *attachment*: bytes that are left out of
 /// the hash chain, because a replay need not repeat them. A shard keeps the message that it got first, so its sender
-/// must continue with what it takes or reads.
+/// must continue with what it takes or reads. The exception is the *offer* that follows [`Call::StageSlices`].
 pub const MESSAGE_FIELD_COUNT: usize = 19;
 
 /// Returns the attachment of `tuple`, if that is a message of a collective and has one.
@@ -89,10 +89,11 @@ pub enum Call {
     ReadAll { template: Template, max_count: Option<u64> },
     /// A part of a put, take or read whose tuple is not held in memory.
     Transfer(Transfer),
-    /// Stages slices, unless the log has later calls or the cluster is too old. It has no sequence number, so its
-    /// output may influence only an [attachment](get_attachment). That is `Value`: whether it has staged them.
+    /// Stages slices, unless the log has later calls or the cluster is too old. It has no sequence number, and the
+    /// output is `Done`. The next put is its *offer*, whose [attachment](get_attachment) must depend on the slices. If
+    /// they were staged, that attachment enters the hash chain. Otherwise it is removed.
     StageSlices(Vec<(SliceKey, StagedSlice)>),
-    /// Removes staged slices, with the same conditions. The output is `Slices`.
+    /// Removes staged slices, with the same conditions. The output is `Slices`, and may influence only an attachment.
     CollectSlices(Vec<SliceKey>),
     /// Logs a value. The output is `Value`: the value of the first execution of this call.
     Record(Value),

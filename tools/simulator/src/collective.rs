@@ -62,8 +62,9 @@ impl TupleSpace for RecordedSpace<'_> {
         Ok(list_tuples(&self.run_call(Call::Exchanges(exchanges)).await).to_vec())
     }
 
-    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<bool> {
-        Ok(self.run_call(Call::StageSlices(slices)).await == CallOutput::Value(true.into()))
+    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<()> {
+        self.run_call(Call::StageSlices(slices)).await;
+        Ok(())
     }
 
     async fn collect_slices(&mut self, keys: Vec<SliceKey>) -> Result<Vec<StagedSlice>> {

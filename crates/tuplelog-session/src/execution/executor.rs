@@ -25,7 +25,7 @@ use crate::execution::ensembles::Ensembles;
 use crate::execution::groups::Groups;
 use crate::execution::live::LiveStep;
 use crate::execution::plan::{OutputShape, Planner, plan_record};
-use crate::execution::staging::Staging;
+use crate::execution::staging::{Staging, compute_staged_hash};
 use crate::execution::step::{Expectation, Routed, Step};
 use crate::execution::upload::Upload;
 use crate::execution::watches::Watches;
@@ -192,11 +192,12 @@ impl CallExecutor {
             }
             Call::JoinGroup(group, members) => self.groups.requested = Some((group, members)),
             Call::StageSlices(slices) => {
-                let is_live = self.is_live(context);
-                if is_live && context.can_stage_slices {
+                let is_sent = self.is_live(context) && context.can_stage_slices;
+                if is_sent {
                     self.staging.stage_slices(context, self.space.chunk_shard_count, slices);
                 }
-                self.output_shape = OutputShape::Staged { is_live };
+                (self.staging.has_sent_slices, self.output_shape) =
+                    (Some(is_sent), OutputShape::Done);
             }
             Call::CollectSlices(keys) => {
                 if self.is_live(context) {
@@ -311,9 +312,6 @@ impl CallExecutor {
         }
         match self.output_shape {
             _ if self.staging.is_pending() => return Ok(None),
-            OutputShape::Staged { is_live } => {
-                return Ok(Some(CallOutput::Value((is_live && context.can_stage_slices).into())));
-            }
             OutputShape::Slices => return Ok(Some(CallOutput::Slices(self.staging.take_slices()))),
             OutputShape::Chunk => {
                 let Some(chunk) = self.fetcher.poll_requested(context)? else { return Ok(None) };
@@ -395,22 +393,65 @@ impl CallExecutor {
         Ok(None)
     }
 
+    /// Returns the identity of `step`, and whether that includes a [staged offer](super::staging).
+    fn compute_next_call(
+        &mut self,
+        context: &Context,
+        step: &Step,
+        is_offer: bool,
+    ) -> (LastCall, bool) {
+        let (previous, buffer) = (self.last_call, &mut self.hash_buffer);
+        let is_format_2 = self.log.is_format_2_call(previous.sequence.next());
+        let mut call = step.extend_chain(previous, is_format_2, buffer);
+        let previous_staged_hash = self.staging.staged_hash.take();
+        if self.is_aborting {
+            call.call_hash = compute_abort_hash(self.attempt_hash, call.sequence);
+            return (call, false);
+        }
+        let staged_hash = match is_offer {
+            true => compute_staged_hash(step, call.call_hash),
+            false => previous_staged_hash.map(|call_hash| {
+                step.extend_chain(LastCall { call_hash, ..previous }, is_format_2, buffer).call_hash
+            }),
+        };
+        let Some(staged_hash) = staged_hash else { return (call, false) };
+        let is_staged = if self.has_completed_frontier() {
+            self.staging.has_sent_slices == Some(true) && context.can_stage_slices
+        } else if let Some(logged_hash) = self.log.get_next_hash(call.sequence) {
+            logged_hash.has_same_structure(staged_hash)
+        } else {
+            // The frontier call has a logged hash, so this step is not sent, and a later one decides.
+            self.staging.staged_hash = Some(staged_hash);
+            false
+        };
+        if is_staged {
+            call.call_hash = staged_hash;
+            // A standby may start this step again.
+            self.last_call.call_hash = previous_staged_hash.unwrap_or(previous.call_hash);
+        }
+        (call, is_staged)
+    }
+
     fn start_next_step(
         &mut self,
         context: &mut Context,
         expectation: Expectation,
     ) -> Result<(), Error> {
-        let step = self.later_steps.pop_front().expect("the caller has seen the step");
-        let is_format_2 = self.log.is_format_2_call(self.last_call.sequence.next());
-        let mut call = step.extend_chain(self.last_call, is_format_2, &mut self.hash_buffer);
-        if self.is_aborting {
-            call.call_hash = compute_abort_hash(self.attempt_hash, call.sequence);
-        }
+        let mut step = self.later_steps.pop_front().expect("the caller has seen the step");
+        let is_offer = self.staging.has_sent_slices.is_some() && !step.get_tuples().is_empty();
+        let (mut call, is_staged) = self.compute_next_call(context, &step, is_offer);
         let action = if self.has_completed_frontier() {
             ReplayAction::Execute(None)
         } else {
             self.log.check_call(context, &mut self.fetcher, &mut call, &step)?
         };
+        // A standby starts the step again, by when its original may have logged either form.
+        if is_offer && !(context.is_standby() && matches!(action, ReplayAction::Execute(_))) {
+            self.staging.has_sent_slices = None;
+            if !is_staged {
+                step.remove_attachments();
+            }
+        }
         let mut current =
             CurrentStep { call, expectation, deferred: None, live: None, unfetched_count: 0 };
         match action {

@@ -37,10 +37,6 @@ pub(crate) enum OutputShape {
     Value,
     /// The match is neither decoded nor, if it is large, downloaded. It is here once the step has it.
     Located(Option<TupleBody>),
-    /// Whether the slices were staged.
-    Staged {
-        is_live: bool,
-    },
     Slices,
     /// The next requested chunk.
     Chunk,
@@ -54,9 +50,7 @@ impl OutputShape {
         match self {
             Self::Done | Self::IncarnationCheck => CallOutput::Done,
             Self::Located(body) => CallOutput::Transfer(TransferOutput::Located(body.take())),
-            Self::Chunk | Self::Staged { .. } | Self::Slices => {
-                unreachable!("the executor returns it")
-            }
+            Self::Chunk | Self::Slices => unreachable!("the executor returns it"),
             Self::Tuple => CallOutput::Tuple(tuples.drain(..).next()),
             Self::Tuples => CallOutput::Tuples(std::mem::take(tuples)),
             Self::ReorderedTuples(indexes) => {

@@ -127,14 +127,28 @@ impl Step {
         Expectation { determinant_count, min_match_count, max_match_count, shard_count, is_take }
     }
 
-    /// Iterates over the shards on which the step changes something that leaves no determinant.
-    pub fn list_written_shards(&self) -> impl Iterator<Item = ShardId> {
-        let tuples: &[_] = match self {
+    /// Returns the tuples that the step puts.
+    pub fn get_tuples(&self) -> &[(ShardId, PlannedTuple)] {
+        match self {
             Self::Put(tuples) | Self::PutAndWait { tuples, .. } => tuples,
             _ => &[],
-        };
+        }
+    }
+
+    /// Removes the attachment of each tuple, which does not change [`Self::extend_chain`].
+    pub fn remove_attachments(&mut self) {
+        let (Self::Put(tuples) | Self::PutAndWait { tuples, .. }) = self else { return };
+        for (_, planned) in tuples {
+            if let Some(replacement) = planned.remove_attachment() {
+                *planned = replacement;
+            }
+        }
+    }
+
+    /// Iterates over the shards on which the step changes something that leaves no determinant.
+    pub fn list_written_shards(&self) -> impl Iterator<Item = ShardId> {
         let control_shard = matches!(self, Self::Spawn { .. }).then_some(ShardId::CONTROL);
-        tuples.iter().map(|(shard, _)| *shard).chain(control_shard)
+        self.get_tuples().iter().map(|(shard, _)| *shard).chain(control_shard)
     }
 
     fn count_put_shards(&self) -> usize {

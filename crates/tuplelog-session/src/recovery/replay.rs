@@ -109,6 +109,13 @@ impl ReplayLog {
         sequence <= self.last_format_7_call
     }
 
+    /// Returns the logged hash of the next call, which is `sequence`. A put has one only if a shard has no later call.
+    pub fn get_next_hash(&self, sequence: Sequence) -> Option<CallHash> {
+        let row = self.rows.front().map(|(_, row)| (row.sequence, row.call_hash));
+        let outcome = self.outcomes.front().map(|outcome| (outcome.sequence, outcome.call_hash));
+        row.into_iter().chain(outcome).find(|entry| entry.0 == sequence).map(|entry| entry.1)
+    }
+
     fn matches_hash(&self, call: LastCall, logged_hash: CallHash) -> bool {
         let may_differ = self.accepts_divergence
             && !self.has_old_collective

@@ -94,8 +94,8 @@ pub trait TupleSpace {
     async fn run_exchanges(&mut self, exchanges: Vec<Exchange>) -> Result<Vec<Tuple>> {
         run_each_exchange(self, exchanges).await
     }
-    /// Returns whether it has staged `slices`. A replay does not.
-    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<bool>;
+    /// Stages `slices`, which binds the attachments of the next put to the log, or else removes those.
+    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<()>;
     /// Removes the slices that are staged under `keys`. A replay finds none.
     async fn collect_slices(&mut self, keys: Vec<SliceKey>) -> Result<Vec<StagedSlice>>;
     /// Waits until `group` has formed.

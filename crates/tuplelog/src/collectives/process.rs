@@ -144,9 +144,8 @@ impl TupleSpace for AsyncProcess {
         }
     }
 
-    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<bool> {
-        let output = self.run_session_call(Call::StageSlices(slices), Some).await?;
-        Ok(output == CallOutput::Value(true.into()))
+    async fn stage_slices(&mut self, slices: Vec<(SliceKey, StagedSlice)>) -> Result<()> {
+        self.run_session_call(Call::StageSlices(slices), Some).await.map(drop)
     }
 
     async fn collect_slices(&mut self, keys: Vec<SliceKey>) -> Result<Vec<StagedSlice>> {

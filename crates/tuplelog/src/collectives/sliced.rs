@@ -91,12 +91,10 @@ impl<S: TupleSpace> Collective<'_, S> {
         combine: impl Fn(RankedValues) -> Result<Value, String>,
     ) -> Result<Value> {
         let may_slice = (2..=MAX_SLICED_GROUP_SIZE).contains(&self.envelope.group.size());
-        let mut operand_digest = None;
         let offer = match &value {
             Value::Array(array) if may_slice && array.data().len() > MAX_COPIED_BYTES => {
                 let layout = describe_layout(&value);
-                let digest = *operand_digest.insert(self.compute_operand_digest(array, &layout));
-                let digest_sum = self.stage_operand(array, digest).await?.then_some(digest);
+                let digest_sum = self.stage_operand(array, &layout).await?;
                 Offer { layout, digest_sum }.encode()
             }
             _ => value.clone(),
@@ -115,9 +113,9 @@ impl<S: TupleSpace> Collective<'_, S> {
         self.envelope.has_attached_strings = false;
         match (Offer::decode(&total), value) {
             (Some(offer), Value::Array(array)) if offer.layout != MIXED_LAYOUTS => {
-                if let Some(digests) = operand_digest.zip(offer.digest_sum)
+                if let Some(digest_sum) = offer.digest_sum
                     && let Some(total) =
-                        self.reduce_staged_slices(&array, reduction, digests).await?
+                        self.reduce_staged_slices(&array, reduction, digest_sum).await?
                 {
                     return Ok(total);
                 }
@@ -145,7 +143,7 @@ impl<S: TupleSpace> Collective<'_, S> {
                 .and_then(|slices| reduce_slices(&slices, array.element_type(), reduction));
             self.envelope.create_message(rank, outcome.into())
         });
-        let results = self.share_results(result, size, reducer_count, NO_VALUE).await?;
+        let results = self.share_results(result, size, reducer_count).await?;
         let results =
             (0..).zip(results).map(|(rank, result)| self.envelope.open_message(rank, result));
         Ok(list_slices(results.collect()).and_then(|slices| join_slices(&slices, array)))
@@ -158,7 +156,6 @@ impl<S: TupleSpace> Collective<'_, S> {
         mut result: Option<Tuple>,
         sender: u32,
         reducer_count: u32,
-        acknowledgement: Value,
     ) -> Result<Vec<Tuple>> {
         let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
         let (reducers, is_reducer) = (Vec::from_iter(0..reducer_count), result.is_some());
@@ -167,7 +164,7 @@ impl<S: TupleSpace> Collective<'_, S> {
         let templates = Vec::from_iter(
             reducers.iter().map(|&reducer| self.envelope.create_template(reducer, sender)),
         );
-        let body = Body::Value(acknowledgement);
+        let body = Body::Value(NO_VALUE);
         let acknowledgements =
             reducers.iter().map(|&reducer| self.envelope.create_message(reducer, body.clone()));
         let readers = (0..size)

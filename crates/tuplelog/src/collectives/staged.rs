@@ -5,7 +5,8 @@
 //! attaches their reduction to its result. No member waits for a slice, so a lost one needs no timeout. If a digest
 //! or a reduction is missing, all members continue with logged slices.
 //!
-//! A member acts only on the attachments that it has taken or read, so a replay takes the same path.
+//! A member acts only on the attachments that it has taken or read, so a replay takes the same path. Its first message
+//! is its *offer*, whose digest the session adds to the hash chain. So a replay with another operand diverges there.
 
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{Digest, DigestBuilder};
@@ -31,7 +32,7 @@ pub(super) fn sum_digests(digests: impl IntoIterator<Item = Digest>) -> Digest {
 }
 
 impl<S: TupleSpace> Collective<'_, S> {
-    pub(super) fn compute_operand_digest(&self, array: &Array, layout: &str) -> Digest {
+    fn compute_operand_digest(&self, array: &Array, layout: &str) -> Digest {
         let mut builder = DigestBuilder::default();
         for part in [&self.envelope.group.rank().to_le_bytes(), layout.as_bytes(), array.data()] {
             builder.update(part);
@@ -39,22 +40,23 @@ impl<S: TupleSpace> Collective<'_, S> {
         builder.finish()
     }
 
-    /// Returns whether the slices of `array` are staged.
+    /// Returns the digest for the offer, unless `array` is too large to be staged.
     pub(super) async fn stage_operand(
         &mut self,
         array: &Array,
-        operand_digest: Digest,
-    ) -> Result<bool> {
+        layout: &str,
+    ) -> Result<Option<Digest>> {
         let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
         let (data, slicing) = (array.data(), Slicing::new(array, size, MIN_STAGED_SLICE_BYTES));
         if slicing.slice_length > CHUNK_BYTES || data.len() * size as usize > MAX_STAGED_BYTES {
-            return Ok(false);
+            return Ok(None);
         }
+        let operand_digest = self.compute_operand_digest(array, layout);
         let slices = (0..).zip(data.chunks(slicing.slice_length)).map(|(reducer, slice)| {
             let payload = Payload(data.slice_ref(slice));
             (self.create_slice_key(rank, reducer), StagedSlice { operand_digest, payload })
         });
-        self.space.stage_slices(slices.collect()).await
+        self.space.stage_slices(slices.collect()).await.map(|()| Some(operand_digest))
     }
 
     /// Returns the reduction of the operands whose digests have `digest_sum`, unless a reducer has failed.
@@ -62,7 +64,7 @@ impl<S: TupleSpace> Collective<'_, S> {
         &mut self,
         array: &Array,
         reduction: Reduction,
-        (operand_digest, digest_sum): (Digest, Digest),
+        digest_sum: Digest,
     ) -> Result<Option<Value>> {
         let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
         let reducer_count = Slicing::new(array, size, MIN_STAGED_SLICE_BYTES).reducer_count;
@@ -81,10 +83,8 @@ impl<S: TupleSpace> Collective<'_, S> {
                 message.0[FIELD_COUNT - 1] = total;
             }
         }
-        // This puts the operand into the hash chain, so that a replay with another one diverges.
-        let acknowledgement = operand_digest.0.to_vec().into();
         // The sender differs from that of logged slices, whose results may be read before these are taken.
-        let results = self.share_results(result, size + 1, reducer_count, acknowledgement).await?;
+        let results = self.share_results(result, size + 1, reducer_count).await?;
         let slices: Option<Vec<_>> =
             results.iter().map(|result| get_attachment(result).cloned()).collect();
         Ok(slices.and_then(|slices| join_slices(&slices, array).ok()))
