@@ -172,6 +172,8 @@ about 3,800 results for each release was lost or doubled.
 
 ## Still open
 
+- 1000000285 at cd432d4c, and just before it: the job never ends, and no answer is wrong. The only agent is drained at second 20, stops at 39, loses its lease and registers again at 76. The resumed job
+  then gets no assignment. The agent may still be draining after the simulated operator has stopped looking for a drain, but that was not shown.
 - 5000033047 at 63dca206, and none of 12 variations: the job never ends, because two shards have no leader from second 6 on. One of three servers returns with an old disk and is retired, and the
   other two are superseded before those shards elect a leader. They then wait as unverified, and log that `status` has the command that continues. No answer is wrong. It resembles the
   [block without a proof](exclusions.md#what-still-blocks), but that was not shown. Replication and storage have not changed since d6af04a5.

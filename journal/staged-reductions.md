@@ -41,6 +41,7 @@ each other. A probe with `job update` found it. My own test had changed the oper
 
 A staged result needs the digest in the first message of every member, and each of those is now in its sender's hash chain. So every incarnation that passes that message has the
 staged operand, or an accepted divergence. The acknowledgement no longer needs the digest.
+A member that restarts with a client of 0.8.0 now diverges at that message too, instead of taking the logged path alone. I ran that, and then resumed it with the new client.
 
 The put of an elastic member is a call of its own, whose hash no shard keeps after the next call. So a replay carries both chains until the next logged hash.
 The simulator cannot find this bug: it installs a changed program only where an earlier put is certain to diverge.
