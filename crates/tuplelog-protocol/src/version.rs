@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::AgentId;
-use crate::message::{ClientMessageBody, Request, ServerRequest};
+use crate::message::{
+    ClientMessageBody, ForwardableRequest, ForwardedRequest, Request, ServerRequest,
+};
 
 /// The newest version of the wire format. It only adds variants to the earlier ones.
 pub const WIRE_VERSION: u32 = 12;
@@ -61,6 +63,7 @@ impl ClientMessageBody {
         match self {
             Self::Server(ServerRequest::GetVersions | ServerRequest::ActivateVersion(_)) => 12,
             Self::Shard(_, Request::StageSlice(..) | Request::CollectSlice(..)) => 12,
+            Self::Forward(ForwardedRequest { request: ForwardableRequest::Control(_), .. }) => 12,
             _ => OLDEST_WIRE_VERSION,
         }
     }

@@ -61,7 +61,8 @@ pub struct RouterConfig {
     pub min_forward_timeout: Duration,
     /// The upper limit of that time.
     pub max_forward_timeout: Duration,
-    /// A request to many shards goes through relays if those shards have at least this many leaders.
+    /// A request to many shards, or a forwardable one to the control shard, goes through relays if the
+    /// shards have at least this many leaders.
     pub min_fan_out_leader_count: usize,
     /// The most leaders that one of those relays serves, on average.
     pub fan_out_group_size: usize,

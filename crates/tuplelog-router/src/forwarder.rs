@@ -1,4 +1,4 @@
-//! The side of forwarding that runs on a server: it passes calls, fences and gathers on to their leaders in batches.
+//! The side of forwarding that runs on a server: it passes requests on to their leaders in batches.
 //!
 //! It never retries. A client whose forwarded call is lost sends it again. The connection to the leader
 //! outlives the clients, so the forwarder withdraws each blocked call whose reply it can no longer deliver.

@@ -16,6 +16,11 @@ impl Gateways {
         self.stores.contains(&Some(store))
     }
 
+    /// Returns one of them.
+    pub fn get_server(&self) -> Option<StoreId> {
+        self.stores.into_iter().flatten().next()
+    }
+
     /// Removes the server whose turn it is, or else chooses a new one. That returns by [`Self::add_server`]
     /// if it confirms its renewal.
     pub fn take_turn(

@@ -56,6 +56,8 @@ pub(crate) struct PendingRequest {
     pub failure_count: u32,
     pub timeout_count: u32,
     pub forward_count: u32,
+    /// Whether a relay has failed to deliver the request.
+    pub avoids_gateways: bool,
     pub bulk_failure: Option<BulkFailure>,
     /// Whether a fetch tries the leader before the other replicas.
     pub prefers_leader: bool,
@@ -78,6 +80,7 @@ impl PendingRequest {
             failure_count: 0,
             timeout_count: 0,
             forward_count: 0,
+            avoids_gateways: false,
             bulk_failure: None,
             prefers_leader: false,
         }
@@ -197,7 +200,7 @@ impl PendingRequest {
         self.get_receiver() == Some(store)
     }
 
-    /// Returns whether the request is a fence or a gather that a relay has.
+    /// Returns whether a relay has the request, and that is no call.
     pub fn is_fanned_out(&self) -> bool {
         self.relay.is_some() && self.target.is_some() && self.get_call().is_none()
     }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 
@@ -34,6 +34,13 @@ impl Routes {
     pub fn get_leader(&self, shard: ShardId) -> Option<(StoreId, Term)> {
         let route = self.shards.get(&shard)?;
         Some((route.leader?, route.term))
+    }
+
+    /// Returns whether the known shards have at least `count` leaders.
+    pub fn has_leaders(&self, count: usize) -> bool {
+        let mut leaders = FxHashSet::default();
+        (self.shards.values().filter_map(|route| route.leader))
+            .any(|leader| leaders.insert(leader) && leaders.len() >= count)
     }
 
     pub fn get_servers(&self) -> &[StoreId] {

@@ -5,14 +5,16 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::Fence;
 use tuplelog_protocol::cluster::{LeaseHolder, ShardRoute};
+use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
-    Channel, ClientMessageBody, ForwardableRequest, Refusal, RequestId, Response, ServerMessage,
-    ServerRequest,
+    BusyCause, Channel, ClientMessageBody, ForwardableRequest, Refusal, RequestId, Response,
+    ServerMessage, ServerRequest,
 };
 use tuplelog_router::{Endpoint, Router, Transmit};
 
 const SHARDS_PER_SERVER: u32 = 4;
+const CONTROL_LEADER: StoreId = StoreId(7);
 const RENEWED: Response = Response::LeaseRenewed { suspension_revision: None, handover_step: None };
 
 struct Client {
@@ -45,6 +47,17 @@ impl Client {
         let fence = ForwardableRequest::Fence(Fence { space, process, incarnation, checkpoint });
         self.router.send_to_shards(self.now, &self.shards, &fence);
         self.collect_requests()
+    }
+
+    /// Returns the transmission of a finish to the control shard, which `CONTROL_LEADER` leads.
+    fn send_finish(&mut self) -> Transmit {
+        let route = create_route(ShardId::CONTROL, 1, CONTROL_LEADER);
+        self.router.handle_routes(self.now, CONTROL_LEADER, vec![route]);
+        self.renew_lease(|_| Some(RENEWED));
+        let (process, incarnation) = Default::default();
+        let request = ControlRequest::Finish { process, incarnation };
+        self.router.send(self.now, ShardId::CONTROL, request.into());
+        self.collect_requests().remove(0)
     }
 
     /// Omits the route queries.
@@ -187,4 +200,44 @@ fn connection_is_unused_only_without_a_request_on_it() {
     assert!(client.router.forget_unused_connection(relay, Channel::Bulk));
     transmits.iter().for_each(|transmit| client.reply(transmit, Ok(Response::Done)));
     assert!(client.router.forget_unused_connection(relay, Channel::Interactive));
+}
+
+#[test]
+fn finishes_of_a_large_cluster_go_through_all_servers_also_after_a_refusal() {
+    assert_eq!(Client::new(1, 2).send_finish().store, CONTROL_LEADER);
+    let mut relays = BTreeSet::new();
+    for seed in 0..200 {
+        let mut client = Client::new(seed, 20);
+        let finish = client.send_finish();
+        client.reply(&finish, Err(Refusal::Busy(BusyCause::Overloaded)));
+        assert!(is_relayed(&finish) && is_relayed(&client.advance(10)[0]));
+        relays.insert(finish.store);
+    }
+    assert_eq!(relays.len(), 20);
+}
+
+#[test]
+fn finish_goes_to_the_control_leader_if_its_relay_is_old_silent_or_disconnected() {
+    let failures: [fn(&mut Client, Transmit) -> Vec<Transmit>; 3] = [
+        |client, finish| {
+            client.reply(&finish, Err(Refusal::Unsupported));
+            client.reply(&finish, Err(Refusal::Unsupported));
+            client.collect_requests()
+        },
+        |client, _| {
+            assert!(client.advance(1900).is_empty());
+            client.advance(200)
+        },
+        |client, finish| {
+            client.router.handle_disconnect(client.now, finish.store, Channel::Interactive);
+            client.advance(10)
+        },
+    ];
+    for fail_relay in failures {
+        let mut client = Client::new(1, 20);
+        let finish = client.send_finish();
+        let transmits = fail_relay(&mut client, finish);
+        assert_eq!(Vec::from_iter(transmits.iter().map(|own| own.store)), [CONTROL_LEADER]);
+        assert_eq!(client.router.poll_completion(), None);
+    }
 }

@@ -94,6 +94,10 @@ impl ClientMessageBody {
                 ForwardableRequest::Gather { process, .. } => {
                     Read(Target::from_processes([*process]))
                 }
+                ForwardableRequest::Control(request) if request.is_forwardable() => {
+                    request.get_requirement()
+                }
+                ForwardableRequest::Control(_) => Requirement::Only(Role::Server),
             },
             Self::Path(_) => Read(Target::Public),
         }

@@ -185,6 +185,22 @@ pub enum ControlRequest {
     DescribeById { process: ProcessId, space: SpaceId, name: String },
 }
 
+impl ControlRequest {
+    /// Returns whether a relay may carry this request. All processes of a job send these at its start or its
+    /// end, and the leader relates none of them to its connection.
+    pub fn is_forwardable(&self) -> bool {
+        matches!(
+            self,
+            Self::CheckProgram(_)
+                | Self::Open(..)
+                | Self::OpenStream(_)
+                | Self::ReportRecovery { .. }
+                | Self::CommitCheckpoint { .. }
+                | Self::Finish { .. }
+        )
+    }
+}
+
 /// A response of the control shard. Requests whose description names none get `Response::Done`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlResponse {

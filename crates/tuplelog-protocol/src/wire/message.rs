@@ -107,7 +107,7 @@ pub enum ClientMessageBody {
 pub struct ForwardedRequest {
     /// The server that is believed to lead `shard`.
     pub leader: StoreId,
-    /// A tuple or chunk shard.
+    /// The shard of the request.
     pub shard: ShardId,
     /// What `leader` gets.
     pub request: ForwardableRequest,
@@ -120,7 +120,12 @@ pub struct ForwardedRequest {
 pub enum ForwardableRequest {
     Call(Call),
     Fence(Fence),
-    Gather { process: ProcessId, start: DeterminantPosition },
+    Gather {
+        process: ProcessId,
+        start: DeterminantPosition,
+    },
+    /// One for which [`ControlRequest::is_forwardable`] holds.
+    Control(Box<ControlRequest>),
 }
 
 impl ForwardableRequest {
@@ -128,7 +133,7 @@ impl ForwardableRequest {
     pub fn get_call(&self) -> Option<&Call> {
         match self {
             Self::Call(call) => Some(call),
-            Self::Fence(_) | Self::Gather { .. } => None,
+            Self::Fence(_) | Self::Gather { .. } | Self::Control(_) => None,
         }
     }
 }
@@ -139,6 +144,7 @@ impl From<ForwardableRequest> for Request {
             ForwardableRequest::Call(call) => Self::Call(call),
             ForwardableRequest::Fence(fence) => Self::Fence(fence),
             ForwardableRequest::Gather { process, start } => Self::Gather { process, start },
+            ForwardableRequest::Control(request) => Self::Control(request),
         }
     }
 }

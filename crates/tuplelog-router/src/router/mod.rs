@@ -312,6 +312,10 @@ impl Router {
 
     /// Sends `request` if a server for it is known, and otherwise makes a route query due.
     fn transmit(&mut self, now: Instant, request: &mut PendingRequest) {
+        request.avoids_gateways |= request.is_fanned_out();
+        if self.forward_control_request(now, request).is_some() {
+            return;
+        }
         let is_redirected = request.target.is_none() && request.busy_cause.is_none();
         request.relay = None;
         request.target = match request.get_shard() {
@@ -368,7 +372,16 @@ impl Router {
         request.bulk_failure = None;
         let leader = request.target.map_or(from, |(leader, _)| leader);
         let route = match result {
-            Err(Refusal::NotLeader(_) | Refusal::Busy(_)) if !request.is_sent_to(from) => None,
+            Err(Refusal::NotLeader(_) | Refusal::Busy(_) | Refusal::Unsupported)
+                if !request.is_sent_to(from) =>
+            {
+                None
+            }
+            // The upgrade of the cluster has not finished.
+            Err(Refusal::Unsupported) if request.is_fanned_out() => {
+                self.transmit(now, &mut request);
+                None
+            }
             Err(Refusal::NotLeader(route)) => {
                 request.refused_by = request.target;
                 request.busy_cause = None;

@@ -400,19 +400,7 @@ pub(crate) fn find_logged_sequence(request: &Request, purpose: &Purpose) -> Opti
 /// Returns whether `body` continues the history of the process, or fences an incarnation.
 fn is_write(body: &ClientMessageBody) -> bool {
     match body {
-        ClientMessageBody::Shard(_, Request::Control(request)) => matches!(
-            **request,
-            ControlRequest::CommitCheckpoint { .. }
-                | ControlRequest::CompleteCheckpoint { .. }
-                | ControlRequest::JoinGroup(_)
-                | ControlRequest::Promote(_)
-                | ControlRequest::ReportRecovery {
-                    progress: RecoveryProgress::Replaying { .. },
-                    ..
-                }
-                | ControlRequest::Spawn { .. }
-                | ControlRequest::Finish { .. }
-        ),
+        ClientMessageBody::Shard(_, Request::Control(request)) => is_control_write(request),
         ClientMessageBody::Shard(_, request) => {
             matches!(
                 request,
@@ -425,9 +413,24 @@ fn is_write(body: &ClientMessageBody) -> bool {
                     | Request::FlushChunk(..)
             )
         }
-        ClientMessageBody::Forward(forwarded) => {
-            !matches!(forwarded.request, ForwardableRequest::Gather { .. })
-        }
+        ClientMessageBody::Forward(forwarded) => match &forwarded.request {
+            ForwardableRequest::Call(_) | ForwardableRequest::Fence(_) => true,
+            ForwardableRequest::Gather { .. } => false,
+            ForwardableRequest::Control(request) => is_control_write(request),
+        },
         ClientMessageBody::Server(_) | ClientMessageBody::Path(_) => false,
     }
+}
+
+fn is_control_write(request: &ControlRequest) -> bool {
+    matches!(
+        request,
+        ControlRequest::CommitCheckpoint { .. }
+            | ControlRequest::CompleteCheckpoint { .. }
+            | ControlRequest::JoinGroup(_)
+            | ControlRequest::Promote(_)
+            | ControlRequest::ReportRecovery { progress: RecoveryProgress::Replaying { .. }, .. }
+            | ControlRequest::Spawn { .. }
+            | ControlRequest::Finish { .. }
+    )
 }
