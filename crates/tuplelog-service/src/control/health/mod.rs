@@ -46,6 +46,8 @@ struct Diagnosis {
     is_blamed: bool,
     /// Its worst link when it was last blamed.
     fault: Option<LinkFault>,
+    /// The part of `suspicion` in which that link was broken. It falls slowly, because loss alternates with delay.
+    outage_suspicion: Duration,
     /// The job of the last process that had to leave it, and a description of the failure.
     failure: Option<((JobId, ProcessId), String)>,
     penalty: Penalty,
@@ -185,6 +187,7 @@ impl HealthTable {
                     return true;
                 }
                 diagnosis.suspicion = diagnosis.suspicion.saturating_sub(elapsed);
+                diagnosis.outage_suspicion = diagnosis.outage_suspicion.min(diagnosis.suspicion);
                 diagnosis.confirmed_at.take_if(|_| diagnosis.suspicion.is_zero());
                 return !diagnosis.suspicion.is_zero()
                     || !diagnosis.penalty.get_duration(now).is_zero();
@@ -192,6 +195,10 @@ impl HealthTable {
             let min_time = if machine.get_store().is_some() { Duration::ZERO } else { lease / 2 };
             let confirmation_time = config.confirmation_time.max(min_time);
             diagnosis.suspicion = confirmation_time.min(diagnosis.suspicion + elapsed);
+            diagnosis.outage_suspicion = match fault {
+                LinkFault::Slow => diagnosis.outage_suspicion.saturating_sub(elapsed / 8),
+                _ => diagnosis.suspicion.min(diagnosis.outage_suspicion + elapsed),
+            };
             if diagnosis.suspicion == confirmation_time && diagnosis.confirmed_at.is_none() {
                 tracing::warn!(?machine, ?fault, "blaming a machine for its links");
                 diagnosis.confirmed_at = Some(now);

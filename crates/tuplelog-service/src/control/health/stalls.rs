@@ -12,10 +12,15 @@ use crate::control::clock::Uptime;
 use crate::control::leases::get_lease;
 
 impl HealthTable {
-    /// Returns whether `agent` is blamed for a link that is broken, rather than slow.
+    /// Returns whether `agent` is blamed for a link that is broken, rather than slow. That needs a confirmation
+    /// of its own, because a slow machine too loses its link to a server that has just crashed.
     pub fn is_agent_cut_off(&self, agent: AgentId) -> bool {
         let diagnosis = self.diagnoses.get(&Machine::Agent(agent));
-        diagnosis.is_some_and(|row| row.is_blamed && row.fault > Some(LinkFault::Slow))
+        diagnosis.is_some_and(|row| {
+            row.is_blamed
+                && row.fault > Some(LinkFault::Slow)
+                && row.outage_suspicion >= self.config.confirmation_time
+        })
     }
 
     /// Returns whether a server that `agent` cannot reach is suspected, or was blamed within `duration`.

@@ -202,6 +202,19 @@ fn slow_worker_machine_is_blamed_and_keeps_its_workers() {
 }
 
 #[test]
+fn slow_worker_machine_keeps_its_stalled_workers_when_one_of_its_links_breaks_briefly() {
+    let mut harness = Harness::start_with_network(20, 80, 640);
+    harness.delay_links(7);
+    harness.stall_workers(7, 60);
+    assert_eq!(harness.run_and_list_blamed(20.0), [get_agent(7)]);
+    harness.break_links(7, [3]);
+    harness.run_for_seconds(2.0);
+    assert_eq!(harness.list_moved_processes(), []);
+    harness.run_for_seconds(3.0);
+    assert_ne!(harness.list_moved_processes(), []);
+}
+
+#[test]
 fn machine_with_broken_links_loses_only_the_workers_that_are_stalled_for_the_lease() {
     let mut harness = Harness::start_with_network(20, 80, 640);
     harness.break_links(7, 1..20);
