@@ -19,8 +19,8 @@ use crate::client::{Admin, AdminError};
 
 const MAX_LISTED_SHARD_COUNT: usize = 8;
 
-/// Returns the status of the cluster within twice the timeout of `admin`, whatever is down. It
-/// fails only if the cluster refuses the client.
+/// Returns the status of the cluster within twice the timeout of `admin`, whatever is down, and a multiple of
+/// that with many shards. It fails only if the cluster refuses the client.
 pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
     let (cluster, shard_ids) = find_shards(admin).await?;
     let time = Instant::now();

@@ -27,6 +27,9 @@ use tuplelog_protocol::inspect::{Inspection, Report};
 
 use crate::client::Admin;
 
+/// A large cluster gets the timeout once for this many shards, most of which need a handshake.
+const SHARDS_PER_TIMEOUT: usize = 400;
+
 /// Returns the name of a variant without fields, as reports show it.
 pub fn format_variant(variant: impl std::fmt::Debug) -> String {
     format!("{variant:?}").to_lowercase()
@@ -38,6 +41,8 @@ async fn inspect_shards(
     shards: &[ShardId],
     inspection: Inspection,
 ) -> Vec<Option<Report>> {
+    let round_count = shards.len().div_ceil(SHARDS_PER_TIMEOUT) as u32;
+    let admin = admin.with_timeout(admin.timeout.saturating_mul(round_count));
     let reports =
         join_all(shards.iter().map(|&shard| admin.inspect_shard(shard, inspection.clone())));
     reports.await.into_iter().map(Result::ok).collect()

@@ -29,7 +29,8 @@ const MIN_SLOW_COMPUTE_SECONDS: f64 = 10.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// A shard that does not answer within this time is reported as unavailable
+    /// A shard that does not answer within this time is reported as unavailable. A large cluster gets
+    /// this time for each 400 shards
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
     pub timeout: Duration,
     /// Also list the shards
