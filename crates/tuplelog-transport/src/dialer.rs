@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rustls::client::UnbufferedClientConnection;
 use rustls::{AlertDescription, Error as TlsError};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::message::{Channel, Role};
@@ -326,14 +326,25 @@ impl Dialer {
         let first_target = fastrand::choice(working).map(|entry| entry.address.to_string());
         let first_seed_index = u32::from(first_target.is_some());
         targets.extend(entries.values().map(|entry| entry.address.to_string()));
-        let mut queries: FuturesUnordered<_> = (first_target.into_iter().chain(targets).zip(0..))
+        let mut queries = (first_target.into_iter().chain(targets).zip(0..))
             .map(|(target, index)| async move {
-                sleep(NETWORK.seed_interval * index).await;
                 (index < first_seed_index, self.exchange_addresses(&target, None).await)
             })
-            .collect();
-        let mut foreign_count = 0;
-        while let Some((precedes_seeds, result)) = queries.next().await {
+            .peekable();
+        let mut started = FuturesUnordered::from_iter(queries.next());
+        let (mut started_at, mut foreign_count) = (Instant::now(), 0);
+        loop {
+            // Queries are slow if this machine is overloaded, so each lengthens the wait for the next.
+            let delay = NETWORK.seed_interval * started.len().max(1).pow(2) as u32;
+            let (precedes_seeds, result) = tokio::select! {
+                Some(answer) = started.next() => answer,
+                () = sleep_until(started_at + delay), if queries.peek().is_some() => {
+                    started.extend(queries.next());
+                    started_at = Instant::now();
+                    continue;
+                }
+                else => break,
+            };
             match result {
                 Ok(false) | Err(ConnectError::OtherCluster) if precedes_seeds => {}
                 Err(ConnectError::OtherCluster) => foreign_count += 1,

@@ -111,6 +111,18 @@ async fn seed_tells_the_new_address_of_a_restarted_server() {
 }
 
 #[tokio::test]
+async fn slow_seeds_get_few_connections() {
+    let cluster = Cluster::create();
+    let seeds = [(); 30].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    cluster.use_only_seeds(&seeds.each_ref().map(|seed| seed.local_addr().unwrap()));
+    let dialer = cluster.create_dialer("client");
+    tokio::time::timeout(Duration::from_secs(2), dialer.discover_stores()).await.unwrap_err();
+    seeds.iter().for_each(|seed| seed.set_nonblocking(true).unwrap());
+    let connection_count = seeds.iter().filter(|seed| seed.accept().is_ok()).count();
+    assert!(connection_count <= 5, "{connection_count}");
+}
+
+#[tokio::test]
 async fn one_seed_of_another_cluster_is_ignored() {
     let (cluster, other_cluster) = (Cluster::create(), Cluster::create());
     let seeds = [other_cluster.start_server(OTHER_STORE, 1), cluster.start_server(STORE, 1)];
