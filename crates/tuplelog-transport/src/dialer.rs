@@ -27,6 +27,9 @@ use crate::tls::Tls;
 use crate::versions::Versions;
 use crate::{credentials, rendezvous, socket};
 
+/// The most known servers that one resolution asks after the seeds, so that the next soon asks those again.
+const MAX_FALLBACK_COUNT: usize = 8;
+
 /// The most addresses that an agent passes to a worker. Any one that answers names the others.
 const MAX_EXPORTED_ADDRESS_COUNT: usize = 64;
 
@@ -325,7 +328,10 @@ impl Dialer {
         let working = Vec::from_iter(entries.values().filter(|entry| !entry.has_failed));
         let first_target = fastrand::choice(working).map(|entry| entry.address.to_string());
         let first_seed_index = u32::from(first_target.is_some());
-        targets.extend(entries.values().map(|entry| entry.address.to_string()));
+        let mut known = Vec::from_iter(entries.values());
+        fastrand::shuffle(&mut known);
+        targets
+            .extend(known.iter().take(MAX_FALLBACK_COUNT).map(|entry| entry.address.to_string()));
         let mut queries = (first_target.into_iter().chain(targets).zip(0..))
             .map(|(target, index)| async move {
                 (index < first_seed_index, self.exchange_addresses(&target, None).await)
