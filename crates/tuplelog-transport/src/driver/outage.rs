@@ -57,7 +57,7 @@ impl OutageMonitor {
                 let cause = "an outage has ended, and the connection has not resumed";
                 return Err(io::Error::new(io::ErrorKind::TimedOut, cause));
             }
-            *self = Self::Idle;
+            *self = Self::check_connection(now, connection)?;
         }
         Ok(())
     }
