@@ -241,3 +241,13 @@ fn finish_goes_to_the_control_leader_if_its_relay_is_old_silent_or_disconnected(
         assert_eq!(client.router.poll_completion(), None);
     }
 }
+
+#[test]
+fn late_refusal_of_an_old_relay_that_has_become_the_control_leader_is_ignored() {
+    let mut client = Client::new(1, 20);
+    let finish = client.send_finish();
+    let route = create_route(ShardId::CONTROL, 2, finish.store);
+    client.router.handle_routes(client.now, finish.store, vec![route]);
+    client.reply(&finish, Err(Refusal::Unsupported));
+    assert_eq!(client.router.poll_completion(), None);
+}

@@ -24,6 +24,7 @@ use tuplelog_protocol::message::{
     BusyCause, Channel, ClientMessage, ClientMessageBody, Refusal, Request, RequestId, Response,
     ServerMessage, ServerRequest,
 };
+use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 
 use self::links::{FailureReports, PROBE_NUMBER};
 use self::queries::RouteQueries;
@@ -372,14 +373,14 @@ impl Router {
         request.bulk_failure = None;
         let leader = request.target.map_or(from, |(leader, _)| leader);
         let route = match result {
-            Err(Refusal::NotLeader(_) | Refusal::Busy(_) | Refusal::Unsupported)
-                if !request.is_sent_to(from) =>
+            Err(Refusal::NotLeader(_) | Refusal::Busy(_)) if !request.is_sent_to(from) => None,
+            // Every server has this request, so only a relay has refused it, before the end of an upgrade.
+            Err(Refusal::Unsupported)
+                if request.message.body.get_wire_version() == OLDEST_WIRE_VERSION =>
             {
-                None
-            }
-            // The upgrade of the cluster has not finished.
-            Err(Refusal::Unsupported) if request.is_fanned_out() => {
-                self.transmit(now, &mut request);
+                if request.is_fanned_out() {
+                    self.transmit(now, &mut request);
+                }
                 None
             }
             Err(Refusal::NotLeader(route)) => {
