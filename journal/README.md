@@ -186,6 +186,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [The rack failure on one machine: where the time went](rack-recovery.md)
 - [Fences through relays, and connections that follow use](relayed-fences.md)
 - [A recovery on a saturated machine](saturated-recovery.md)
+- [The burst of a rack's recovery](recovery-burst.md)
 - [Priority for recoveries, and the start of a replacement](recovery-priority.md)
 - [Recovery on one machine, with peer checkpoints and standbys](recovery-measurements.md)
 - [Runs on separate machines](separate-machines.md)

@@ -13,7 +13,7 @@ One run each, one after the other, all with [relayed fences](relayed-fences.md).
 | No sync | under 1% | 4.1 | 20 | 2.2 |
 | No sync; weight of 87 | under 1% | 6.2 | 19 | 1.8 |
 
-So the syncs are the likelier cause of the stalls, and the priority is not. The p99 is no stall: it is the backlog that a worker keeps from the start of the load, because the cores of the workers never have idle time.
+So the syncs are the likelier cause of the stalls, and the priority is not. ([Later runs](recovery-burst.md#the-stalls-of-survivors) did not confirm that.) The p99 is no stall: it is the backlog that a worker keeps from the start of the load, because the cores of the workers never have idle time.
 
 ## Syncs
 

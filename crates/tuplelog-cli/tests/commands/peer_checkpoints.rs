@@ -312,7 +312,7 @@ fn process_that_is_lost_with_its_holders_resumes_from_its_durable_checkpoint() {
 #[test]
 fn kill_below_a_launcher_counts_as_a_kill() {
     let launcher = ["sh", "-c", r#""$@"; exit $(($? % 128))"#, "sh"];
-    let fixture = Fixture::start_with_wrapper("--max-failures 1", &launcher);
+    let fixture = Fixture::start_with_wrapper("", &launcher);
     fixture.increment_sum(1);
     let pid = fixture.cluster.find_worker("worker-0").handle.pid();
     let children = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap();
@@ -320,6 +320,7 @@ fn kill_below_a_launcher_counts_as_a_kill() {
     rustix::process::kill_process(program, rustix::process::Signal::KILL).unwrap();
 
     assert_eq!(fixture.wait_for_restored_sum(2), 1);
+    assert_eq!(fixture.describe_process()["last_failure"], "killed by signal 9");
     fixture.finish_job(2);
 }
 
@@ -408,7 +409,7 @@ fn r29_agents_drop_their_copies_when_free_memory_is_low_and_status_says_so() {
         wait_until("only the worker has a copy", || {
             (fixture.count_all_copies() == 1).then_some(())
         });
-        fixture.wait_for_warning("no agent in another rack has capacity");
+        fixture.wait_for_warning("no healthy agent in another rack has capacity");
         fixture.finish_job(3);
     });
 }

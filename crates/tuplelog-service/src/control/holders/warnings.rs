@@ -70,8 +70,8 @@ impl Holders {
             }
             if plan.holders.is_empty() {
                 return Some(format!(
-                    "no agent in another rack has capacity for a copy of {} bytes, so recoveries use \
-                     the servers; leave more memory free, or raise --checkpoint-memory",
+                    "no healthy agent in another rack has capacity for a copy of {} bytes, so \
+                     recoveries use the servers; leave more memory free, or raise --checkpoint-memory",
                     header.length
                 ));
             }
