@@ -40,6 +40,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Restart directories, and `tuplelog exec`](restart-directories.md)
 - [Whose files a restore may delete](restart-path-owners.md)
 - [`exec` on a gang with local disks](exec-on-local-disks.md)
+- [The rate of a streamed directory](directory-throughput.md)
 - [Checkpoints in parts](checkpoint-parts.md)
 - [Gangs: one worker on several machines](gangs.md)
 - [Upgrades of one node at a time](rolling-upgrades.md)

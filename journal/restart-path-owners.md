@@ -28,6 +28,11 @@ A program that calls no restore in its first incarnation, and closes its handle 
 Moving it aside would start the new job from nothing, which is another wrong answer, so this one is refused. A continuation run in the directory of a finished job is
 normal, also on a new cluster, so the owner file records the `finish`. For a cancelled or deleted job, `exec` asks the servers.
 
+A review found that a job of another user could not read the owner file. It is private because a reader can take its lock, so it becomes readable at the `finish`, and an unreadable one counts as unfinished.
+
+The owner file stays beside the lock of the handle, which it could have replaced: workers of release 0.8.0 rely on both, and run beside these. For the same reason the owner in a lock file
+is hashed with the mark, which is all that their restore changes.
+
 ## A replay
 
 | Option | Verdict |
