@@ -337,3 +337,32 @@ A model that wrote none of these changes read each hunk since 327fb7b9 that remo
 | `test_files_from_before_a_power_loss_are_complete` lists the files before the nodes start again. | Stricter: it sees the disk as the power loss left it, and still requires a loss. |
 | The assimilation example holds one cycle until its suspension is pending. | As strict. The suspension keeps its timeout, and still waits for checkpoints. |
 | `agent_writes_below_a_directory_of_the_submitter…` declares the id of the submitter. | As strict, since `run` stores that id. A job of 0.8.0 has none and is not checked, which **no test** shows any more. |
+| `read_only_replay_writes_only_in_its_own_directories`, two tests of replays in `test_checkpoints.py` | Stricter: five paths are refused for both calls. The two tests declare a writable directory, and keep their assertions. |
+| The lease rule of the simulator for gangs | Stricter: a shim that is heard keeps its machine, as for other workers. |
+| `kill_below_a_launcher_counts_as_a_kill` replaces `test_replay_is_kept_when_a_launcher_hides_the_kill`. | **Narrower.** It shows that the exit counts as a kill, and no longer that the checkpoint of a replay survives it. |
+| `copy_over_a_slow_link_sends_its_data_once` has a slower link too, and the test of that name on real sockets is deleted. | Stricter in virtual time. **No test** copies over a real slow link. |
+| `long_step_in_a_thread_during_a_take…`, `repair_beside_a_full_member…`, `polling_job_is_not_requeued_forever`, `test_retried_suspension…` | Fixed issues. Each keeps its assertion, and two gain the opposite case. |
+| `batch_of_new_shapes_does_not_wait_for_an_index_of_each` | A fixed issue. It reads instead of taking, so that it can repeat the call, and keeps the limit of 32. |
+| The known issues of `sys.exit`, of a reopened Fortran variable, of the output directory and of a forbidden space | Fixed issues, with tests in the regular suites. |
+| Four tests of queries in `retries.rs` | They follow the product, which sends fewer. **Looser:** two no longer name the servers that get them. |
+| `older_wire_version_is_refused` | It follows the product, which now accepts a newer peer. |
+| The test of `upgrade finish` repeats that command until it succeeds. | Looser, because the test was wrong: the agents of its archive are up for a lease. It still requires the refusal. |
+| `large_result_is_stored_once`, `version_5_keeps_its_calls` | They follow the staged slices. The first now rounds to whole operands. The digests of the calls of 0.8.0 did not change. |
+| One polling function and one cluster for all Python tests | The same assertions and timeouts. |
+
+Twelve tests that were expected to fail are **deleted or reversed without a fix,** because the manual now states their behaviour as a limit:
+
+| Test | Limit |
+|---|---|
+| `process_that_is_lost_with_its_holders…`, `checkpoint_is_flushed_although_its_holder_is_lost…` | A lost copy costs a longer replay. The first now requires that. |
+| `test_checkpoint_behind_a_slow_link…`, `test_second_crash_on_a_slow_link…` | The 60 s have a new condition, on the links. |
+| `test_restore_completes_while_a_predecessor_has_the_path` | A successor waits for the lock of a shared path. |
+| `write_after_the_loss_of_all_connections…` | It now requires the wait. |
+| `leaders_that_each_last_under_500_ms_end_a_lease` | Such leaders end no lease. |
+| `test_hung_stream_is_restarted_beside_a_blocked_one` | The progress timeout misses that stream. |
+| `test_closed_restart_file_is_accepted_beside_a_forked_pool` | The file is refused. |
+| `shard_serves_after_a_command_that_always_panics` | It is an assumption of the guarantees. |
+| `batch_host_loss_before_first_step_requeues` | The allocation idles. |
+| `batch_in_an_array_constructor_is_freed` | gfortran 12 leaks. |
+
+That model changed one check itself: the simulator excuses the move of a gang whose machine was replaced before the command started. A second reader agrees that it is as strict.
