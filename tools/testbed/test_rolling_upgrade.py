@@ -139,6 +139,11 @@ class Upgrade:
             release = "new" if path == self.new_path else "old"
             print(f"{node.name} to {release}: longest call {self.measure_longest_call(start_ns)} s")
 
+    def restart_reducer(self, rank: int) -> None:
+        """Returns once the reductions have continued for longer than any replay."""
+        self.cluster.run_checked("process", "restart", "--space", "sums", f"worker-{rank}")
+        self.sums.wait_for_output("step", self.sums.control_job("logs").count("step") + 45)
+
     def count_restarts(self) -> int:
         return sum(job["restart_count"] for job in self.cluster.query_json("job", "list"))
 
@@ -151,9 +156,7 @@ class Upgrade:
         self.job.record_restarts(names)
         self.job.wait_for_progress()
         for rank in range(3):
-            self.cluster.run_checked("process", "restart", "--space", "sums", f"worker-{rank}")
-            line_count = self.sums.control_job("logs").count("step")
-            self.sums.wait_for_output("step", line_count + 30)
+            self.restart_reducer(rank)
         for space in (self.gang, self.sums):
             self.cluster.run_checked("tuple", "put", "--space", space.name, "stop")
             assert "Traceback" not in space.wait_for_job()
@@ -198,6 +201,10 @@ def test_faults_in_a_mixed_cluster(cluster: Cluster) -> None:
         wait_until(lambda: cluster.run("upgrade", "wait", "--timeout=60s").returncode == 0, 180)
         print(f"new disk in {name}: longest call {upgrade.measure_longest_call(start_ns)} s")
     assert upgrade.count_restarts() == 0
+
+    for path in (upgrade.new_path, upgrade.old_path):
+        upgrade.install_release(path)
+        upgrade.restart_reducer(0)
 
     for name, path in [("agent-0", upgrade.new_path), ("agent-1", upgrade.old_path)]:
         upgrade.install_release(path)
