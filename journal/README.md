@@ -195,6 +195,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [The first run with 1 TB live, and what is still open](one-terabyte.md)
 - [The run at the target size](full-size.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Overload with large tuples, and why 5 TB was not run](overload.md)
 - [Past figures: one machine](figures-one-machine.md)
 - [Past figures: recovery on one machine](figures-recovery.md)
 - [Past figures: separate machines](figures-separate-machines.md)

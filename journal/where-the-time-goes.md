@@ -94,6 +94,8 @@ On separate machines there are only two pairs of runs. One of the two without th
 
 ## What stands in the way
 
+[Later runs](overload.md) took the next steps of the second and third rows, and found another cause for the second.
+
 | Hard case | Measurement | Next step |
 |---|---|---|
 | The lease | 10.7 of 13.1 s. With `--standby`, half had caught up after 2.5 s and 90% after 2.8 s, against a limit of 1.9 s. | It is a policy. |
