@@ -1,7 +1,7 @@
 # Overload with large tuples, and why 5 TB was not run
 
 With heavy-tailed tuples, 99 servers had carried [222,000 of 300,000 operations/s, and recovered in 24.2 s](where-the-time-goes.md#what-stands-in-the-way). I assumed that retries kept the slow servers slow.
-**Removing retries probably helps the survivors, and does not help the recovery.** That waits for a shard whose second copy is dead, and whose third is far behind on a slow server.
+**Removing retries probably helps the survivors, and does not help the recovery.** That seems to wait for a shard whose second copy is dead, and whose third is far behind on a slow server.
 
 ## Questions for separate machines
 
@@ -12,7 +12,7 @@ With heavy-tailed tuples, 99 servers had carried [222,000 of 300,000 operations/
 | Does a shard that needs a lagging replica recover, once its copy goes first? | No. |
 | Only if the first two hold: does one run carry 300,000 operations/s beside 5 TB, on about 1,000 machines? | Not run, and neither was the layout of 99 servers repeated. |
 
-All of it took 150 core-hours, about 40 of them for two runs that errors of my scripts made useless.
+All of it took 150 core-hours, about 45 of them for two runs that errors of my scripts made useless.
 
 ## Changes
 
@@ -34,7 +34,7 @@ A client of a large cluster is connected to few servers, so it misses announceme
 tuplelog bench rack-failure --cluster client.toml --processes 6400 --rate 75000 --tuple-bytes heavy-tailed --key-distribution uniform --fault-second 15 --seconds 45
 ```
 
-There were 25 servers with one tuple shard each, and 29 or 30 worker machines with 27 or 28 agents each, all with 4 virtual cores. The warm-up lasted 33 to 44 s. The rack had one server and about 430 workers, so the survivors offer
+There were 25 servers with one tuple shard each, and 29 or 30 worker machines with 27 or 28 agents each, all with 4 virtual cores. The warm-up lasted 30 to 44 s. The rack had one server and about 430 workers, so the survivors offer
 70,000 operations/s. In the capped runs, two other servers had links of 520 Mbit/s. A leader sends about 530, and each server receives about 390. **Each row is one run**, on three different clusters, and hosts took up to 63% of single servers.
 
 | Cap | Build | Carried, thousand/s | Worst second of the survivors | Half, and the last, have caught up, s | Longest call, s | Evicted servers | Median `finish`, s |
@@ -56,15 +56,15 @@ With 350 Mbit/s, neither 0.8.0 nor A had finished when it was stopped. In both, 
 
 A model on one machine, with 12 servers behind queues and 1,600 processes in a closed loop, showed nothing: 2,500 and 3,800 calls/s for 0.8.0, and 2,700 and 3,000 for A. The machine was too busy.
 
-## The cause
+## The likely cause
 
 The leaders of chunk shards wait for their followers, but not for an evicted one. That falls behind their logs, and copies snapshots again and again: 59 on the two servers in one run. Its link stays full, and a fifth of the bytes to it are retransmissions.
-When the rack is lost, some shards have only their leader and that follower. One copied 205 MB, with an equal share of the link, and ended 32 s after the fault. Every recovery fences every shard, so all waited until about the end of the repair.
-That this also explains the 24.2 s is likely and not shown.
+When the rack is lost, some shards have only their leader and that follower. In a further run with debug logs and urgent copies first, one such shard installed its snapshot after 13 s. Every recovery fences every shard, and in
+each capped run the fences ended within 2 s of the last repair. **The shard that blocked longest was not identified**, because the report of that run was not fetched. So the cause is inferred, here and for the 24.2 s.
 
 | Option | Judgement |
 |---|---|
-| A copy whose shard has no other current follower takes the slot of another | Built, and removed: 43.3 s. The slot is not what it lacks. |
+| A copy whose shard has no other current follower takes the slot of another | Built, and removed: 43.3 s. A slot is not enough. |
 | Give such a copy the whole link | Next. Appends for the other shards would have to yield too, and their leaders do not know of it. |
 | Keep waiting for an evicted follower | No snapshots, and enough for this test. But a link of 2 Mbit/s would set the rate of the cluster. |
 | Move the replicas of a server that stays slow, as for a hung disk | It restores the third copy before the rack is lost. Its own copies load the cluster when that is overloaded. |
