@@ -11,9 +11,10 @@ Each of these failed a full run, or a run of the fault harness, and passed when 
 | `gangs_survive_a_node_loss_and_a_requeue`, in one of its first two runs | A sync that waited for a dead machine held a duplicate of a connection. So the closed connection stayed in the shim's `epoll` set, the shim spun and ignored its kill, and the gang never restarted. | Each event disarms its connection, and only an open one is armed again. |
 | `session_of_a_child_is_raised_before_its_spawn_returns` | By reading: `setsid` changes the session before the autogroup, so the priority went to the parent's. | It waits until the child has another autogroup. |
 | `concurrent_puts_of_many_chunks_drain_a_full_quota`, in 5 of 15 runs under load | A deadlock of partial puts: 59 chunks and no tuple. Reservations counted on all the free space, of which puts without one then used a third. Which change made that order likely is not known. | A further reservation waits unless all of them fit four times. See below. |
-| The fault harness, with a failed job `streams` | The harness. It killed one stream in six after its `finish`, so a worker of three streams failed five times in a row in about 1% of the runs, which rightly fails a job. | **Open.** One such crash for each worker passed, but is narrower, and was reverted. A higher failure limit for that job would keep every crash. |
-| The assimilation example | The test. The job could finish before its suspension. | **Open.** Delaying two cycles passed, but the suspension then timed out instead of saving checkpoints, so a second reader judged it weaker, and it was reverted. End the delay once the suspension is pending. |
-| `test_files_from_before_a_power_loss_are_complete` | The test. It required that some file was lost, but another test's sync of the whole machine probably saved them all. | **Open.** Accepting a run without a loss is weaker, and was reverted. The test should run while no other agent does. |
+| The fault harness, with a failed job `streams` | The harness. It killed one stream in six after its `finish`, so a worker of three streams failed five times in a row in about 1% of the runs, which rightly fails a job. | It omits only the fifth such crash of a worker. One crash for each worker would have been narrower, and a higher failure limit would hide failures that are counted wrongly. |
+| The assimilation example | The test. The job could finish before its suspension. | One late cycle waits until the suspension is pending. A first attempt delayed two cycles, and the suspension then timed out instead of saving checkpoints. |
+| `test_files_from_before_a_power_loss_are_complete` | The test. It listed the files after the restart, when the worker could have written all of them again. I had first blamed the sync of another test, but no sync could have saved steps that had not run. | It lists them before the nodes start. |
+| `simultaneous_reads_of_all_tuples_stay_within_the_memory_limit`, once at a load of 200 | A server had 201 MiB, against a limit of 200. In 12 runs each, this release had 133 to 178 and 0.8.0 had 133 to 176. Without transparent huge pages, 20 runs had 64 to 94, so half of that figure and most of its spread were the allocator's. The one high run was not reproduced. | The test turns huge pages off, and allows 120 MiB: 42 above the median instead of 48. |
 | `resume_keeps_the_context_until_an_update_replaces_it`, once at a load of 200 | The worker ran, and `run` exited with 1 without its output. It started a thread for each copy of the output, and ended if that failed, as with exhausted process ids. That gives exactly this result, though the original run kept no error message. 4,246 repetitions on a loaded machine passed. | It then copies in its main thread; `run_follows_its_job_while_no_thread_can_start`. |
 
 A test that fails with a temporary cluster now prints the end of each node's log.

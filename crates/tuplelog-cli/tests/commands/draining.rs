@@ -311,8 +311,10 @@ fn run_readers(memory_limit: &str, reader_count: usize, ids: Range<i64>) -> u64 
 
 #[test]
 fn simultaneous_reads_of_all_tuples_stay_within_the_memory_limit() {
+    // The servers inherit this. Unused parts of huge pages would be half of their memory, and vary.
+    rustix::thread::disable_transparent_huge_pages(true).unwrap();
     // The determinants of all readers would take 115 MB.
-    assert!(run_readers("24MiB", 60, 0..40_000) < 200 << 20);
+    assert!(run_readers("24MiB", 60, 0..40_000) < 120 << 20);
 }
 
 /// Each read takes an eighth of the memory, and fails after the deadline of its process.
