@@ -877,18 +877,24 @@ def is_requeued_twice(statement: str) -> bool:
     program = f"""{PROLOGUE}
 if process.restored_checkpoint is None:
     process.put(("step", 0))
+else:
+    Path("restored").touch()
 {statement}
 while not process.is_suspend_requested():
     Path("polled-" + os.environ.get("SLURM_RESTART_COUNT", "0")).touch()
     time.sleep(0.2)
 process.suspend(b"last step")
 """
-    job_id = start_job(program, 1, TUPLELOG_MAX_IDLE_ALLOCATION_COUNT="1")
+    # The 1 s of DEFAULT_VARIABLES may expire before a lease renewal reports the suspension.
+    job_id = start_job(
+        program, 1, TUPLELOG_MAX_IDLE_ALLOCATION_COUNT="1", TUPLELOG_SUSPEND_TIMEOUT_SECONDS="3600"
+    )
     wait_until(Path("polled-0").exists)
     run_command("scontrol", "update", f"JobId={job_id}", "EndTime=now+70seconds")
     wait_for_requeue(job_id)
     run_command("scontrol", "update", f"JobId={job_id}", "TimeLimit=UNLIMITED")
     wait_until(Path("polled-1").exists)
+    assert Path("restored").exists(), "the first suspension saved no checkpoint"
     run_command("scontrol", "update", f"JobId={job_id}", "EndTime=now+70seconds")
     wait_until(lambda: get_job(job_id).get("Restarts") == "2" or "no progress" in read_output())
     return "no progress" not in read_output()

@@ -25,5 +25,8 @@ determinants for every job, and still requeued, presumably because the shards ha
 
 A program that keeps its state only in its own files, and suspends with a constant checkpoint, now looks idle. It ends after three allocations with a message, and loses nothing.
 
+The first version of the polling scenario had a suspend timeout of 1 s, but a worker learns of a suspension from its lease renewal, every 2 s. In 7 of 8 runs the first
+allocation saved no checkpoint, so polls counted, and 4 of the 8 failed. The scenario now waits for `suspend`, and asserts that its checkpoint is restored.
+
 **Tests.** `polling_job_is_not_requeued_forever`, `replaced_tuple_counts_as_progress`, `job_without_progress_is_not_requeued_forever`, and `checkpoint_without_calls_counts_as_progress` against a
 false stop, in `deploy/tests/slurm_scenarios.py`.
