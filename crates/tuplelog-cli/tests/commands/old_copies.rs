@@ -330,7 +330,27 @@ fn copy_of_a_cleanly_stopped_server_does_not_substitute_once_the_original_has_ru
 /// Only the change times of the stop records differ from those after a stop and a reboot.
 #[test]
 fn cleanly_stopped_server_that_is_restored_with_the_rendezvous_directory_blocks() {
-    let mut cluster = stop_servers_in_turn();
+    verify_restore_with_rendezvous_directory(stop_servers_in_turn());
+}
+
+/// `server-1` cannot cancel its restored tokens, and the third voter of each shard is retired.
+#[test]
+fn excluded_server_is_readmitted_after_another_is_restored_with_the_rendezvous_directory() {
+    let cluster = start_with_items("");
+    let status = wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
+    cluster.0.stop_node("server-2").unwrap();
+    wait_until("both servers have a token for each shard", || {
+        let tokens = fs::read_dir(cluster.0.directory().join("rendezvous/tokens")).ok()?;
+        (tokens.count() >= 2 * status.shards.len()).then_some(())
+    });
+    cluster.0.stop_node("server-0").unwrap();
+    back_up_server(&cluster, "server-0");
+
+    verify_restore_with_rendezvous_directory(cluster);
+}
+
+/// Only `server-1` of `cluster` runs, and `server-0` has a backup.
+fn verify_restore_with_rendezvous_directory(mut cluster: TestCluster) {
     let rendezvous = cluster.0.directory().join("rendezvous");
     cluster.0.stop_node("server-1").unwrap();
     copy_directory(&rendezvous, &rendezvous.with_extension("backup"));
