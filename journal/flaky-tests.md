@@ -16,9 +16,21 @@ Each of these failed a full run, or a run of the fault harness, and passed when 
 | `test_files_from_before_a_power_loss_are_complete` | The test. It listed the files after the restart, when the worker could have written all of them again. I had first blamed the sync of another test, but no sync could have saved steps that had not run. | It lists them before the nodes start. |
 | `simultaneous_reads_of_all_tuples_stay_within_the_memory_limit`, once at a load of 200 | A server had 201 MiB, against a limit of 200. In 12 runs each, this release had 133 to 178 and 0.8.0 had 133 to 176. Without transparent huge pages, 20 runs had 64 to 94, so half of that figure and most of its spread were the allocator's. The one high run was not reproduced. | The test turns huge pages off, and allows 120 MiB: 42 above the median instead of 48. |
 | `resume_keeps_the_context_until_an_update_replaces_it`, once at a load of 200 | The worker ran, and `run` exited with 1 without its output. It started a thread for each copy of the output, and ended if that failed, as with exhausted process ids. That gives exactly this result, though the original run kept no error message. 4,246 repetitions on a loaded machine passed. | It then copies in its main thread; `run_follows_its_job_while_no_thread_can_start`. |
-| `cleanly_stopped_server_that_is_restored_with_the_rendezvous_directory_blocks`, once under load, and in 0 of 96 repetitions | Found by reading. If the stop of the servers took long enough for an [exclusion](exclusions.md), the current server could not readmit that voter: the restore had invalidated its token, and the retired replica ignored the request for a mark. The first guess, a vote floor in a term without entries after a handover at SIGTERM, was wrong. | A retired replica answers that request if its marks are complete and show no other copy of the requester. `excluded_server_is_readmitted_after_another_is_restored_with_the_rendezvous_directory` waits for the exclusions: it failed 6 of 6 runs before, with the same status message, and 0 of 24 after. |
+| `cleanly_stopped_server_that_is_restored_with_the_rendezvous_directory_blocks`, once under load, and in 0 of 96 repetitions | Found by reading. If the stop of the servers took long enough for an [exclusion](exclusions.md), the current server could not readmit that voter: the restore had invalidated its token, and the retired replica ignored the request for a mark. The first guess, a vote floor in a term without entries after a handover at SIGTERM, was wrong. | **Open**, so the test can fail again. `excluded_server_is_readmitted_after_another_is_restored_with_the_rendezvous_directory` waits for the exclusions, and failed 6 of 6 runs. See below for a fix that was unsafe. |
 
 A test that fails with a temporary cluster now prints the end of each node's log.
+
+## A retired replica must not answer for a mark
+
+2580a78d let a retired replica answer the request for a mark. That passed 24 of 24 runs, the tests of replication and 800 seeds, and was reverted after a review by reading. The mark also proves that no other copy of the
+requester has announced itself, and a replica that was retired for an old disk has the marks of that disk:
+
+1. C dies, B excludes it, and A is backed up.
+2. A copy of B redeems the token, announces itself to A, and commits a write with it.
+3. A is restored, and the copy proves it old.
+4. The copy stops, and B and C start. A answers, B readmits C, and they elect a leader without that write.
+
+Refusing after a rollback is safe, but excludes the case of the test. Neither the model nor the simulator covers that sequence.
 
 ## The deadlock of partial puts
 

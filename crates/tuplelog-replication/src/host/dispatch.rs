@@ -16,7 +16,6 @@ use crate::marks::PeerMarks;
 use crate::membership::Membership;
 use crate::message::{Body, CheckResponse, CheckStage, LogPosition, PeerMessage, ReplicaView};
 use crate::replica::{Replica, build_salvaged_tail, get_tail_end, is_removal_of_retired_replica};
-use crate::token::Token;
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Calls `function` on the running replica of `shard`, if any, and stops it on a fault.
@@ -147,28 +146,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             self.context.resources.send_message(address, from, body);
         }
         self.context.resources.send_message(address, from, Body::CheckResponse(response));
-    }
-
-    /// A retired replica never backs the proof of an exclusion again, so its retirement substitutes for
-    /// the mark of a readmission. Its marks must be complete, and show no other copy of `from`.
-    pub(super) fn answer_mark_request_if_retired(
-        &mut self,
-        from: Member,
-        message: &PeerMessage,
-        token: Token,
-    ) {
-        let resources = &mut self.context.resources;
-        if let Some(own) = resources.store.get_retired_replica(message.shard)
-            && own.replica == message.to
-            && !own.is_unreadable
-            && own.last_index.is_some()
-            && resources.store.is_retirement_durable()
-            && let Ok(marks) = PeerMarks::decode(&own.lazy_record)
-            && !marks.is_superseded(from, message.mark)
-        {
-            let address = Address { shard: message.shard, replica: message.to };
-            resources.send_message(address, from, Body::MarkResponse(token));
-        }
     }
 
     fn exchange_contacts(&mut self, now: Instant) {

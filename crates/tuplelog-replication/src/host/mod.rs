@@ -204,9 +204,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             self.announce_to_stopped_replica(from, &message, stage, contained_evidence);
             self.answer_check_request(from, &message, stage);
         }
-        if let Body::MarkRequest(token) = message.body {
-            self.answer_mark_request_if_retired(from, &message, token);
-        }
         self.update_replica(message.shard, |replica, context| {
             match replica.get_id() == message.to {
                 true => replica.handle_message(context, from, message),

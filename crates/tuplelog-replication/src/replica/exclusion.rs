@@ -6,7 +6,7 @@
 //! evidence outside the disk first, in one of two places:
 //!
 //! - The replica cancels the token of the exclusion.
-//! - It revokes the exclusion on its disk, and the other voters sync a later mark or are retired.
+//! - It revokes the exclusion on its disk, and the other voters sync a later mark.
 //!
 //! Either suffices, so the replica and the peer still form a majority without the third voter. A proof
 //! needs both: it redeems the token, and the third voter has no such mark. That also keeps the source

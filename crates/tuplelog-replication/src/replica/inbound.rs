@@ -24,13 +24,6 @@ impl<M: StateMachine, T> Replica<M, T> {
         if let Body::CheckRequest(stage, evidence) = message.body {
             self.handle_check_request(&mut context.resources, from, message.mark, stage, evidence);
         }
-        // The boot of an old disk can look superseded, and its mark must not replace the evidence.
-        if let Body::MarkResponse(token) = message.body
-            && self.is_retired(&from)
-        {
-            self.handle_mark_response(from, token);
-            return Ok(());
-        }
         let is_superseded = self.peers.marks.is_superseded(from, message.mark);
         let is_excluded = self.is_excluded(from.replica);
         let Some(peer) = self.peers.register_peer(from, tick) else { return Ok(()) };

@@ -53,7 +53,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.find_newest_membership().is_quorum(is_known)
     }
 
-    pub(super) fn is_retired(&self, peer: &Member) -> bool {
+    fn is_retired(&self, peer: &Member) -> bool {
         self.get_response(peer).is_some_and(|check| matches!(check.view, ReplicaView::Retired))
     }
 

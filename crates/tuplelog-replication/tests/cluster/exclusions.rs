@@ -98,49 +98,6 @@ fn readmission_without_the_third_voter_and_the_token_store_waits_for_a_harmless_
     simulation.verify_convergence();
 }
 
-#[test]
-fn excluded_voter_is_readmitted_without_the_token_store_once_the_third_voter_is_retired() {
-    let mut simulation = start_without(2);
-    let copy = simulation.nodes[0].disk.deep_copy();
-    simulation.kill_node(0);
-    simulation.start_node(0);
-    simulation.verify_convergence();
-    (0..3).for_each(|node| simulation.cut_power(node));
-    simulation.nodes[0].disk.restore_files(&copy);
-    simulation.token_store.set_failing(true);
-    simulation.delivers_maps = false;
-    (0..2).for_each(|node| simulation.start_node(node));
-    verify_shard_blocks(&mut simulation);
-    assert!(simulation.nodes[0].failed_shards.contains(&0));
-    simulation.start_node(2);
-    simulation.run_until(10_000, |this| this.find_leader(0) == Some(1));
-    simulation.delivers_maps = true;
-    simulation.verify_convergence();
-}
-
-/// The marks of a retired replica still show that another copy of node 1 has redeemed the token.
-#[test]
-fn source_of_a_moved_directory_does_not_readmit_a_voter_through_a_retired_one() {
-    let mut simulation = start_without(2);
-    simulation.kill_node(1);
-    let source = simulation.nodes[1].disk.deep_copy();
-    simulation.nodes[1].disk.remove_rollback_marker();
-    simulation.start_node(1);
-    simulation.verify_convergence();
-    simulation.run_for(3_000);
-    let copy = simulation.nodes[0].disk.deep_copy();
-    simulation.run_for(1_000);
-    simulation.cut_power(0);
-    simulation.nodes[0].disk.restore_files(&copy);
-    simulation.delivers_maps = false;
-    simulation.start_node(0);
-    simulation.run_until(1_000, |this| this.nodes[0].failed_shards.contains(&0));
-    simulation.kill_node(1);
-    simulation.nodes[1].disk = source;
-    (1..3).for_each(|node| simulation.start_node(node));
-    verify_shard_blocks(&mut simulation);
-}
-
 /// Node 0 is cut off while nodes 1 and 2 commit, so it has no evidence against the old disk of node 1.
 #[test]
 fn old_disk_with_an_exclusion_that_has_ended_waits_for_the_excluded_voter() {
