@@ -29,6 +29,9 @@ from slurm_cluster import (
 )
 
 SCENARIOS: dict[str, Callable[[], None]] = {}
+# The scenarios of open bugs, which exit with KNOWN_BUG_STATUS while the bug shows.
+KNOWN_BUGS = ("batch_host_loss_before_first_step_requeues",)
+KNOWN_BUG_STATUS = 10
 # Longer than FILE_RETRY_TIMEOUT of the supervisor.
 LONG_OUTAGE_SECONDS = 70
 THREE_SERVER_VARIABLES = {
@@ -736,6 +739,20 @@ def failing_server_is_restarted_with_backoff() -> None:
     wait_for_output("starting server-0", 6)
     # The intervals are at least 2, 4, 8, 16 and 32 s.
     assert time.monotonic() - start_time >= 62
+
+
+@register_scenario
+def batch_host_loss_before_first_step_requeues() -> None:
+    cluster = SlurmCluster(3)
+    wrap_command("srun", "[[ $SLURMD_NODENAME != node1 ]] || { touch blocked; sleep infinity; }")
+    write_job(PROGRAM, 1)
+    job_id = submit_job("--nodes=2")
+    wait_until(Path("blocked").exists)
+    cluster.lose_node("node1")
+    # Slurm decides when it sets the node down, and no process of the job is left to act later.
+    if get_job(job_id)["Restarts"] == "0":
+        sys.exit(KNOWN_BUG_STATUS)
+    complete_job(job_id)
 
 
 @register_scenario

@@ -69,12 +69,30 @@ def runs(
     shutil.rmtree(binary_directory)
 
 
+class KnownBugError(Exception):
+    pass
+
+
+KNOWN_BUG_MARK = pytest.mark.xfail(
+    raises=KnownBugError, strict=True, reason="see docs/known-issues.md"
+)
+
+
 @pytest.mark.timeout(TIMEOUT_SECONDS + 60)
-@pytest.mark.parametrize("name", slurm_scenarios.SCENARIOS)
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(name, marks=[KNOWN_BUG_MARK] if name in slurm_scenarios.KNOWN_BUGS else [])
+        for name in slurm_scenarios.SCENARIOS
+    ],
+)
 def test_scenario(runs: dict[str, ScenarioRun], name: str) -> None:
     process, directory, deadline = runs[name]
     try:
-        assert process.wait(max(0, deadline - time.monotonic())) == 0
+        status = process.wait(max(0, deadline - time.monotonic()))
+        if status == slurm_scenarios.KNOWN_BUG_STATUS:
+            raise KnownBugError(name)
+        assert status == 0
     finally:
         # A link into a file system that the scenario mounted is dangling here.
         for path in sorted(filter(Path.exists, directory.glob("*.out"))):

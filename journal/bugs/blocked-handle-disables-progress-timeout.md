@@ -7,7 +7,7 @@ not replaced in 60 s. 0.2.0 replaces it, so that fix caused this.
 
 **Cause.** The monitor kills a worker only if its own and its newest further call are both idle, and a blocked call is never idle.
 
-**A limit of the timeout, because no rule is right for both of these programs.** In each, the main thread makes one call and then sleeps, while a second
+**Open, because no rule is right for both of these programs.** In each, the main thread makes one call and then sleeps, while a second
 thread waits in `take` on a further handle.
 
 | Program | The main thread | Right outcome |
@@ -26,3 +26,6 @@ healthy survivor, and fails its job after `--max-failures` waits. The manual pro
 
 Only the program can say which handle is auxiliary, which needs a new option of `open`. Until then, a listener that polls or waits disables
 the timeout, and `status` with `process restart` is the remedy.
+
+**Test.** `test_hung_stream_is_restarted_beside_a_blocked_one`,
+expected to fail.

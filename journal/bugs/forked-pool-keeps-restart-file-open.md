@@ -1,6 +1,6 @@
 # A forked child keeps a closed restart file open
 
-**A limit, which the manual states.** Found by a model that tested the Python client, and did not write it.
+**Open.** Found by a model that tested the Python client, and did not write it.
 
 **How it shows.** A worker writes, closes and stores its restart file, while another thread forks a `multiprocessing.Pool` whose children only
 compute. `checkpoint_file` refused 8 and 10 of 2,000 checkpoints as open for writing. A worker that does not catch that `ValueError` crashes, and
@@ -16,4 +16,4 @@ writer.
 - Closing the copy in a fork handler. The library does not know a path before its first use, and a program may pass the descriptor on purpose.
 - Waiting until the child exits. A pool may live as long as its worker, so the refusal would become a hang.
 
-**Test.** `test_file_that_is_open_for_writing_is_refused` requires the refusal for a child with an inherited descriptor. The test that demanded the opposite is deleted.
+**Test.** `test_closed_restart_file_is_accepted_beside_a_forked_pool`, which is expected to fail.

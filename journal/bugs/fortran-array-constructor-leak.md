@@ -7,6 +7,8 @@ Found by a model that tested the Fortran client, and did not write it.
 
 **Cause.** gfortran 12 does not free the allocatable components of function results in an array constructor.
 
-**A bug of the compiler.** The library cannot free its argument, because the temporary looks like a variable that the program will use again.
+**Open.** No fix was built. The library cannot free its argument, because the temporary looks like a variable that the program will use again.
 A tuple without allocatable components would need a fixed maximum size, or a call that frees it, and either breaks existing programs.
 The manual names the form that works.
+
+**Test.** `batch_in_an_array_constructor_is_freed` in `bindings/c/tests/installed/fortran_arguments.rs` is expected to fail.

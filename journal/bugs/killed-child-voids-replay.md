@@ -12,4 +12,4 @@
 
 **What remains.** After `MPI_Abort(comm, 9)` the launcher may kill the rank before its `exit`. That looks like a kill, as `exit(137)` does.
 
-**Test.** `kill_below_a_launcher_counts_as_a_kill`.
+**Tests.** `kill_below_a_launcher_counts_as_a_kill`, and the probe `test_replay_is_kept_when_a_launcher_hides_the_kill`.

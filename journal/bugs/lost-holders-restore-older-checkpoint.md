@@ -6,6 +6,6 @@
 
 **Cause.** A peer checkpoint exists only in the memory of those machines. A worker with several streams keeps only its newest complete checkpoint there, so the loss of one holder with it suffices; see [checkpoint-parts.md](../checkpoint-parts.md).
 
-**Inherent.** No live machine has the checkpoint, so the only remedy is to flush every one to the servers, which peer checkpoints exist to avoid. `--max-flush-age` bounds the replay, and the manual says so.
+**Open.** No live machine has the checkpoint, so the only fix is to flush every one to the servers, which peer checkpoints exist to avoid. It was not attempted.
 
-**Test.** `process_that_is_lost_with_its_holders_resumes_from_its_durable_checkpoint`.
+**Test.** `process_that_is_lost_with_its_holders_resumes_from_its_newest_checkpoint`, expected to fail.

@@ -29,4 +29,4 @@ restarts that timeout (`test_wait_for_a_predecessor_outlasts_the_progress_timeou
 
 **Tests.** In `bindings/python/tests/test_checkpoints.py`: `test_restore_waits_for_a_predecessor_that_has_the_path`,
 `test_checkpoint_is_refused_only_once_for_a_predecessor_that_has_the_path` and `test_wait_for_a_predecessor_ends_at_the_deadline`.
-A test that demanded a restore without the wait is deleted, because that restore would be unsafe. The paused job now finishes, with one successor.
+`test_restore_completes_while_a_predecessor_has_the_path` is expected to fail. The paused job now finishes, with one successor.

@@ -14,8 +14,8 @@ file, the names, the ranks and the bool elements were checked, and also during a
 overwritten. Avoiding that needs twice the memory for every checkpoint. So if no checkpoint follows within 10 s, plus 1 s for each 20 MB, the session fetches the previous one
 from its holder and verifies it. It is then flushed. A first version only kept it, and a model that tested that found that it was never sent again: the agent reports no lost holder for a copy that it has discarded. Starting at the next call was rejected: a program may make calls while it fills its buffer.
 
-If the holder is lost before that fetch, a crash [restores an older checkpoint](lost-holders-restore-older-checkpoint.md). Only a second buffer survives that, so the manual lists it as a limit.
-`checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed` shows the fetch, and
+If the holder is lost before that fetch, a crash [restores an older checkpoint](lost-holders-restore-older-checkpoint.md). Only a second buffer survives that, and
+`checkpoint_is_flushed_although_its_holder_is_lost_just_after_a_failed_overwrite` is expected to fail. `checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed` shows the fetch, and
 `checkpoint_whose_buffer_an_abandoned_one_has_overwritten_is_flushed` does on real processes.
 
 **Cost.** Python reads a bool array once more; not measured. A copy that is slower than the above causes a needless download and flush, and delays the transfer of its checkpoint.

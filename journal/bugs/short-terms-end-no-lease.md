@@ -12,7 +12,7 @@ That is long enough to hear a live agent, in case the inherited usage comes from
 
 **Cost.** The replies to the servers list machines after 0.5 s of silence instead of 1 s. After two leases of short terms, a worker with a dead agent can be replaced if it returns during an election.
 
-**The limit.** A term must last until a server has received a reply 0.5 s into it, which takes up to about 1 s. These designs were considered first:
+**What remains.** A term must last until a server has received a reply 0.5 s into it, which takes up to about 1 s. These designs were considered first:
 
 | Design | Why not |
 |---|---|
@@ -24,3 +24,4 @@ None gives a bound for every sequence of leaders: a term that ends before it has
 between terms would give one, but then an outage of the servers would expire live machines.
 
 **Tests.** `leaders_that_each_last_under_2_s_end_a_lease`, `new_leader_listens_for_a_machine_whose_processes_have_long_waited_for_a_slot`.
+`leaders_that_each_last_under_500_ms_end_a_lease` is expected to fail.

@@ -10,6 +10,7 @@ each successor replays the whole log.
 
 A machine that drops all large packets is different: its worker moved after 12 s. The call of 61 s that was once seen there [had another cause](blame-kills-healthy-workers.md).
 
-**Open, and not attempted.** Moving the worker would break the stronger promise. The second needs more bandwidth than the link has, or a pause of the program until its checkpoint is held, so it is now a condition of the guarantee, as is a download over such a link.
+**Open, and not attempted.** Moving the worker would break the stronger promise. The second needs more bandwidth than the link has, or a pause of the program until its checkpoint is held.
 
-**Test.** `test_throttled_worker_completes_its_call_in_time`, expected to fail.
+**Tests.** `test_throttled_worker_completes_its_call_in_time` and
+`test_second_crash_on_a_slow_link_is_recovered_in_time`, expected to fail.

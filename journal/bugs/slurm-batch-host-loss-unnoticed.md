@@ -18,9 +18,10 @@ line from each watcher.
 **Cost.** Each node reads the file every 2 s instead of every 10 s. A loss between the start of the script and that of
 its watchers is still unnoticed, because nothing else runs yet.
 
-**A limit of Slurm.** No change of the script closes that window, because the host can fail before its first command. Only Slurm
+**Not fixed.** No change of the script closes that window, because the host can fail before its first command. Only Slurm
 can act then, and with `--no-kill` Slurm 22.05 keeps the allocation. Without `--no-kill`, the loss of any node would end
-the allocation and restart every worker.
+the allocation and restart every worker. `batch_host_loss_before_first_step_requeues` shows the bug, as an expected
+failure.
 
 **Tests.** `batch_host_loss_during_wait_for_lock_requeues` and `batch_host_loss_near_time_limit_requeues`, in
 `deploy/tests/slurm_scenarios.py`.

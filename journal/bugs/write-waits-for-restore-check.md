@@ -7,8 +7,8 @@ scripted session.
 
 **Cause.** To a handle, a broken network, a restart of the servers and a restore look the same. Only the shards of the last call can show that it is still there.
 
-**A limit, which the manual states.** No fix was built. Sending the write anyway would trade this wait for lost data. An id of each run of a server, in its handshake, would verify a new
+**Open.** No fix was built. Sending the write anyway would trade this wait for lost data. An id of each run of a server, in its handshake, would verify a new
 connection to a server that has run all the time. That changes the handshake and the inputs of every endpoint, and the wait would remain after a restart of all servers.
+The uptime of a server is no substitute: a cluster that was restored beside the original can be older than the last check.
 
-**Test.** `write_after_the_loss_of_all_connections_waits_for_the_shard_of_the_last_call` requires the wait. The uptime of a server is no substitute: a cluster that was restored
-beside the original can be older than the last check.
+**Test.** `write_after_the_loss_of_all_connections_does_not_wait_for_the_shard_of_the_last_call`, expected to fail.

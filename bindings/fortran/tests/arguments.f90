@@ -263,6 +263,10 @@ contains
     call ieee_set_halting_mode(ieee_all, .false.)
   end subroutine
 
+  subroutine put_constructed_batch()
+    call tuplelog_put_many(process, [tuplelog_fields("west"), tuplelog_fields("east")])
+  end subroutine
+
   subroutine test_bounds()
     real(real64), allocatable, target :: halo(:), window(:), particles(:, :)
     real(real64), allocatable :: copy(:), matrix(:, :)
@@ -405,6 +409,8 @@ program arguments
     call test_strided_names()
   case ("signaling-nan")
     call test_signaling_nan()
+  case ("constructed-batch")
+    call put_constructed_batch()
   case ("bounds")
     call test_bounds()
   case ("empty-ranges")

@@ -253,6 +253,16 @@ def test_wait_for_a_predecessor_ends_at_the_deadline(
         assert "after the deadline" in run_worker(cluster, space, program)
 
 
+@pytest.mark.xfail(strict=True, reason="see journal/bugs/paused-worker-keeps-restart-path.md")
+def test_restore_completes_while_a_predecessor_has_the_path(
+    cluster: Path, space: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "restart.nc"
+    program = f"print(tuplelog.open(*sys.argv[1:], deadline=3).restore_file({str(path)!r}))"
+    with hold_path_in_predecessor(cluster, space, path):
+        assert "True\n" in run_worker(cluster, space, program)
+
+
 def test_directory_of_restart_directories_gets_no_hidden_file(
     process: Process, tmp_path: Path
 ) -> None:

@@ -289,7 +289,7 @@ fn queries_for_a_shard_without_a_leader_slow_down_while_unanswered() {
     fixture.route.leader = None;
     fixture.send(Request::ListReleases);
     fixture.advance(1);
-    assert_eq!(collect_queries(&mut fixture, 3500).len(), 4);
+    assert_eq!(collect_queries(&mut fixture, 3500), [STORES[1], STORES[2], STORES[0], STORES[1]]);
 }
 
 #[test]
@@ -319,7 +319,7 @@ fn prompt_replies_restore_the_query_timeout_after_a_slow_start() {
     }
     fixture.silent_store = Some(STORES[0]);
     fixture.fetch_from_leader();
-    assert_eq!(fixture.advance(600).len(), 2);
+    assert_eq!(fixture.advance(600), [STORES[0], STORES[2]]);
 }
 
 #[test]

@@ -37,3 +37,51 @@ def test_crash_loop_with_three_checkpoints_fails_its_job(space: Space, is_contro
     # 15 is above the 10 crashes that first checkpoints may hide, and --max-failures.
     wait_until(lambda: len(space.read_lines("crashes")) > 15 or space.get_job_state() == "failed")
     assert space.get_job_state() == "failed"
+
+
+def test_hung_stream_is_restarted_beside_a_blocked_one(space: Space, is_control: bool) -> None:
+    program = """
+    import sys, threading, time, tuplelog
+    def listen():
+        with tuplelog.open(stream=1) as handle:
+            handle.complete_restore()
+            sys.argv[1] == "False" and handle.take(("stop",))
+    with tuplelog.open(stream=0) as process:
+        process.complete_restore()
+        thread = threading.Thread(target=listen)
+        thread.start()
+        process.put(("step", 0))
+        if process.incarnation == 1:
+            print("hung", file=open("events", "a"), flush=True)
+            time.sleep(600)
+        process.put(("stop",))
+        thread.join()
+    """
+    space.submit_job(
+        "--progress-timeout=5s", "--stream-count=2", *create_command(program, is_control)
+    )
+    wait_until(lambda: space.read_lines("events"))
+    assert space.wait_for_job_end(60) == "finished"
+
+
+def test_closed_restart_file_is_accepted_beside_a_forked_pool(
+    space: Space, is_control: bool
+) -> None:
+    program = """
+    import multiprocessing, sys, threading, time, tuplelog
+    def run_pools():
+        while sys.argv[1] == "False":
+            with multiprocessing.Pool(1) as pool:
+                pool.map(time.sleep, [0.5])
+    threading.Thread(target=run_pools, daemon=True).start()
+    with tuplelog.open() as process:
+        for step in range(2000):
+            process.restart_path.write_bytes(bytes(1_000_000))
+            try:
+                process.checkpoint_file(process.restart_path)
+            except ValueError as error:
+                print(error)
+    """
+    space.submit_job(*create_command(program, is_control))
+    wait_until(lambda: space.get_job_state() == "finished", 120)
+    assert space.control_job("logs").count("open for writing") == 0

@@ -7,9 +7,10 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from testbed.cluster import Cluster
 from testbed.processes import kill_processes
 from testbed.space import SERVER_OPTIONS, Space, create_command
-from testbed.waiting import poll_until
+from testbed.waiting import poll_until, wait_until
 
 #: Adds up `STEP_COUNT` terms. Only a replay saves checkpoints, and it is slow. `offset` changes
 #: the state in each step, but reaches a call only in every `put_interval`-th. Rank 1 only
@@ -129,3 +130,26 @@ def test_checkpoint_of_read_only_replay(space: Space) -> None:
         assert "DivergenceError" in result.stderr, result
         job.set_offset(0)
         job.space.cluster.run_checked("process", "restart", "worker-0")
+
+
+def test_replay_is_kept_when_a_launcher_hides_the_kill(cluster: Cluster) -> None:
+    """A shell exits with the signal number, as `mpiexec` does."""
+    program = """
+    import os, signal, time, tuplelog
+    with tuplelog.open() as process:
+        first_step = int(bytes(process.restored_checkpoint or b"0"))
+        with open("starts", "a") as file:
+            print(first_step, file=file)
+        for step in range(first_step, 12):
+            if (process.incarnation, step) in [(1, 10), (2, 8)]:
+                os.kill(os.getpid(), signal.SIGKILL)
+            process.put(("result", step))
+            if process.incarnation == 2:
+                time.sleep(1)
+                process.checkpoint(str(step + 1).encode())
+    """
+    cluster.start("--agents", "3")
+    space = Space(cluster, "job")
+    script = '"$@"; exit $(($? % 128))'
+    space.submit_job("--", "sh", "-c", script, "sh", *create_command(program)[1:])
+    assert wait_until(lambda: space.read_lines("starts")[2:], 150)[0] != "0"

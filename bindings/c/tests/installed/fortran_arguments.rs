@@ -55,6 +55,17 @@ fn conversion_of_a_real32_does_not_trap() {
     TestCluster::start().run_case("arguments-fortran", "signaling-nan");
 }
 
+/// It is expected to fail; see journal/bugs/fortran-array-constructor-leak.md.
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+#[should_panic(expected = "the batch has leaked")]
+fn batch_in_an_array_constructor_is_freed() {
+    let cluster = TestCluster::start();
+    let mut command = cluster.create_case_command("arguments-fortran", "worker");
+    let stderr = command.arg("constructed-batch").output().unwrap().stderr;
+    assert!(!String::from_utf8(stderr).unwrap().contains("LeakSanitizer"), "the batch has leaked");
+}
+
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
 fn collective_does_not_copy_an_assumed_shape_array_to_the_stack() {

@@ -296,16 +296,17 @@ fn checkpoint_whose_buffer_an_abandoned_one_has_overwritten_is_flushed() {
     });
 }
 
+/// It is expected to fail; see journal/bugs/lost-holders-restore-older-checkpoint.md.
 #[test]
-fn process_that_is_lost_with_its_holders_resumes_from_its_durable_checkpoint() {
+#[should_panic(expected = "an older checkpoint was restored")]
+fn process_that_is_lost_with_its_holders_resumes_from_its_newest_checkpoint() {
     let fixture = Fixture::start("");
     (1..=2).for_each(|sum| fixture.increment_sum(sum));
     let cluster = &fixture.cluster;
     for name in list_agents().filter(|name| count_copies(cluster, name) > 0).collect::<Vec<_>>() {
         cluster.0.kill_machine(&name).unwrap();
     }
-    assert_eq!(fixture.wait_for_restored_sum(2), 0);
-    fixture.finish_job(3);
+    assert_eq!(fixture.wait_for_restored_sum(2), 2, "an older checkpoint was restored");
 }
 
 /// The shell exits with the signal number, as `mpiexec` does. Only a kill keeps the checkpoints of a replay (R8).

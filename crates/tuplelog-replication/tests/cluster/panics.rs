@@ -82,6 +82,18 @@ fn replica_that_was_stopped_during_a_move_forms_no_majority_with_the_source() {
     verify_shard_blocks(&mut simulation);
 }
 
+/// It is expected to fail; see journal/bugs/panic-stops-every-replica.md.
+#[test]
+#[should_panic(expected = "the shard is down")]
+fn shard_serves_after_a_command_that_always_panics() {
+    let mut simulation = start_cluster(&[0, 1, 2]);
+    propose_panic(&mut simulation, u32::MAX);
+    simulation.run_for(1_000);
+    let length = simulation.histories[0].len();
+    simulation.run_for(20_000);
+    assert!(simulation.histories[0].len() > length, "the shard is down");
+}
+
 #[test]
 fn deterministic_panic_is_retried_a_bounded_number_of_times_and_deletes_nothing() {
     let mut simulation = start_cluster(&[0, 1, 2]);

@@ -566,6 +566,19 @@ fn checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed() {
     assert_eq!((manifest.mark.id, manifest.digest), (label.id, digest));
 }
 
+/// It is expected to fail; see journal/bugs/refused-checkpoint-dropped-previous.md.
+#[test]
+#[should_panic(expected = "no checkpoint is flushed")]
+fn checkpoint_is_flushed_although_its_holder_is_lost_just_after_a_failed_overwrite() {
+    let mut script = open_with_agent();
+    let (id, buffer) = lend_checkpoint(&mut script);
+    report_held(&mut script, id, TransferCost::default());
+    try_overwrite(&mut script, &buffer);
+    script.session.handle_agent_event(script.now, AgentEvent::CopyLost(id));
+    script.advance_time(Duration::from_secs(15));
+    assert!(!accept_chunks(&mut script).is_empty(), "no checkpoint is flushed");
+}
+
 #[test]
 fn fetched_checkpoint_does_not_replace_a_newer_one() {
     let (mut script, copy) = abandon_next_checkpoint();

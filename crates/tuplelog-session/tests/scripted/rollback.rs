@@ -132,9 +132,10 @@ fn other_process_with_the_same_ids_and_calls_is_detected() {
     }
 }
 
-/// Only that shard can show that the servers were not restored from a backup meanwhile.
+/// It is expected to fail; see journal/bugs/write-waits-for-restore-check.md.
 #[test]
-fn write_after_the_loss_of_all_connections_waits_for_the_shard_of_the_last_call() {
+#[should_panic(expected = "the spawn waits")]
+fn write_after_the_loss_of_all_connections_does_not_wait_for_the_shard_of_the_last_call() {
     let mut script = Script::open();
     run_take(&mut script);
     script.break_connection();
@@ -146,7 +147,7 @@ fn write_after_the_loss_of_all_connections_waits_for_the_shard_of_the_last_call(
     });
     script.advance_time(Duration::from_secs(1));
     let spawns = script.take_matching(|request| matches!(request, Request::Control(_)));
-    assert!(spawns.is_empty(), "the spawn has not waited for the tuple shard");
+    assert!(!spawns.is_empty(), "the spawn waits for a tuple shard");
 }
 
 #[test]

@@ -146,6 +146,13 @@ fn leaders_that_each_last_under_2_s_end_a_lease() {
     }
 }
 
+/// It is expected to fail; see journal/bugs/short-terms-end-no-lease.md.
+#[test]
+#[should_panic(expected = "no lease has ended")]
+fn leaders_that_each_last_under_500_ms_end_a_lease() {
+    assert!(count_moves_in_short_terms(0.4) > 0, "no lease has ended in 45 s");
+}
+
 #[test]
 fn new_leader_listens_for_a_machine_whose_processes_have_long_waited_for_a_slot() {
     let mut harness = start_job(5);
