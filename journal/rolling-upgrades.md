@@ -71,3 +71,9 @@ The state is named by an option and not by a variable: workers would inherit a v
 ## Test
 
 `tools/testbed/test_rolling_upgrade.py` runs both real releases. CI has one, so it imitates 0.8.0 by a TLS configuration without ALPN, and starts clusters from the stored data of earlier releases.
+
+Its [figures](../docs/reference/performance.md#an-upgrade-from-080) are from release builds. Two runs with a debug build of the new release, at loads above 150, had longest calls of 2.2 s and 1.8 s,
+both while a server of 0.8.0 was replaced. Their cause was not traced.
+
+The test first failed with a `Divergence`, which looked like a difference between the releases. It was its own script: `set -e` ignores a command substitution that fails in an argument, so a killed
+launch had put an empty string.
