@@ -141,6 +141,14 @@ fn standbys_of_an_ensemble_take_over_and_verify_every_sum() {
 }
 
 #[test]
+fn spares_of_an_ensemble_take_over_and_verify_every_sum() {
+    let report = run_and_verify(
+        "bench ensemble --processes 6 --seconds 8 --compute-milliseconds 5 --standby --spares=2",
+    );
+    assert_eq!(report["restarted_process_count"], report["killed_process_count"]);
+}
+
+#[test]
 fn ensemble_stands_still_during_an_outage_and_verifies_every_sum() {
     let report = run_and_verify(
         "bench ensemble --processes 6 --seconds 12 --compute-milliseconds 5 --outage-seconds 2",

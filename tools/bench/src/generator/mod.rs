@@ -31,7 +31,7 @@ pub struct GeneratorOptions {
     group: String,
     /// The index of the generator in its group. In a group with spares it is that of its only worker
     #[arg(long, env = environment::RANK)]
-    rank: Option<u32>,
+    rank: Option<String>,
     /// Exit when standard input ends, because that means that the driver has exited
     #[arg(long)]
     exit_with_driver: bool,
@@ -53,7 +53,8 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let group_number = group.number;
-        let event = match run_workers(group, options.rank).await {
+        let rank = options.rank.as_deref().filter(|rank| *rank != environment::UNKNOWN_UNTIL_OPEN);
+        let event = match run_workers(group, rank.map(str::parse).transpose()?).await {
             Ok((rank, summary)) => Event::Finished((group_number, rank), Box::new(summary)),
             // A newer incarnation continues the work, so this is not a failure of the run.
             Err(error) if is_replaced(&error) => return Err(error),
