@@ -31,13 +31,21 @@ In both variants nearly *every second* has a call of 2 to 4 s, also before the f
 | A generator with one worker runs it without a task. | Those functions were about 8% of a worker's samples. The gain is below the noise. | yes |
 | The agent repeats the search for the checkpoint at the activation, and the worker takes the result. | From the commit of the open to the checkpoint: 0.12 to 0.23 s before, 0.01 s after. | yes |
 | The leader gets 250 reports of checkpoint stores a second instead of 800. | Its thread idles at 0.13 cores instead of 0.22. The copy of a silent machine is forwarded up to 2 s later. | yes |
-| Nice -10 for the control engine and its writer. | From `main` to the first new call: 1.5 s without it, and 0.8 to 1.1 s in four runs with it. | yes |
+| Nice -10 for the control engine and its writer. | From `main` to the first new call: 1.5 s without it, and 0.8 to 1.1 s in the seven later runs with it. | yes |
 | A higher weight for the whole server that leads. | 0.6 s in one run on a faster host. It needs root, and helps only where servers share cores. | no |
 | A real-time policy for those threads. | Not tried: a spin on a lock of another thread could stop a small machine. | no |
 | A chunk shard proposes fences only when its last one has committed. | The engines used 3.0 to 3.5 cores with it, and 2.9 to 4.0 without. Their cost is for each pass and message. A first version with a timer stalled the scenarios, whose clock stands still. | for now: its removal changes the schedule of seed 7, which then blocks on [a shard without a proof](exclusions.md#what-still-blocks) |
 | An agent that has lost its homes wakes one shim instead of all. | With hot standbys and 1,600 workers, shims took up to 1.3 of the 5 cores for 14 s after the fault, and now none. At the full size the rate of the survivors did not improve. | yes |
 
 A restored copy can now be as old as the search that began up to 4 s earlier. Only an original that still saves checkpoints after its lease, or beside a hot standby, can have a newer one.
+
+## The alternated runs
+
+From the end of the median lease to the last recovery took 1.3, 1.7 and 1.7 s, against 3.6, 3.8 and 2.2 s with 0.8.0. But the leases of 0.8.0 ended 0.7 s earlier in all three. The likely cause is that its starved control leader had
+lost its leadership during the start of the job, and so was no longer in the rack that failed; that was not checked.
+
+**With standbys the recovery did not improve, and was 0.2 to 1.5 s slower in each pair**, although the job carried more calls. From the checkpoint to the end of the first gather took 0.6 to 1.3 s at the median, against 0.2 to 0.4 s. That gather
+makes a handshake with every server, and all standbys now reach it together. The cause of the difference was not established.
 
 ## What was not done
 
