@@ -348,6 +348,7 @@ A model that wrote none of these changes read each hunk since 327fb7b9 that remo
 | `older_wire_version_is_refused` | It follows the product, which now accepts a newer peer. |
 | The test of `upgrade finish` repeats that command until it succeeds. | Looser, because the test was wrong: the agents of its archive are up for a lease. It still requires the refusal. |
 | `large_result_is_stored_once`, `version_5_keeps_its_calls` | They follow the staged slices. The first now rounds to whole operands. The digests of the calls of 0.8.0 did not change. |
+| The two Slurm scenarios of polling jobs get a long timeout for their suspensions. | As strict, and they now require a restored checkpoint. The old timeout was shorter than a lease renewal. A polling job that never saves a checkpoint has no test. |
 | One polling function and one cluster for all Python tests | The same assertions and timeouts. |
 
 Twelve tests that were expected to fail are **deleted or reversed without a fix,** because the manual now states their behaviour as a limit:
