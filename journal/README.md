@@ -167,6 +167,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [The independent check of streams](fault-check-of-streams.md)
 - [The independent check of early replacements, reservations and exclusions](fault-check-of-recovery.md)
 - [The independent check of a month, of scale, and of real models](fault-check-of-scale.md)
+- [The independent check of rolling upgrades, staged reductions and local disks](fault-check-of-upgrades.md)
 
 ## Reviews
 
