@@ -339,31 +339,22 @@ A model that wrote none of these changes read each hunk since 327fb7b9 that remo
 | `agent_writes_below_a_directory_of_the_submitter…` declares the id of the submitter. | As strict, since `run` stores that id. A job of 0.8.0 has none and is not checked, which **no test** shows any more. |
 | `read_only_replay_writes_only_in_its_own_directories`, two tests of replays in `test_checkpoints.py` | Stricter: five paths are refused for both calls. The two tests declare a writable directory, and keep their assertions. |
 | The lease rule of the simulator for gangs | Stricter: a shim that is heard keeps its machine, as for other workers. |
-| `kill_below_a_launcher_counts_as_a_kill` replaces `test_replay_is_kept_when_a_launcher_hides_the_kill`. | **Narrower.** It shows that the exit counts as a kill, and no longer that the checkpoint of a replay survives it. |
+| `test_replay_is_kept_when_a_launcher_hides_the_kill` | A fixed issue. It was replaced by a narrower test, and is now a probe that passes. |
 | `copy_over_a_slow_link_sends_its_data_once` has a slower link too, and the test of that name on real sockets is deleted. | Stricter in virtual time. **No test** copies over a real slow link. |
 | `long_step_in_a_thread_during_a_take…`, `repair_beside_a_full_member…`, `polling_job_is_not_requeued_forever`, `test_retried_suspension…` | Fixed issues. Each keeps its assertion, and two gain the opposite case. |
 | `batch_of_new_shapes_does_not_wait_for_an_index_of_each` | A fixed issue. It reads instead of taking, so that it can repeat the call, and keeps the limit of 32. |
 | The known issues of `sys.exit`, of a reopened Fortran variable, of the output directory and of a forbidden space | Fixed issues, with tests in the regular suites. |
-| Four tests of queries in `retries.rs` | They follow the product, which sends fewer. **Looser:** two no longer name the servers that get them. |
+| Four tests of queries in `retries.rs` | They follow the product, which sends fewer. Two had stopped naming the servers that get them, and do so again. |
 | `older_wire_version_is_refused` | It follows the product, which now accepts a newer peer. |
 | The test of `upgrade finish` repeats that command until it succeeds. | Looser, because the test was wrong: the agents of its archive are up for a lease. It still requires the refusal. |
 | `large_result_is_stored_once`, `version_5_keeps_its_calls` | They follow the staged slices. The first now rounds to whole operands. The digests of the calls of 0.8.0 did not change. |
 | The two Slurm scenarios of polling jobs get a long timeout for their suspensions. | As strict, and they now require a restored checkpoint. The old timeout was shorter than a lease renewal. A polling job that never saves a checkpoint has no test. |
 | One polling function and one cluster for all Python tests | The same assertions and timeouts. |
+| `simultaneous_reads_of_all_tuples_stay_within_the_memory_limit` has no huge pages, and a limit of 120 MiB instead of 200. | As strict: 115 MB of determinants above a base of at least 64 still exceed it. |
 
-Twelve tests that were expected to fail are **deleted or reversed without a fix,** because the manual now states their behaviour as a limit:
+Twelve tests that are expected to fail had been deleted or reversed without a fix, when the manual stated their behaviour as a limit. After this review, all twelve and their known issues were restored.
 
-| Test | Limit |
-|---|---|
-| `process_that_is_lost_with_its_holders…`, `checkpoint_is_flushed_although_its_holder_is_lost…` | A lost copy costs a longer replay. The first now requires that. |
-| `test_checkpoint_behind_a_slow_link…`, `test_second_crash_on_a_slow_link…` | The 60 s have a new condition, on the links. |
-| `test_restore_completes_while_a_predecessor_has_the_path` | A successor waits for the lock of a shared path. |
-| `write_after_the_loss_of_all_connections…` | It now requires the wait. |
-| `leaders_that_each_last_under_500_ms_end_a_lease` | Such leaders end no lease. |
-| `test_hung_stream_is_restarted_beside_a_blocked_one` | The progress timeout misses that stream. |
-| `test_closed_restart_file_is_accepted_beside_a_forked_pool` | The file is refused. |
-| `shard_serves_after_a_command_that_always_panics` | It is an assumption of the guarantees. |
-| `batch_host_loss_before_first_step_requeues` | The allocation idles. |
-| `batch_in_an_array_constructor_is_freed` | gfortran 12 leaks. |
+**A wrong verdict.** This reader judged the rule of 2580a78d sound, by which a retired replica answers for a mark. It considered only the proof of an exclusion, and not the source of a moved directory.
+Another reader [found a loss](flaky-tests.md#a-retired-replica-must-not-answer-for-a-mark), and the rule was reverted with its two tests.
 
 That model changed one check itself: the simulator excuses the move of a gang whose machine was replaced before the command started. A second reader agrees that it is as strict.
