@@ -120,3 +120,16 @@ servers wrote 1,726 to 2,302 MB/s, so that figure understates the disk: on anoth
 | Memory per process on a control replica | 860 bytes while live, 210 once finished | 64,000 and 100,000 processes |
 | Synced writes of one disk | 1.6 GB/s | `bench mixed` |
 | Replay by one process | see [recovery performance](figures-recovery.md) | `bench worker-kill` |
+
+## Three releases
+
+[The comparison](../docs/reference/performance.md#against-earlier-releases) of 0.9.0 with 0.7.0 and 0.1.0 also ran these:
+
+```sh
+tuplelog bench put-take --processes 64 --tuple-bytes 1MiB --retention-limit 16MiB --seconds 4 --data-dir /dev/shm
+tuplelog bench put-take --processes 64 --tuple-bytes 8KiB --rate 8000 --seconds 5
+tuplelog bench checkpoint-storm --processes 640 --rate 30000 --tuple-bytes heavy-tailed --storm-processes 16 --checkpoint-bytes 100MB --fault-second 3 --seconds 10 --data-dir /dev/shm
+```
+
+In `mixed --processes 6400`, small calls of 0.9.0 had a p99 of 78, 114 and 78 ms. `ensemble --checkpoint-bytes 100MB --processes 24 --standby --start-seconds 15 --spares=4` printed neither a report nor an error
+in three runs. It probably reached the timeout of 110 s; whether that was too short or the job hung is not known.
