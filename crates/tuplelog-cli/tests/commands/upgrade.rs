@@ -363,13 +363,23 @@ fn every_job_of_format_8_runs_to_the_results_of_its_release() {
 
 #[test]
 fn every_job_of_format_10_runs_to_the_results_of_its_release() {
+    run_format_10_jobs("format-10/servers.tar.gz");
+}
+
+/// `format-10/generate.sh` wrote this archive too, with release 0.9.0.
+#[test]
+fn every_job_of_format_11_runs_to_the_results_of_its_release() {
+    run_format_10_jobs("format-11/servers.tar.gz");
+}
+
+fn run_format_10_jobs(archive: &str) {
     let settings = ClusterSettings {
         tuple_shard_count: 3,
         chunk_shard_count: 2,
         checkpoint_shard_count: 1,
         ..ClusterSettings::new(3)
     };
-    let cluster = start_from_archive("format-10/servers.tar.gz", settings, "run_format_10_model");
+    let cluster = start_from_archive(archive, settings, "run_format_10_model");
     create_output_directories(&cluster);
     let expected = read_results(&cluster, "reference", format_10_model::SURVIVOR_COUNT);
     let checkpoint_bytes =

@@ -1,0 +1,1 @@
+"""Regression tests of bugs that showed only on a real cluster."""
