@@ -2,11 +2,11 @@
 
 use std::collections::HashSet;
 
-use rustix::process::{RawPid, getpid};
+use rustix::process::{RawPid, getpid, kill_process};
 use tuplelog_protocol::timing::SUPERVISION;
 
 use crate::process::{ProcessHandle, Signal};
-use crate::procfs::{ProcessStat, list_process_trees};
+use crate::procfs::{ProcessStat, has_variables, list_process_trees};
 
 fn read_descendants() -> Vec<ProcessStat> {
     let shim = getpid().as_raw_pid();
@@ -23,6 +23,21 @@ pub fn kill_all_at_once() {
     for signal in [Signal::STOP, Signal::KILL] {
         list_descendants().for_each(|process| process.send_signal(signal));
     }
+}
+
+/// Like [`kill_all_at_once`], for the OS processes that were started with `value` in the variable `name`, their
+/// descendants, and at last this one.
+pub fn kill_processes_with_variable(name: &str, value: &str) -> ! {
+    for signal in [Signal::STOP, Signal::KILL] {
+        let processes =
+            list_process_trees(|process| has_variables(process.identity.pid, &[(name, value)]));
+        for process in processes.iter().filter(|process| process.identity.pid != getpid()) {
+            ProcessHandle(process.identity).send_signal(signal);
+        }
+    }
+    let _ = kill_process(getpid(), Signal::KILL);
+    // The first process of a container ignores its own signal.
+    std::process::abort()
 }
 
 /// Kills what could start a next stage after the exit of the program `pid`, or of a rank beside it: every

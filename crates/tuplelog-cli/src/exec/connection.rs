@@ -1,9 +1,14 @@
 //! The connection of one `tuplelog` command to `tuplelog exec`: a request, a reply, and the confirmation that
 //! the reply has been printed. The socket is abstract, so a kill leaves no file, and each side checks the user
 //! of the other.
+//!
+//! A command exits only with a result that a replay repeats, or with an error that has had no effect. Otherwise it
+//! is killed together with its script, which would act on the exit code.
 
 use std::ffi::OsString;
-use std::io;
+use std::io::{self, ErrorKind};
+use std::mem::ManuallyDrop;
+use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Context, anyhow, ensure};
 use serde::de::DeserializeOwned;
@@ -16,6 +21,7 @@ use tuplelog_protocol::job::environment;
 
 use super::Call;
 use crate::GlobalOptions;
+use crate::report::{escape_lines, print_notice};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Request {
@@ -45,19 +51,46 @@ pub async fn send_call<T>(
             call.get_command_name()
         )
     })?;
-    let mut stream = UnixStream::connect(format!("\0{name}")).await.context(
-        "cannot reach `tuplelog exec`, which has ended or runs on another machine of this worker",
-    )?;
-    ensure!(is_own_user(&stream), "the socket of `tuplelog exec` belongs to another user");
-    let cluster_path = global.get_cluster_path()?.into();
-    send_message(&mut stream, &Request { cluster_path, space, call }).await?;
-    let reply: Reply = receive_message(&mut stream).await.context("`tuplelog exec` has ended")?;
-    let result = match reply {
-        Ok(output) => Ok(print_result(output)?),
-        Err(message) => Err(anyhow!(message)),
+    let request = Request { cluster_path: global.get_cluster_path()?.into(), space, call };
+    let mut stream = match UnixStream::connect(format!("\0{name}")).await {
+        Err(cause)
+            if cause.kind() == ErrorKind::ConnectionRefused
+                && identify_network().is_ok_and(|network| name.ends_with(&network)) =>
+        {
+            tuplelog_agent::kill_processes_with_variable(environment::EXEC_SOCKET, &name)
+        }
+        result => result.context(
+            "cannot reach `tuplelog exec`, which runs on another machine of this worker or in another \
+             network namespace",
+        )?,
     };
-    send_message(&mut stream, &true).await?;
-    result
+    ensure!(is_own_user(&stream), "the socket of `tuplelog exec` belongs to another user");
+    let exchange = async {
+        send_message(&mut stream, &request).await?;
+        let reply: Reply =
+            receive_message(&mut stream).await.context("`tuplelog exec` has ended")?;
+        let result = match reply {
+            Ok(output) => Ok(print_result(output)?),
+            Err(message) => Err(anyhow!(message)),
+        };
+        send_message(&mut stream, &true).await?;
+        anyhow::Ok(result)
+    };
+    let error = match exchange.await {
+        Ok(result) => return result,
+        Err(error) => error,
+    };
+    print_notice!("error: {}", escape_lines(&format!("{error:#}")));
+    // `exec` now kills the script. The connection ends first only if `exec` itself has been killed.
+    let _ = stream.shutdown().await;
+    let _ = stream.read_to_end(&mut Vec::new()).await;
+    tuplelog_agent::kill_processes_with_variable(environment::EXEC_SOCKET, &name)
+}
+
+/// Returns a text that two OS processes have in common if they share their abstract sockets.
+fn identify_network() -> io::Result<String> {
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    Ok(format!("-{}-{}", boot_id.trim_end(), std::fs::metadata("/proc/self/ns/net")?.ino()))
 }
 
 pub(super) struct Listener {
@@ -67,7 +100,8 @@ pub(super) struct Listener {
 
 impl Listener {
     pub fn bind() -> io::Result<Self> {
-        let name = format!("tuplelog-exec-{:032x}", fastrand::u128(..));
+        let network = identify_network().unwrap_or_default();
+        let name = format!("tuplelog-exec-{:032x}{network}", fastrand::u128(..));
         Ok(Self { socket: UnixListener::bind(format!("\0{name}"))?, name })
     }
 
@@ -75,17 +109,23 @@ impl Listener {
         loop {
             let (stream, _) = self.socket.accept().await?;
             if is_own_user(&stream) {
-                return Ok(Caller(stream));
+                return Ok(Caller(ManuallyDrop::new(stream)));
             }
         }
     }
 }
 
-pub(super) struct Caller(UnixStream);
+/// Only a confirmed reply closes the connection. Any other end of a call ends `exec`, which kills the command first.
+pub(super) struct Caller(ManuallyDrop<UnixStream>);
 
 impl Caller {
+    #[allow(dead_code)]
+    pub fn get_pid(&self) -> Option<i32> {
+        self.0.peer_cred().ok()?.pid()
+    }
+
     pub async fn receive_request(&mut self) -> anyhow::Result<Request> {
-        (receive_message(&mut self.0).await)
+        (receive_message(&mut *self.0).await)
             .context("a `tuplelog` command ended before it had sent its call")
     }
 
@@ -94,9 +134,11 @@ impl Caller {
         let _ = self.0.read_u8().await;
     }
 
-    pub async fn deliver_reply(&mut self, reply: &Reply) -> anyhow::Result<()> {
-        send_message(&mut self.0, reply).await?;
-        receive_message::<bool>(&mut self.0).await.map(drop)
+    pub async fn deliver_reply(mut self, reply: &Reply) -> anyhow::Result<()> {
+        send_message(&mut *self.0, reply).await?;
+        receive_message::<bool>(&mut *self.0).await?;
+        drop(ManuallyDrop::into_inner(self.0));
+        Ok(())
     }
 }
 

@@ -219,6 +219,34 @@ fn result_that_a_command_could_not_print_is_delivered_again() {
 }
 
 #[test]
+fn command_whose_incarnation_has_ended_never_returns_to_its_script() {
+    let prologue = r#"exec_pid=$PPID
+    wait_for_exec() { while [ -e /proc/$exec_pid ]; do :; done; }
+    if is_first start; then
+        trap 'touch "$home/returned"' EXIT"#;
+    for (fault, command) in [
+        ("", "tuple take term 0 int > /dev/full"),
+        ("tuplelog tuple take a 1 &", "tuple take b 1"),
+        ("kill -KILL $exec_pid; wait_for_exec;", "tuple take term 0 int"),
+        ("(sleep 0.5; kill -KILL $exec_pid) &", "tuple take missing 1"),
+    ] {
+        let script = format!(
+            "{prologue}\n {fault} tuplelog {command} || : > \"$home/returned\"\n sleep 600\nfi\n touch \"$home/successor\""
+        );
+        let fixture = Fixture::create(1, &script);
+        fixture.put_terms(&[7]);
+        // The pipeline keeps the shim from killing the script when `exec` dies.
+        let mut command = fixture.cluster.build_command("run --space test --env PATH -- sh -c");
+        command.arg("tuplelog exec --state-dir RESTART -- ./cycle.sh | cat");
+        let _job = fixture.spawn_command(&mut command);
+        wait_until("the script has continued or restarted", || {
+            ["returned", "successor"].into_iter().find(|name| fixture.get_path(name).exists())
+        });
+        assert!(!fixture.get_path("returned").exists(), "{script}");
+    }
+}
+
+#[test]
 fn concurrent_or_killed_command_ends_the_incarnation() {
     for (script, cause) in [
         ("tuplelog tuple take a 1 & tuplelog tuple take b 1; wait", "run them one after the other"),
