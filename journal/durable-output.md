@@ -22,8 +22,35 @@ once more before it reports exit code 0. On a machine that was compiling in eigh
 4 and 9 ms: the cost is the dirty data of others. A program that needs no sync declares that with `TUPLELOG_SYNC_OUTPUT=false`, as the load
 generator of the benchmarks and the `tuple` commands do.
 
-What remains outside: `sync` reports no write error of the output file system, and data that the program still buffers is not in the kernel.
-`publish` has neither limit. Not measured: thousands of workers on one machine, each with its own sync. One sync for each agent would bound that.
+## Write errors
+
+`sync` has no result. `syncfs` has one, but Linux reports a failed writeback only to the descriptors that were open at the time, and to later ones until anybody has seen it.
+
+| Option | Verdict |
+|---|---|
+| Each worker calls `syncfs` after the shared sync | Each call flushes the disk, which undoes the [shared sync](shared-sync.md). Not built. |
+| The agent keeps a descriptor of every mount | No disk of the machine could be unmounted, not even a failed one. Not built. |
+| Only the working directory | It misses an absolute output path. |
+| The process that runs the sync checks for all, and records errors in the shared segment | Chosen. The working directory and the declared directories stay open, and other local mounts are opened for each check. A waiting process checks only the file systems that the first has not. |
+
+Nothing shows whose file an error has hit, so it restarts every worker of the machine once, unless that has declared other directories. A file system that has shut down fails every check, and counts only once.
+
+## Buffers
+
+| Runtime | Flush | Rejected |
+|---|---|---|
+| C | glibc's list of streams, and only those of regular files with pending data | `fflush(NULL)` locks every stream, so it waits for a thread in `fgets`. |
+| Fortran | `inquire` by `/proc/self/fd/N`, then `flush`. An error is only in `errno`. | `call flush()` skips the units from `newunit=`. |
+| Python | A search of `gc.get_objects()`, only if a regular file is open for writing. It is repeated when those files change, and otherwise within 1% of the run time. | Replacing `open` misses the files from before the import. `fileno()` of any `io` object makes a `SpooledTemporaryFile` roll over. |
+
+The child of a Python fork does not flush the files that it has inherited: it usually ends with `os._exit`, and its buffers are copies of its parent's.
+
+## What remains
+
+- The buffers of libraries have no list, and an `std::ofstream` has [no lock](bugs/cpp-output-lost.md). Refusing a checkpoint while such a file is open would refuse every program that flushes it correctly.
+- Before Linux 5.8, `syncfs` reports no failed writeback.
+- An undeclared network file system, other than that of the working directory, is synced but not checked, because opening an idle, hung mount blocks.
+- A `syncfs` of another user or of another program can take the error first, unless the checking process has had that file system open since before the error.
 
 ## `publish`
 

@@ -622,6 +622,11 @@ const char *tuplelog_last_error(void);
 // that checks arguments of its own.
 tuplelog_status tuplelog_reject_argument(const char *message);
 
+// Calls `flush` with each descriptor of a regular file that is open for writing. If that sets `errno` to a
+// write error, every later call on `process` fails. It is for a binding whose runtime buffers files.
+tuplelog_status tuplelog_flush_files(tuplelog_process *process,
+                                     void (*flush)(int descriptor));
+
 // Sets `is_requested` to whether the job is being suspended. The answer is logged, so calls may
 // depend on it.
 tuplelog_status tuplelog_is_suspend_requested(tuplelog_process *process, bool *is_requested);

@@ -15,7 +15,7 @@ use crate::matches::Matches;
 use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::process::{Handle, run_call, run_with_handle};
 use crate::status::{Status, reject_argument};
-use crate::stdio::flush_stdout;
+use crate::stdio::flush_output;
 
 /// Copies `value` as the variable `name` of the next `tuplelog_checkpoint_variables`. It replaces a
 /// value that was added before the last logged call. Any other duplicate is an invalid argument.
@@ -110,7 +110,7 @@ impl Handle {
     }
 
     pub(crate) fn take_variables(&mut self) -> Result<CheckpointBuilder> {
-        flush_stdout();
+        flush_output(&mut self.process)?;
         // A refused checkpoint must keep the variables, and the child of a fork must not touch them.
         self.process.check_checkpoint_allowed()?;
         self.next_checkpoint.take_if(|builder| !builder.is_empty()).ok_or_else(|| {
@@ -201,7 +201,7 @@ pub unsafe extern "C" fn tuplelog_checkpoint_file(
     run_call(process, |process| {
         // SAFETY: the contract is the same.
         let path = unsafe { borrow_path(path) }?;
-        flush_stdout();
+        flush_output(process)?;
         if wait { process.checkpoint_file_and_wait(path) } else { process.checkpoint_file(path) }
     })
 }
@@ -250,7 +250,7 @@ pub unsafe extern "C" fn tuplelog_checkpoint_directory(
     run_call(process, |process| {
         // SAFETY: the contract is the same.
         let path = unsafe { borrow_path(path) }?;
-        flush_stdout();
+        flush_output(process)?;
         if wait {
             process.checkpoint_directory_and_wait(path)
         } else {

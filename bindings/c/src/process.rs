@@ -12,7 +12,7 @@ use tuplelog_protocol::ids::Sequence;
 
 use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::status::{Status, reject_argument, report_panic, run_guarded};
-use crate::stdio::{enable_line_buffering, flush_stdout};
+use crate::stdio::{enable_line_buffering, flush_output};
 use crate::thread_state::{get_last_error, set_last_error};
 
 /// One incarnation of a logical process.
@@ -202,13 +202,12 @@ pub extern "C" fn tuplelog_complete_restore(process: Option<&mut Handle>) -> Sta
 /// with 0. It fails while a C++ exception unwinds the stack. `tuplelog_close` must still follow.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_finish(process: Option<&mut Handle>) -> Status {
-    flush_stdout();
     // The body may run on another thread.
     let is_unwinding = is_cpp_exception_unwinding();
-    run_call(
-        process,
-        |process| if is_unwinding { process.refuse_finish() } else { process.finish() },
-    )
+    run_call(process, |process| {
+        flush_output(process)?;
+        if is_unwinding { process.refuse_finish() } else { process.finish() }
+    })
 }
 
 /// Makes the last error of this thread the fatal error of `process`, with the status `COLLECTIVE` or
@@ -262,14 +261,14 @@ pub unsafe extern "C" fn tuplelog_checkpoint(
 }
 
 pub(crate) unsafe fn copy_checkpoint(
-    process: &Process,
+    process: &mut Process,
     data: *const c_void,
     length: usize,
 ) -> Result<CheckpointBuffer> {
     let limit = MAX_CHECKPOINT_BYTES as usize;
     // SAFETY: the contract is the same.
     let data = unsafe { borrow_slice(data.cast::<u8>(), length, limit, "the checkpoint") }?;
-    flush_stdout();
+    flush_output(process)?;
     let mut buffer = process.create_checkpoint_buffer();
     buffer.append_bytes(data).map(|()| buffer)
 }

@@ -9,7 +9,7 @@ use crate::checkpoints::borrow_path;
 use crate::pointer::require_pointer;
 use crate::process::{Handle, copy_checkpoint, run_call, run_with_handle};
 use crate::status::Status;
-use crate::stdio::flush_stdout;
+use crate::stdio::flush_output;
 
 /// Sets `is_requested` to whether the job is being suspended. The answer is logged, so calls may
 /// depend on it.
@@ -36,7 +36,8 @@ pub unsafe extern "C" fn tuplelog_suspend(
 ) -> Status {
     suspend_and_exit(process, |Handle { process, .. }| {
         // SAFETY: the contract is the same.
-        process.suspend(unsafe { copy_checkpoint(process, data, length) }?)
+        let data = unsafe { copy_checkpoint(process, data, length) }?;
+        process.suspend(data)
     })
 }
 
@@ -55,8 +56,8 @@ pub unsafe extern "C" fn tuplelog_suspend_file(
     process: Option<&mut Handle>,
     path: *const c_char,
 ) -> Status {
-    flush_stdout();
     suspend_and_exit(process, |handle| {
+        flush_output(&mut handle.process)?;
         // SAFETY: the contract is the same.
         handle.process.suspend_file(unsafe { borrow_path(path) }?)
     })
@@ -68,8 +69,8 @@ pub unsafe extern "C" fn tuplelog_suspend_directory(
     process: Option<&mut Handle>,
     path: *const c_char,
 ) -> Status {
-    flush_stdout();
     suspend_and_exit(process, |handle| {
+        flush_output(&mut handle.process)?;
         // SAFETY: the contract is the same.
         handle.process.suspend_directory(unsafe { borrow_path(path) }?)
     })

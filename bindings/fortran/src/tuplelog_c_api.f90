@@ -184,6 +184,12 @@ module tuplelog_c_api
       type(c_ptr), value :: process
     end function
 
+    integer(c_int) function c_flush_files(process, flush_file) bind(c, name="tuplelog_flush_files")
+      import
+      type(c_ptr), value :: process
+      type(c_funptr), value :: flush_file
+    end function
+
     subroutine c_fail_process(process, is_collective) bind(c, name="tuplelog_fail_process")
       import
       type(c_ptr), value :: process

@@ -12,7 +12,7 @@ module tuplelog_calls
   public :: tuplelog_put_many, tuplelog_take_each, tuplelog_take_many, tuplelog_read_all
   public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
   public :: tuplelog_start_exchange, tuplelog_wait_exchange
-  public :: put_fields, match_fields, get_handle, convert_string, flush_output_unit
+  public :: put_fields, match_fields, get_handle, convert_string, flush_units
   public :: close_after_failed_copy
 
   !> One incarnation of a logical process. One thread at a time may use it.
@@ -106,7 +106,7 @@ contains
     type(tuplelog_process), intent(inout) :: process
     integer, intent(out), optional :: stat
     integer(c_int) :: status
-    call flush_output_unit()
+    call flush_units(process)
     status = c_finish(process%handle)
     call report_status(status, stat)
     if (status /= tuplelog_status_invalid_argument) call tuplelog_close(process)
@@ -326,10 +326,27 @@ contains
     get_handle = process%handle
   end function
 
-  !> No replay repeats what was printed before a checkpoint or `tuplelog_finish`.
-  subroutine flush_output_unit()
+  !> No replay repeats what was written before a checkpoint or `tuplelog_finish`. After a write error, the
+  !> next call on `process` fails.
+  subroutine flush_units(process)
+    type(tuplelog_process), intent(in) :: process
     integer :: ignored_status
-    if (.not. is_in_io_statement()) flush (output_unit, iostat=ignored_status)
+    if (is_in_io_statement()) return
+    flush (output_unit, iostat=ignored_status)
+    if (c_associated(process%handle)) ignored_status = c_flush_files(process%handle, c_funloc(flush_file_unit))
+  end subroutine
+
+  !> Flushes the unit of `descriptor`, if it has one. gfortran's `call flush()` skips those from `newunit=`,
+  !> and reports a failed flush only in `errno`.
+  subroutine flush_file_unit(descriptor) bind(c, name="tuplelog_flush_file_unit")
+    integer(c_int), value :: descriptor
+    character(32) :: path
+    integer :: unit, status
+    logical :: is_opened
+    write (path, '(a, i0)') "/proc/self/fd/", descriptor
+    inquire (file=trim(path), opened=is_opened, number=unit, iostat=status)
+    if (status /= 0) return
+    if (is_opened) flush (unit, iostat=status)
   end subroutine
 
   !> Only the log has a result that did not fit its variable, so no checkpoint or finish may follow.

@@ -84,7 +84,7 @@ contains
     type(tuplelog_process), intent(inout) :: process
     logical, intent(in), optional :: wait
     integer, intent(out), optional :: stat
-    call flush_output_unit()
+    call flush_units(process)
     call report_status(c_checkpoint_variables(get_handle(process), convert_flag(wait)), stat)
   end subroutine
 
@@ -123,7 +123,7 @@ contains
     logical, intent(in), optional :: wait
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
-    call flush_output_unit()
+    call flush_units(process)
     call report_status(c_checkpoint_file(get_handle(process), convert_string(path, storage), &
                                          convert_flag(wait)), stat)
   end subroutine
@@ -167,7 +167,7 @@ contains
     integer, intent(out), optional :: stat
     logical, intent(in), optional :: is_plain_data
     if (.not. check_raw_bytes(bytes, is_plain_data, stat)) return
-    call flush_output_unit()
+    call flush_units(process)
     call report_status(c_checkpoint(get_handle(process), bytes, length, convert_flag(wait)), stat)
   end subroutine
 
@@ -201,7 +201,7 @@ contains
     integer, intent(out), optional :: stat
     logical, intent(in), optional :: is_plain_data
     if (.not. check_raw_bytes(bytes, is_plain_data, stat)) return
-    call flush_output_unit()
+    call flush_units(process)
     call report_status(c_suspend(get_handle(process), bytes, length), stat)
   end subroutine
 
@@ -209,7 +209,7 @@ contains
   subroutine tuplelog_suspend_variables(process, stat)
     type(tuplelog_process), intent(inout) :: process
     integer, intent(out), optional :: stat
-    call flush_output_unit()
+    call flush_units(process)
     call report_status(c_suspend_variables(get_handle(process)), stat)
   end subroutine
 
@@ -219,7 +219,7 @@ contains
     character(*), intent(in) :: path
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
-    call flush_output_unit()
+    call flush_units(process)
     call report_status(c_suspend_file(get_handle(process), convert_string(path, storage)), stat)
   end subroutine
 
@@ -230,7 +230,7 @@ contains
     logical, intent(in), optional :: wait
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
-    call flush_output_unit()
+    call flush_units(process)
     call report_status(c_checkpoint_directory(get_handle(process), convert_string(path, storage), &
                                               convert_flag(wait)), stat)
   end subroutine
@@ -253,7 +253,7 @@ contains
     character(*), intent(in) :: path
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
-    call flush_output_unit()
+    call flush_units(process)
     call report_status(c_suspend_directory(get_handle(process), convert_string(path, storage)), stat)
   end subroutine
 

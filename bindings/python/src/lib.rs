@@ -25,6 +25,7 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     modules::import_modules(module.py())?;
     // A child of `multiprocessing` has the modules of its parent. A failure is reported by the open.
     let _ = tuplelog::get_start_time();
+    stdio::register_fork_handler(module)?;
     warnings::install_subscriber();
     // PyO3 would create it at the first exception, in a `PyOnceLock` that a fork could interrupt.
     module.py().get_type::<pyo3::panic::PanicException>();

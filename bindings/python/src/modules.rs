@@ -9,8 +9,9 @@ use pyo3::prelude::*;
 
 use crate::finalization::register_finalization_handler;
 
-const MODULE_NAMES: [&str; 13] = [
+const MODULE_NAMES: [&str; 15] = [
     "_signal",
+    "gc",
     "logging",
     "sys",
     "tuplelog._checkpoints",
@@ -19,6 +20,7 @@ const MODULE_NAMES: [&str; 13] = [
     "tuplelog._fields",
     "tuplelog._imports",
     "tuplelog._interrupts",
+    "tuplelog._output_files",
     "tuplelog._program",
     "tuplelog._self_contained",
     "tuplelog._shutdown",

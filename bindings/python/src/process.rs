@@ -23,7 +23,7 @@ use crate::group::{Group, convert_rank};
 use crate::keyboard_interrupts::InterruptMonitor;
 use crate::modules::get_module;
 use crate::slices::extract_selections;
-use crate::stdio::flush_standard_streams;
+use crate::stdio::flush_output;
 
 type Object<'py> = Bound<'py, PyAny>;
 type OptionalTuple<'py> = PyResult<Option<Bound<'py, PyTuple>>>;
@@ -241,7 +241,7 @@ impl Process {
     }
 
     /// Refuses a state that an interrupt may have left incomplete, and flushes the output.
-    fn prepare_checkpoint(&self, py: Python<'_>, process: &tuplelog::Process) -> PyResult<()> {
+    fn prepare_checkpoint(&self, py: Python<'_>, process: &mut tuplelog::Process) -> PyResult<()> {
         if self.is_handling_interrupt(py)? || self.interrupts.has_interrupt() {
             // An interrupted call has failed the handle, and every later call returns that error.
             process.check_failure().map_err(|error| convert_error(py, &error))?;
@@ -251,7 +251,7 @@ impl Process {
                  only set a flag",
             ));
         }
-        flush_standard_streams(py)
+        flush_output(py)?.map_err(|cause| convert_error(py, &process.fail_output(&cause)))
     }
 
     /// Holds the handle throughout, so that no call comes between the copy of `data` and `call`.
@@ -262,7 +262,7 @@ impl Process {
     ) -> PyResult<()> {
         let py = data.py();
         let mut active_call = self.begin_call(py)?;
-        self.prepare_checkpoint(py, &active_call.process)?;
+        self.prepare_checkpoint(py, &mut active_call.process)?;
         let process = &mut *active_call.process;
         let create_buffer = || run_blocking(py, move || Ok(process.create_checkpoint_buffer()));
         let data = extract_checkpoint(data, create_buffer)?;
@@ -275,8 +275,8 @@ impl Process {
         py: Python<'_>,
         call: impl FnOnce(&mut tuplelog::Process) -> tuplelog::Result<()> + Send,
     ) -> PyResult<()> {
-        let active_call = self.begin_call(py)?;
-        self.prepare_checkpoint(py, &active_call.process)?;
+        let mut active_call = self.begin_call(py)?;
+        self.prepare_checkpoint(py, &mut active_call.process)?;
         active_call.run(py, call, Ok)
     }
 
@@ -837,7 +837,9 @@ impl Process {
     /// it exits with 0. It fails in a signal handler, and while the exception of one is handled.
     fn finish(&self, py: Python<'_>) -> PyResult<()> {
         if !matches!(*self.lock_handle(py)?, Handle::Finished) {
-            flush_standard_streams(py)?;
+            if let Err(cause) = flush_output(py)? {
+                return Err(convert_error(py, &self.lock_process(py)?.fail_output(&cause)));
+            }
             let is_failing = self.is_handling_interrupt(py)?
                 || get_module(py, "tuplelog._interrupts")
                     .call_method0("has_program_failed")?

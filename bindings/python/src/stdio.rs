@@ -1,26 +1,118 @@
-//! Flushes the standard streams of Python, whose buffers SIGKILL discards.
+//! Flushes the standard streams and the files of Python, whose buffers SIGKILL discards.
+
+use std::io;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use pyo3::exceptions::{
     PyAttributeError, PyNotImplementedError, PyOSError, PyTypeError, PyValueError,
 };
 use pyo3::prelude::*;
+use pyo3::types::{IntoPyDict, PyList, PyType};
+use tuplelog::{OutputFile, flush_c_streams, list_output_files};
 
+use crate::blocking::run_without_gil;
 use crate::modules::get_module;
 
-/// Flushes `sys.stdout` and `sys.stderr`. No replay repeats what was printed before a checkpoint or
-/// `finish`. A stream that is missing, closed or on a full disk does not fail the call.
-pub fn flush_standard_streams(py: Python<'_>) -> PyResult<()> {
+/// The files that were open at the fork of this OS process. Their buffers are copies of those of its parent,
+/// so a flush would duplicate data. Only a thread with the GIL locks it.
+static INHERITED_FILES: Mutex<Vec<OutputFile>> = Mutex::new(Vec::new());
+
+/// The bit of the flags in `/proc/self/stat` that marks a fork without an `exec`.
+const PF_FORKNOEXEC: u32 = 0x40;
+
+fn lock_inherited_files(_: Python<'_>) -> MutexGuard<'_, Vec<OutputFile>> {
+    INHERITED_FILES.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[pyfunction]
+fn record_inherited_files(py: Python<'_>) {
+    *lock_inherited_files(py) = list_output_files();
+}
+
+pub fn register_fork_handler(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    let py = module.py();
+    let status = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let flags = status.rsplit(')').next().and_then(|fields| fields.split_whitespace().nth(6));
+    if flags.and_then(|text| text.parse().ok()).is_some_and(|bits: u32| bits & PF_FORKNOEXEC != 0) {
+        record_inherited_files(py);
+    }
+    let handler = [("after_in_child", wrap_pyfunction!(record_inherited_files, module)?)];
+    py.import("os")?.call_method("register_at_fork", (), Some(&handler.into_py_dict(py)?)).map(drop)
+}
+
+/// Flushes `sys.stdout`, `sys.stderr`, and the Python and C streams of regular files. No replay repeats what
+/// was written before a checkpoint or `finish`. The inner result has the write error of a file.
+pub fn flush_output(py: Python<'_>) -> PyResult<io::Result<()>> {
     let sys = get_module(py, "sys");
     // A handler may replace itself before it raises.
     let handlers = get_module(py, "tuplelog._interrupts").call_method0("list_signal_handlers")?;
     for name in ["stdout", "stderr"] {
-        if let Err(error) = sys.getattr(name).and_then(|stream| stream.call_method0("flush"))
-            && (!is_stream_error(py, &error) || is_from_signal_handler(&error, &handlers)?)
+        // A standard stream that is missing, closed or on a full disk does not fail the call.
+        extract_stream_error(
+            sys.getattr(name).and_then(|stream| stream.call_method0("flush")),
+            &handlers,
+        )?;
+    }
+    let mut files = list_output_files();
+    files.retain(|file| file.descriptor > 2 && !lock_inherited_files(py).contains(file));
+    if files.is_empty() {
+        return Ok(Ok(()));
+    }
+    let keys = Vec::from_iter(files.iter().map(|file| (file.descriptor, file.identity)));
+    let arguments = (keys, wrap_pyfunction!(find_instances, py)?);
+    let failures =
+        get_module(py, "tuplelog._output_files").call_method1("flush_writers", arguments)?;
+    for (descriptor, error) in failures.extract::<Vec<(i32, Bound<'_, PyAny>)>>()? {
+        let error = extract_stream_error(Err(PyErr::from_value(error)), &handlers)?;
+        // Any other error is that of a stream that another thread has closed.
+        let errno = error.and_then(|error| error.value(py).getattr("errno").ok()?.extract().ok());
+        if let Some(errno) = errno
+            && let Some(file) = files.iter().find(|file| file.descriptor == descriptor)
         {
-            return Err(error);
+            return Ok(Err(file.describe_error(&io::Error::from_raw_os_error(errno))));
         }
     }
-    Ok(())
+    // The thread that has locked a stream may wait for the GIL.
+    Ok(run_without_gil(py, || flush_c_streams(|file| files.contains(file))))
+}
+
+/// Returns the objects whose class derives from one of `classes`. `isinstance` would run the code of proxies.
+#[pyfunction]
+fn find_instances<'py>(
+    py: Python<'py>,
+    classes: Vec<Bound<'py, PyType>>,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let objects = get_module(py, "gc").call_method0("get_objects")?.cast_into::<PyList>()?;
+    let mut other_class = std::ptr::null_mut();
+    let is_instance = |object: &Bound<'py, PyAny>| {
+        let class = object.get_type_ptr();
+        // SAFETY: both are live type objects, and this thread has the GIL.
+        let is_base = |base: &Bound<'py, PyType>| unsafe {
+            pyo3::ffi::PyType_IsSubtype(class, base.as_type_ptr()) != 0
+        };
+        let is_instance = class != other_class && classes.iter().any(is_base);
+        if !is_instance {
+            other_class = class;
+        }
+        is_instance
+    };
+    Ok(objects.iter().filter(is_instance).collect())
+}
+
+/// Returns the error of the flush of a stream, and raises any other exception.
+fn extract_stream_error(
+    result: PyResult<Bound<'_, PyAny>>,
+    handlers: &Bound<'_, PyAny>,
+) -> PyResult<Option<PyErr>> {
+    match result {
+        Err(error)
+            if !is_stream_error(handlers.py(), &error)
+                || is_from_signal_handler(&error, handlers)? =>
+        {
+            Err(error)
+        }
+        result => Ok(result.err()),
+    }
 }
 
 fn is_from_signal_handler(error: &PyErr, handlers: &Bound<'_, PyAny>) -> PyResult<bool> {

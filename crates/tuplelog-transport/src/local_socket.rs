@@ -85,6 +85,11 @@ impl LocalSocket {
         Ok(getsockopt(&self.0, PeerCredentials)?.uid())
     }
 
+    /// Returns the pid of the peer, which is 0 outside of this PID namespace.
+    pub fn read_peer_pid(&self) -> io::Result<i32> {
+        Ok(getsockopt(&self.0, PeerCredentials)?.pid())
+    }
+
     /// Sends `message`, and shares `descriptor` with the receiver.
     pub async fn send(
         &self,

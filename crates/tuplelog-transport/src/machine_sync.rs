@@ -10,15 +10,17 @@
 
 use std::ptr::{self, NonNull};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::timing::CHECKPOINTS;
 
+use crate::write_errors::WriteErrors;
+
 /// The key of the segment is this, XOR the user id.
-const BASE_KEY: u32 = u32::from_be_bytes(*b"tlS2");
+const BASE_KEY: u32 = u32::from_be_bytes(*b"tlS3");
 const MODE: libc::c_int = 0o600;
 
 /// This many need no delay after a pause, as when the workers of a coupled job save at the same step.
@@ -26,7 +28,7 @@ const BACKGROUND_BURST_COUNT: u32 = 4;
 
 /// Whether the start of a sync may be delayed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum SyncUrgency {
+pub(crate) enum SyncUrgency {
     /// A program waits for it.
     Immediate,
     /// Only the copies of a checkpoint do.
@@ -34,6 +36,12 @@ enum SyncUrgency {
 }
 
 /// The kernel fills a new segment with zeros.
+#[repr(C)]
+struct SharedState {
+    counters: SyncCounters,
+    write_errors: WriteErrors,
+}
+
 #[repr(C)]
 #[derive(Default)]
 struct SyncCounters {
@@ -67,8 +75,14 @@ impl SyncCounters {
             .store((start + CHECKPOINTS.background_sync_interval).as_nanos() as u64, SeqCst);
     }
 
-    /// Returns after the end of a call of `sync` that began after this call, in any process.
-    fn share_sync(&self, urgency: SyncUrgency, takeover_timeout: Duration, sync: impl FnOnce()) {
+    /// Returns after the end of a call of `sync` that began after this call, in any process. `sync` gets its
+    /// number. Returns the lowest number of such a sync, unless this call has run it.
+    fn share_sync(
+        &self,
+        urgency: SyncUrgency,
+        takeover_timeout: Duration,
+        sync: impl FnOnce(u64),
+    ) -> Option<u64> {
         let (mut running, mut running_since) = (self.started.load(SeqCst), Instant::now());
         let required = running + 1;
         let mut may_delay = urgency == SyncUrgency::Background;
@@ -76,7 +90,7 @@ impl SyncCounters {
             let generation = self.generation.load(SeqCst);
             let (completed, started) = (self.completed.load(SeqCst), self.started.load(SeqCst));
             if completed >= required {
-                return;
+                return Some(required);
             }
             if started != running {
                 (running, running_since) = (started, Instant::now());
@@ -97,18 +111,18 @@ impl SyncCounters {
                 if urgency == SyncUrgency::Background {
                     self.record_background_sync(read_monotonic_time());
                 }
-                sync();
+                sync(started + 1);
                 self.completed.fetch_max(started + 1, SeqCst);
                 self.generation.fetch_add(1, SeqCst);
                 let _ = futex::wake(&self.generation, futex::Flags::empty(), i32::MAX as u32);
-                return;
+                return None;
             }
         }
     }
 }
 
 /// The attached segment of this user.
-struct Segment(NonNull<SyncCounters>);
+struct Segment(NonNull<SharedState>);
 
 impl Segment {
     /// Returns `None` if the machine has no segment left, or another user could write the one with the key.
@@ -117,7 +131,7 @@ impl Segment {
         let key = (BASE_KEY ^ user_id).cast_signed();
         // SAFETY: `shmget` takes no pointer, and the kernel chooses an unused address.
         let (id, address) = unsafe {
-            let id = libc::shmget(key, size_of::<SyncCounters>(), libc::IPC_CREAT | MODE);
+            let id = libc::shmget(key, size_of::<SharedState>(), libc::IPC_CREAT | MODE);
             (id, libc::shmat(id, ptr::null(), 0))
         };
         let segment = Self(NonNull::new(address.cast()).filter(|_| address.addr() != usize::MAX)?);
@@ -127,12 +141,7 @@ impl Segment {
             (libc::shmctl(id, libc::IPC_STAT, &mut status), status)
         };
         let attributes = (result, owner.cuid, owner.uid, owner.mode as libc::c_int & 0o777, size);
-        (attributes == (0, user_id, user_id, MODE, size_of::<SyncCounters>())).then_some(segment)
-    }
-
-    fn get_counters(&self) -> &SyncCounters {
-        // SAFETY: `attach` has checked the size, an attachment is aligned to a page, and all fields are atomic.
-        unsafe { self.0.as_ref() }
+        (attributes == (0, user_id, user_id, MODE, size_of::<SharedState>())).then_some(segment)
     }
 }
 
@@ -143,24 +152,43 @@ impl Drop for Segment {
     }
 }
 
+/// Returns the segment, which stays attached, or else a state of this process alone.
+fn get_shared_state() -> &'static SharedState {
+    // SAFETY: all fields are atomic integers.
+    static PRIVATE_STATE: SharedState = unsafe { std::mem::zeroed() };
+    // The child of a fork could inherit a `OnceLock` during its initialization.
+    static STATE: AtomicPtr<SharedState> = AtomicPtr::new(ptr::null_mut());
+    if STATE.load(SeqCst).is_null() {
+        let segment = Segment::attach();
+        let address = segment.as_ref().map_or(NonNull::from(&PRIVATE_STATE), |segment| segment.0);
+        if STATE.compare_exchange(ptr::null_mut(), address.as_ptr(), SeqCst, SeqCst).is_ok() {
+            std::mem::forget(segment);
+        }
+    }
+    // SAFETY: `attach` has checked the size, an attachment is aligned to a page, and all fields are atomic.
+    unsafe { &*STATE.load(SeqCst) }
+}
+
+pub(crate) fn get_write_errors() -> &'static WriteErrors {
+    &get_shared_state().write_errors
+}
+
 /// Blocks until every earlier write to any file system of this machine is durable.
 pub fn sync_machine() {
-    run_shared_sync(SyncUrgency::Immediate);
+    run_shared_sync(SyncUrgency::Immediate, |_| {});
 }
 
-/// Like [`sync_machine`], but may wait up to 200 ms for other callers.
-pub fn sync_machine_in_background() {
-    run_shared_sync(SyncUrgency::Background);
-}
-
-fn run_shared_sync(urgency: SyncUrgency) {
-    match Segment::attach() {
-        Some(segment) => segment.get_counters().share_sync(
-            urgency,
-            CHECKPOINTS.sync_takeover_timeout,
-            rustix::fs::sync,
-        ),
-        None => rustix::fs::sync(),
+/// Blocks until every earlier write to any file system of this machine is durable or has failed, and calls
+/// `check` with the number of a sync that has covered them. The `check` of the process that runs the sync
+/// precedes all others.
+pub(crate) fn run_shared_sync(urgency: SyncUrgency, check: impl Fn(u64)) {
+    let sync = |number| {
+        rustix::fs::sync();
+        check(number);
+    };
+    let counters = &get_shared_state().counters;
+    if let Some(number) = counters.share_sync(urgency, CHECKPOINTS.sync_takeover_timeout, sync) {
+        check(number);
     }
 }
 
@@ -176,7 +204,7 @@ mod tests {
         let (written_count, durable_count) = (AtomicU64::new(0), AtomicU64::new(0));
         let write_and_sync = || {
             let own_count = written_count.fetch_add(1, SeqCst) + 1;
-            counters.share_sync(SyncUrgency::Immediate, Duration::from_hours(1), || {
+            counters.share_sync(SyncUrgency::Immediate, Duration::from_hours(1), |_| {
                 let covered_count = written_count.load(SeqCst);
                 thread::sleep(Duration::from_millis(2));
                 durable_count.fetch_max(covered_count, SeqCst);
@@ -194,7 +222,7 @@ mod tests {
     #[test]
     fn sync_of_a_dead_process_is_replaced() {
         let counters = SyncCounters { started: 1.into(), ..SyncCounters::default() };
-        counters.share_sync(SyncUrgency::Background, Duration::from_millis(10), || {});
+        counters.share_sync(SyncUrgency::Background, Duration::from_millis(10), |_| {});
         assert_eq!(counters.completed.into_inner(), 2);
     }
 
@@ -221,8 +249,10 @@ mod tests {
     #[test]
     fn attachments_share_their_counters() {
         let segment = Segment::attach().unwrap();
-        let started = segment.get_counters().started.load(SeqCst);
-        sync_machine();
-        assert!(segment.get_counters().completed.load(SeqCst) > started);
+        // SAFETY: `attach` has checked the size, and all fields are atomic.
+        let counters = unsafe { &segment.0.as_ref().counters };
+        let started = counters.started.load(SeqCst);
+        run_shared_sync(SyncUrgency::Immediate, |_| {});
+        assert!(counters.completed.load(SeqCst) > started);
     }
 }

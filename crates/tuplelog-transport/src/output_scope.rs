@@ -1,11 +1,7 @@
 //! The file systems that a sync of the output of a worker covers (R32).
 
-use std::fs::File;
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::str::FromStr;
-
-use crate::sync_machine;
 
 /// The value of `TUPLELOG_SYNC_OUTPUT`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,24 +34,6 @@ impl OutputScope {
     pub fn is_empty(&self) -> bool {
         matches!(self, Self::Directories(directories) if directories.is_empty())
     }
-
-    /// Blocks until every earlier write to its file systems is durable.
-    pub fn sync_file_systems(&self) -> io::Result<()> {
-        let Self::Directories(directories) = self else {
-            sync_machine();
-            return Ok(());
-        };
-        directories.iter().try_for_each(|directory| {
-            sync_file_system(directory).map_err(|cause| {
-                io::Error::new(cause.kind(), format!("cannot sync {directory:?}: {cause}"))
-            })
-        })
-    }
-}
-
-/// A missing directory is an error: if it is misspelled, the output is on an unknown file system.
-fn sync_file_system(directory: &Path) -> io::Result<()> {
-    Ok(rustix::fs::syncfs(File::open(directory)?)?)
 }
 
 #[cfg(test)]
@@ -63,15 +41,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_booleans_and_existing_absolute_paths_are_accepted() {
+    fn only_booleans_and_absolute_paths_are_accepted() {
         assert_eq!("true".parse(), Ok(OutputScope::Machine));
         assert!("false".parse::<OutputScope>().unwrap().is_empty());
         for text in ["", "0", "output", "/dev/shm:", "/dev/shm:output"] {
             assert!(text.parse::<OutputScope>().is_err(), "{text:?}");
         }
-        let sync = |text: &str| text.parse::<OutputScope>().unwrap().sync_file_systems();
-        sync("/dev/shm:/dev").unwrap();
-        let error = sync("/dev/shm:/dev/missing").unwrap_err();
-        assert!(error.to_string().contains("/dev/missing"), "{error}");
     }
 }

@@ -7,6 +7,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use tuplelog_protocol::peer::{
     AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, OutputState, WorkerMessage,
 };
 use tuplelog_session::{AgentEvent, AgentRequest, Session};
-use tuplelog_transport::{LocalSocket, SharedBytes, read_thread_cpu_time};
+use tuplelog_transport::{LocalSocket, OutputMonitor, SharedBytes, read_thread_cpu_time};
 
 use crate::agent_directory::check_agent_user;
 use crate::checkpoint_buffer::CheckpointPool;
@@ -42,15 +43,34 @@ pub(crate) struct AgentLink {
 }
 
 impl AgentLink {
-    /// Must be called within a tokio runtime. It connects at the first request.
-    pub fn start(socket_path: PathBuf, pool: CheckpointPool) -> Self {
+    /// Must be called within a tokio runtime. With a `monitor` it connects at once, because the agent
+    /// detects only the write errors that follow. Otherwise, and after a failure, it connects at a request.
+    pub fn start(
+        socket_path: PathBuf,
+        pool: CheckpointPool,
+        monitor: Option<Arc<OutputMonitor>>,
+    ) -> Self {
         let (requests, mut request_receiver) = unbounded_channel();
         let (sender, events) = unbounded_channel();
         let task_pool = pool.clone();
         let task = tokio::spawn(async move {
-            while let Some(first) = request_receiver.recv().await {
-                let result =
-                    run_connection(&socket_path, &task_pool, first, &mut request_receiver, &sender);
+            let mut early_socket =
+                monitor.as_ref().and_then(|_| connect_to_agent(&socket_path).ok());
+            while let Some(first) = receive_request(&mut request_receiver, &mut early_socket).await
+            {
+                let result = async {
+                    let socket =
+                        early_socket.take().map_or_else(|| connect_to_agent(&socket_path), Ok)?;
+                    let connection = AgentConnection {
+                        socket,
+                        pool: &task_pool,
+                        events: &sender,
+                        monitor: monitor.as_deref(),
+                        pending_save: None,
+                        save_cpu_time: Duration::ZERO,
+                    };
+                    run_connection(connection, first, &mut request_receiver).await
+                };
                 if let Err(cause) = result.await {
                     tracing::debug!(%cause, "the connection to the agent failed");
                 }
@@ -99,17 +119,33 @@ impl Drop for AgentLink {
     }
 }
 
-async fn run_connection(
-    socket_path: &Path,
-    pool: &CheckpointPool,
-    first_request: AgentRequest,
-    requests: &mut UnboundedReceiver<AgentRequest>,
-    events: &UnboundedSender<Delivery>,
-) -> io::Result<()> {
+fn connect_to_agent(socket_path: &Path) -> io::Result<LocalSocket> {
     let socket = LocalSocket::connect(socket_path)?;
     check_agent_user(socket.read_peer_user_id()?)?;
-    let mut connection =
-        AgentConnection { socket, pool, events, pending_save: None, save_cpu_time: Duration::ZERO };
+    Ok(socket)
+}
+
+/// Waits for a request, and drops `idle_socket` if the agent closes it meanwhile.
+async fn receive_request(
+    requests: &mut UnboundedReceiver<AgentRequest>,
+    idle_socket: &mut Option<LocalSocket>,
+) -> Option<AgentRequest> {
+    if let Some(socket) = idle_socket {
+        tokio::select! {
+            biased;
+            // An agent sends nothing before the first request.
+            _ = socket.receive::<AgentMessage>() => *idle_socket = None,
+            request = requests.recv() => return request,
+        }
+    }
+    requests.recv().await
+}
+
+async fn run_connection(
+    mut connection: AgentConnection<'_>,
+    first_request: AgentRequest,
+    requests: &mut UnboundedReceiver<AgentRequest>,
+) -> io::Result<()> {
     connection.send_request(first_request).await?;
     loop {
         tokio::select! {
@@ -123,6 +159,7 @@ struct AgentConnection<'a> {
     socket: LocalSocket,
     pool: &'a CheckpointPool,
     events: &'a UnboundedSender<Delivery>,
+    monitor: Option<&'a OutputMonitor>,
     /// The checkpoint that the agent has yet to answer, and the memory that it was copied from.
     pending_save: Option<(CheckpointCopy, Option<Bytes>)>,
     /// What it took to hash and copy the last checkpoint.
@@ -148,6 +185,13 @@ impl AgentConnection<'_> {
         deadline: Duration,
         output: OutputState,
     ) -> io::Result<()> {
+        // The agent knows no error from before this connection. After a refusal, the session syncs by itself.
+        if output == OutputState::Unsynced
+            && self.monitor.is_some_and(|monitor| monitor.check_recorded_errors().is_err())
+        {
+            let _ = self.events.send((AgentEvent::Refused, None));
+            return Ok(());
+        }
         let (pool, data) = (self.pool.clone(), original.clone());
         let share_data = move || {
             let start_time = read_thread_cpu_time();

@@ -48,6 +48,7 @@ mod exit_hooks;
 mod fork;
 mod host_program;
 mod options;
+mod output_buffers;
 mod output_sync;
 mod process;
 mod program;
@@ -79,6 +80,8 @@ pub use host_program::{
     initialize_thread_locals, run_in_default_float_mode, spawn_isolated_thread,
 };
 pub use options::OpenOptions;
+#[doc(hidden)]
+pub use output_buffers::{OutputFile, flush_c_streams, list_output_files};
 pub use process::Process;
 #[doc(hidden)]
 pub use program::{Script, get_start_time};

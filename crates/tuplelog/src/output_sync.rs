@@ -2,12 +2,12 @@
 //!
 //! Stream 0 of a gang also syncs the other machines, which may have no stream.
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::task::Waker;
 use std::time::Instant;
 
-use tuplelog_session::Session;
-use tuplelog_transport::OutputScope;
+use tuplelog_session::{Session, SessionOptions};
+use tuplelog_transport::{OutputMonitor, OutputScope};
 
 use crate::shim_connection::sync_gang;
 use crate::spawn_isolated_thread;
@@ -17,25 +17,34 @@ pub(crate) struct OutputSync {
     results: mpsc::Receiver<Result<(), String>>,
     /// Wakes the driver of the session.
     waker: Waker,
+    /// Present if the session syncs its output.
+    pub monitor: Option<Arc<OutputMonitor>>,
 }
 
 impl OutputSync {
-    pub fn new(waker: Waker) -> Self {
+    pub fn new(waker: Waker, options: &SessionOptions) -> Self {
         let (sender, results) = mpsc::channel();
-        Self { sender, results, waker }
+        let scope = match options.output_directories.as_slice() {
+            [] => OutputScope::Machine,
+            directories => OutputScope::Directories(directories.to_vec()),
+        };
+        let open_monitor = || Arc::new(OutputMonitor::open(scope, "/proc/self/cwd".as_ref()));
+        Self { sender, results, waker, monitor: options.syncs_output.then(open_monitor) }
     }
 
     /// Starts a sync on a thread of its own, which the drop of the handle does not wait for.
     pub fn start(&self, session: &mut Session) {
         let (sender, waker) = (self.sender.clone(), self.waker.clone());
         let syncs_gang = session.options().syncs_gang;
-        let scope = match session.options().output_directories.as_slice() {
-            [] => OutputScope::Machine,
-            directories => OutputScope::Directories(directories.to_vec()),
-        };
+        let has_directories = !session.options().output_directories.is_empty();
+        let monitor = self.monitor.clone().expect("the session syncs its output");
         let sync = move || {
-            let sync_scope = || scope.sync_file_systems().map_err(|cause| cause.to_string());
-            let _ = sender.send(if syncs_gang { sync_gang() } else { sync_scope() });
+            let sync_scope = || monitor.sync_scope().map_err(|cause| cause.to_string());
+            let _ = sender.send(match (syncs_gang, has_directories) {
+                (false, _) => sync_scope(),
+                (true, false) => sync_gang(),
+                (true, true) => sync_gang().and_then(|()| sync_scope()),
+            });
             waker.wake();
         };
         if let Err(cause) = spawn_isolated_thread(|builder| builder.spawn(sync)) {

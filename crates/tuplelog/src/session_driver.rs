@@ -209,11 +209,13 @@ impl SessionDriver {
     ) -> Self {
         let pool = CheckpointPool::default();
         let driver = Driver::new(dialer, session);
+        let output_sync = OutputSync::new(driver.waker().clone(), driver.endpoint().options());
+        let monitor = output_sync.monitor.clone();
         let state = Arc::new(Mutex::new(State {
-            output_sync: OutputSync::new(driver.waker().clone()),
+            output_sync,
             read_notifier: ReadNotifier::new(driver.waker().clone()),
             driver,
-            agent_link: agent_socket.map(|path| AgentLink::start(path, pool.clone())),
+            agent_link: agent_socket.map(|path| AgentLink::start(path, pool.clone(), monitor)),
             shim,
             progress: Progress::default(),
             replay_reporter,

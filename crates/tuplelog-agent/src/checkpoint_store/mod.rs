@@ -15,7 +15,7 @@ mod search;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
@@ -99,11 +99,30 @@ impl<D: Clone> CheckpointStore<D> {
         self.advance_state(now);
     }
 
-    /// Ends a [`StoreAction::SyncOutput`].
+    /// Ends a [`StoreAction::SyncOutput`] that has found no write error.
     pub fn handle_output_sync(&mut self, now: Instant) {
+        self.handle_checked_output_sync(now, |_| false);
+    }
+
+    /// Lists the workers with a checkpoint that waits for a sync.
+    pub fn list_unsynced_workers(&self) -> BTreeSet<WorkerId> {
+        self.output_sync.list_workers()
+    }
+
+    /// Ends a [`StoreAction::SyncOutput`]. A worker whose output `has_failed` is refused, so it syncs by
+    /// itself, and gets the error.
+    pub fn handle_checked_output_sync(
+        &mut self,
+        now: Instant,
+        has_failed: impl Fn(WorkerId) -> bool,
+    ) {
         self.context.now = now;
         for save in self.output_sync.complete_sync(&mut self.context) {
-            self.accept_save(save);
+            if has_failed(save.worker) {
+                self.context.notify_worker(save.worker, AgentMessage::Refused);
+            } else {
+                self.accept_save(save);
+            }
         }
         self.advance_state(now);
     }

@@ -3,6 +3,7 @@
 //! A sync covers only the writes before its start, so the checkpoints that arrive during one share the
 //! next. Until then no search, transfer or report sees them.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use tuplelog_protocol::ids::ProcessId;
@@ -47,6 +48,10 @@ impl<D> OutputSync<D> {
     pub fn has_save(&self, process: ProcessId) -> bool {
         let mut saves = self.covered.iter().chain(&self.waiting);
         saves.any(|save| save.copy.header.label.process == process)
+    }
+
+    pub fn list_workers(&self) -> BTreeSet<WorkerId> {
+        self.covered.iter().chain(&self.waiting).map(|save| save.worker).collect()
     }
 
     /// Gives `origin` to the checkpoint of `worker`, if it has one here.

@@ -79,6 +79,7 @@ async fn call_servers(
         connection.queue_message(request)?;
         match connection.receive_message().await? {
             LaunchResponse::Done => Ok(()),
+            LaunchResponse::Refused(cause) => Err(io::Error::other(cause)),
             _ => Err(io::Error::from(io::ErrorKind::ConnectionRefused)),
         }
     };

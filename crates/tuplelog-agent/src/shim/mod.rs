@@ -41,6 +41,7 @@ use nix::sys::signal::SigSet;
 use rustix::process::{getpid, getppid};
 use tuplelog_protocol::job::{ExitCause, StandbyMode, environment};
 use tuplelog_protocol::timing::{POLLING, SUPERVISION};
+use tuplelog_transport::{OutputMonitor, OutputScope};
 
 use self::connections::StreamServer;
 use self::descendants::{kill_all_at_once, list_descendants};
@@ -98,10 +99,13 @@ pub fn run_shim() -> io::Result<()> {
         Some(_) => return record_exit(&record, &ExitCause::EndedWithGang, &tail),
     }
 
-    let start_worker =
-        || worker::start_worker(&metadata, &record, &priority, tail.clone(), gang_socket);
+    let start_worker = || {
+        let output = open_output_monitor(&metadata);
+        let worker = worker::start_worker(&metadata, &record, &priority, tail.clone(), gang_socket);
+        worker.map(|worker| (worker, output))
+    };
     let cause = match run_with_watchdog(&record, start_worker) {
-        Ok((Ok((worker, mut events, mut server)), early_signals)) => {
+        Ok((Ok(((worker, mut events, mut server), output)), early_signals)) => {
             (events.agent_pid, events.early_signals) = (agent_pid, early_signals);
             let mut monitor = AgentMonitor::new(watchdog);
             priority.extend();
@@ -121,11 +125,11 @@ pub fn run_shim() -> io::Result<()> {
             drop(listener);
             // This exit may finish the worker, and then nothing writes its files again (R32).
             // Declared directories may be those of a container, or deleted by now.
-            if cause == ExitCause::Code(0)
-                && metadata.get_variable(environment::SYNC_OUTPUT) != Some("false")
-            {
-                tuplelog_transport::sync_machine();
-            }
+            let output = output.filter(|_| cause == ExitCause::Code(0));
+            let cause = match output.map(|output| output.sync_machine()) {
+                Some(Err(error)) => ExitCause::MachineFault(error.to_string()),
+                _ => cause,
+            };
             // Whoever signals every process may have reached the worker before the shim.
             match cause {
                 ExitCause::Code(0) if events.take_stop_signal() => ExitCause::Stopped,
@@ -137,6 +141,14 @@ pub fn run_shim() -> io::Result<()> {
         Err(error) => ExitCause::MachineFault(format!("cannot start a thread: {error}")),
     };
     record_exit(&record, &cause, &tail)
+}
+
+/// Returns `None` if the worker needs no sync. The client refuses an invalid scope.
+fn open_output_monitor(metadata: &WorkerMetadata) -> Option<OutputMonitor> {
+    let scope = metadata.get_variable(environment::SYNC_OUTPUT).and_then(|text| text.parse().ok());
+    let scope: OutputScope = scope.unwrap_or_default();
+    let directory = metadata.launch.working_directory.as_deref().unwrap_or(".");
+    (!scope.is_empty()).then(|| OutputMonitor::open(scope, directory.as_ref()))
 }
 
 fn read_metadata(mut record: &File) -> io::Result<WorkerMetadata> {

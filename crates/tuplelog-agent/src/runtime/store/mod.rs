@@ -8,6 +8,7 @@ mod cache;
 mod holder_client;
 mod holder_server;
 mod link;
+mod sync_thread;
 mod workers;
 
 use std::net::SocketAddr;
@@ -24,13 +25,12 @@ use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery, Holder};
 use tuplelog_protocol::timing::NETWORK;
-use tuplelog_transport::{
-    Dialer, Listener, SharedBytes, measure_cpu_time, sync_machine_in_background,
-};
+use tuplelog_transport::{Dialer, Listener, SharedBytes, measure_cpu_time};
 
 use self::cache::BufferCache;
 use self::holder_client::HolderClient;
 use self::link::Link;
+use self::sync_thread::{SyncRequest, start_sync_thread};
 use self::workers::{WorkerListener, Workers};
 use crate::checkpoint_store::{CheckpointStore, PushCost, StoreAction, StoreConfig, StorePurpose};
 use crate::core::ControlResult;
@@ -82,13 +82,14 @@ impl StoreRuntime {
             build_executor("bulk-copies", options.config.max_push_count)?,
         );
         let bulk = bulk_executor.handle().clone();
-        let worker_listener = executor.block_on(async { WorkerListener::bind(directory.clone()) });
+        let syncs = start_sync_thread().map_err(AgentError::Runtime)?;
+        let worker_listener =
+            executor.block_on(async { WorkerListener::bind(directory.clone(), syncs.clone()) });
         let worker_listener = worker_listener.map_err(AgentError::for_path(directory.path()))?;
         let (request_sender, requests) = unbounded_channel();
         let (results, result_receiver) = unbounded_channel();
         let report_requests = Arc::new(Notify::new());
         let own_requests = report_requests.clone();
-        let syncs = start_sync_thread().map_err(AgentError::Runtime)?;
         let (prefetches, prefetch_receiver) = unbounded_channel();
         let store = Arc::new(OnceLock::new());
         let own_store = store.clone();
@@ -140,19 +141,6 @@ fn build_executor(thread_name: &str, thread_count: usize) -> Result<Runtime, Age
 
 fn is_small(header: &CopyHeader) -> bool {
     header.length <= PIECE_BYTES as u64
-}
-
-/// Returns the queue of a thread that syncs the machine for each store that it gets. Nothing joins it,
-/// because a sync may hang. Any descendant of a worker may have written to any file system (R32).
-fn start_sync_thread() -> std::io::Result<mpsc::Sender<SharedStore>> {
-    let (sender, stores) = mpsc::channel::<SharedStore>();
-    std::thread::Builder::new().name("output-sync".into()).spawn(move || {
-        for store in stores {
-            sync_machine_in_background();
-            store.update(CheckpointStore::handle_output_sync);
-        }
-    })?;
-    Ok(sender)
 }
 
 /// The store, as its tasks share it.
@@ -253,7 +241,7 @@ impl StoreTasks {
         self,
         requests: UnboundedSender<StoreRequest>,
         mut results: UnboundedReceiver<(StorePurpose, ControlResult)>,
-        syncs: mpsc::Sender<SharedStore>,
+        syncs: mpsc::Sender<SyncRequest>,
         mut prefetches: UnboundedReceiver<CopyQuery>,
         report_requests: &Notify,
     ) {
@@ -272,7 +260,9 @@ impl StoreTasks {
                             let _ = requests.send((purpose, request));
                         }
                         StoreAction::SyncOutput => {
-                            syncs.send(self.store.clone()).expect("the thread outlives its queue");
+                            syncs
+                                .send(SyncRequest::Sync(self.store.clone()))
+                                .expect("the thread outlives its queue");
                         }
                         StoreAction::Push { ref copy, .. } if is_small(&copy.header) => {
                             tokio::spawn(

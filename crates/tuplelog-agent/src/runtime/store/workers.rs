@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, WorkerMessage};
 use tuplelog_protocol::timing::POLLING;
-use tuplelog_transport::{LocalListener, LocalSocket, SharedBytes};
+use tuplelog_transport::{LocalListener, LocalSocket, SharedBytes, count_write_errors};
 
 use super::SharedStore;
+use super::sync_thread::SyncRequest;
 use crate::checkpoint_store::WorkerId;
 use crate::directory::DataDirectory;
 use crate::watchdog::Watchdog;
@@ -23,11 +24,15 @@ type Reply = (AgentMessage, Option<SharedBytes>);
 pub(super) struct WorkerListener {
     socket: LocalListener,
     directory: Arc<DataDirectory>,
+    syncs: mpsc::Sender<SyncRequest>,
 }
 
 impl WorkerListener {
-    pub fn bind(directory: Arc<DataDirectory>) -> io::Result<Self> {
-        Ok(Self { socket: LocalListener::bind(&directory.get_socket_path())?, directory })
+    pub fn bind(
+        directory: Arc<DataDirectory>,
+        syncs: mpsc::Sender<SyncRequest>,
+    ) -> io::Result<Self> {
+        Ok(Self { socket: LocalListener::bind(&directory.get_socket_path())?, directory, syncs })
     }
 
     async fn accept(&mut self) -> io::Result<LocalSocket> {
@@ -72,6 +77,9 @@ impl Workers {
                     continue;
                 }
             };
+            let (pid, baseline) = (socket.read_peer_pid().unwrap_or(0), count_write_errors());
+            let syncs = listener.syncs.clone();
+            let _ = syncs.send(SyncRequest::AddWorker { worker, pid, baseline });
             let (sender, replies) = unbounded_channel();
             self.0.lock().insert(worker, sender);
             let (workers, store, watchdog) = (self.clone(), store.clone(), watchdog.clone());
@@ -79,6 +87,7 @@ impl Workers {
                 let _ = serve_worker(worker, socket, replies, &store, &watchdog).await;
                 workers.0.lock().remove(&worker);
                 store.update(|store, now| store.handle_disconnect(now, worker));
+                let _ = syncs.send(SyncRequest::RemoveWorker(worker, store));
             });
         }
     }

@@ -1,0 +1,104 @@
+//! Flushes the files that the runtime of a program buffers, before a checkpoint or a `finish` (R32).
+//!
+//! Only regular files are flushed. The reader of a pipe or a socket could block the program for ever.
+
+use std::fs;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::RawFd;
+
+use crate::{Error, Process};
+
+/// A descriptor of a named regular file that is open for writing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutputFile {
+    /// It may have been closed since.
+    pub descriptor: RawFd,
+    /// The device and the inode.
+    pub identity: (u64, u64),
+}
+
+impl OutputFile {
+    fn find(descriptor: RawFd) -> Option<Self> {
+        let mut status = MaybeUninit::<libc::stat>::uninit();
+        // SAFETY: `fstat` initializes `status` if it succeeds. Both calls accept a closed descriptor.
+        let (status, is_writable) = unsafe {
+            let status = (libc::fstat(descriptor, status.as_mut_ptr()) == 0)
+                .then(|| status.assume_init())?;
+            let is_named_file =
+                status.st_mode & libc::S_IFMT == libc::S_IFREG && status.st_nlink > 0;
+            let flags = is_named_file.then(|| libc::fcntl(descriptor, libc::F_GETFL))?;
+            (status, matches!(flags & libc::O_ACCMODE, libc::O_WRONLY | libc::O_RDWR))
+        };
+        is_writable.then_some(Self { descriptor, identity: (status.st_dev, status.st_ino) })
+    }
+
+    /// Adds the path of this file to `cause`.
+    pub fn describe_error(&self, cause: &io::Error) -> io::Error {
+        let path = fs::read_link(format!("/proc/self/fd/{}", self.descriptor)).unwrap_or_default();
+        io::Error::new(cause.kind(), format!("cannot flush {path:?}: {cause}"))
+    }
+}
+
+/// Lists the output files of this OS process.
+pub fn list_output_files() -> Vec<OutputFile> {
+    let Ok(entries) = fs::read_dir("/proc/self/fd") else {
+        // SAFETY: `sysconf` takes no pointer.
+        let limit = unsafe { libc::sysconf(libc::_SC_OPEN_MAX) }.clamp(0, MAX_PROBED_DESCRIPTORS);
+        return (0..limit as RawFd).filter_map(OutputFile::find).collect();
+    };
+    let descriptors = entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    descriptors.filter_map(OutputFile::find).collect()
+}
+
+/// Without `/proc` or a free descriptor, each number below this costs a system call.
+const MAX_PROBED_DESCRIPTORS: libc::c_long = 1 << 16;
+
+unsafe extern "C" {
+    fn _IO_list_lock();
+    fn _IO_list_unlock();
+    fn _IO_iter_begin() -> *mut libc::c_void;
+    fn _IO_iter_end() -> *mut libc::c_void;
+    fn _IO_iter_next(iterator: *mut libc::c_void) -> *mut libc::c_void;
+    fn _IO_iter_file(iterator: *mut libc::c_void) -> *mut libc::FILE;
+    fn __fpending(stream: *mut libc::FILE) -> usize;
+}
+
+/// Flushes each C stream of an output file that `is_selected` accepts.
+///
+/// `fflush(NULL)` would lock every stream, and so wait for a thread that is blocked in `fgets`.
+pub fn flush_c_streams(is_selected: impl Fn(&OutputFile) -> bool) -> io::Result<()> {
+    let mut result = Ok(());
+    // SAFETY: glibc unlinks a stream before it frees it, which the lock of the list prevents. `fflush(NULL)`
+    // takes the two locks in the same order. A stale `__fpending` only misses a concurrent write.
+    unsafe {
+        _IO_list_lock();
+        let mut iterator = _IO_iter_begin();
+        while iterator != _IO_iter_end() {
+            let stream = _IO_iter_file(iterator);
+            if __fpending(stream) > 0
+                && let Some(file) = OutputFile::find(libc::fileno(stream)).filter(&is_selected)
+                && libc::fflush(stream) != 0
+            {
+                result = result.and(Err(file.describe_error(&io::Error::last_os_error())));
+            }
+            iterator = _IO_iter_next(iterator);
+        }
+        _IO_list_unlock();
+    }
+    result
+}
+
+impl Process {
+    /// Fails the handle after a failed flush, and returns its error. The runtime may have discarded the
+    /// buffer, so a second attempt could succeed without the data.
+    #[doc(hidden)]
+    pub fn fail_output(&mut self, cause: &io::Error) -> Error {
+        let error = Error::OutputSync(cause.to_string());
+        let fail = async |process: &mut crate::AsyncProcess| {
+            process.fail_session(error.clone());
+            process.check_failure()
+        };
+        self.block_on(fail).err().unwrap_or(error)
+    }
+}
