@@ -93,6 +93,8 @@ pub(crate) enum StepRequest {
     Probe,
     /// Revokes a sender that has ended.
     Revocation,
+    /// Asks after the step whether the process has been finished. A refusal fails the session.
+    FinishCheck,
 }
 
 /// A request of the checkpoint that is uploading.

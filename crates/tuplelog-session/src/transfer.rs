@@ -30,6 +30,9 @@ pub enum Transfer {
     /// Fails if the control shard has a newer incarnation, which no replayed call notices. The output
     /// is `Done`.
     CheckIncarnation,
+    /// Fails if the process has been finished, as by a cancellation. It asks a shard of the last call, so it
+    /// needs no control shard. The output is `Done`.
+    CheckUnfinished,
 }
 
 /// The result of a [`Transfer`].

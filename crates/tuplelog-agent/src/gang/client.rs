@@ -4,6 +4,9 @@ use std::ffi::{OsStr, OsString};
 use std::io::{self, Write};
 use std::{env, process};
 
+use tokio::io::unix::AsyncFd;
+use tokio::io::{Interest, Stdin};
+use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::job::environment;
 
 use super::GangFiles;
@@ -65,11 +68,29 @@ fn describe_usage() -> io::Error {
     io::Error::other(format!("usage, inside a gang: \"${}\" HOST COMMAND...", environment::LAUNCH))
 }
 
+/// The caller may have made the standard input non-blocking. Cancel-safe.
+async fn read_input(input: &mut Stdin) -> io::Result<Payload> {
+    loop {
+        match read_piece(input).await {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                // SAFETY: nothing closes or replaces the standard input.
+                let input =
+                    unsafe { AsyncFd::register_with_interest(io::stdin(), Interest::READABLE) };
+                input?.readable().await?.retain_ready();
+            }
+            result => return result,
+        }
+    }
+}
+
 async fn relay_streams(mut connection: LaunchConnection) -> io::Result<u8> {
     let (mut input, mut is_input_due, mut has_input_ended) = (tokio::io::stdin(), true, false);
     loop {
         tokio::select! {
-            piece = read_piece(&mut input), if is_input_due && !has_input_ended => {
+            piece = read_input(&mut input), if is_input_due && !has_input_ended => {
+                let piece = piece.map_err(|error| {
+                    io::Error::other(format!("cannot read the standard input: {error}"))
+                })?;
                 (is_input_due, has_input_ended) = (false, piece.0.is_empty());
                 connection.queue_message(&LaunchRequest::Input(piece))?;
             }

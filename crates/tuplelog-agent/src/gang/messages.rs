@@ -74,11 +74,11 @@ impl LaunchConnection {
     }
 }
 
-/// Returns the next bytes of `reader`, or none at its end or after an error. Cancel-safe.
-pub(super) async fn read_piece(reader: &mut (impl AsyncRead + Unpin)) -> Payload {
+/// Returns the next bytes of `reader`, or none at its end. Cancel-safe.
+pub(super) async fn read_piece(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Payload> {
     let mut buffer = Vec::with_capacity(PIECE_BYTES);
-    let _ = reader.read_buf(&mut buffer).await;
-    Payload(buffer.into())
+    reader.read_buf(&mut buffer).await?;
+    Ok(Payload(buffer.into()))
 }
 
 /// Returns the dialer of a process of the worker whose variables `get_variable` returns.

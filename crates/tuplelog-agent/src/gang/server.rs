@@ -140,10 +140,12 @@ async fn relay_streams(connection: &mut LaunchConnection, child: &mut Child) -> 
                 }
             }
             Some(piece) = async { Some(read_piece(output.as_mut()?).await) } => {
+                let piece = piece?;
                 output.take_if(|_| piece.0.is_empty());
                 connection.send_message(&LaunchResponse::Output(piece)).await?;
             }
             Some(piece) = async { Some(read_piece(errors.as_mut()?).await) } => {
+                let piece = piece?;
                 errors.take_if(|_| piece.0.is_empty());
                 connection.send_message(&LaunchResponse::ErrorOutput(piece)).await?;
             }

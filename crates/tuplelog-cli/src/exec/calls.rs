@@ -1,13 +1,11 @@
 //! What the `tuplelog` commands inside `tuplelog exec` ask of its process.
 
 use std::ffi::OsString;
-use std::io::ErrorKind;
 use std::ops::ControlFlow;
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tuplelog::{ArgumentError, AsyncProcess, Error, Result, Tuple, tuple};
+use tuplelog::{ArgumentError, Result, Tuple, tuple};
 use tuplelog_protocol::call::Access;
 
 use super::Supervisor;
@@ -113,7 +111,8 @@ impl Supervisor {
             Call::Publish { source, destination } => {
                 let destination = Path::new(&destination);
                 self.check_destination(destination)?;
-                publish_file(&mut self.process, source.into(), destination).await.map(|()| None)?
+                self.process.publish_existing_file(source.into(), destination).await?;
+                None
             }
         };
         Ok(ControlFlow::Continue(output))
@@ -134,39 +133,5 @@ impl Supervisor {
             return Ok(());
         };
         Err(ArgumentError::Other(format!("cannot publish {destination:?}: {cause}")).into())
-    }
-}
-
-async fn publish_file(
-    process: &mut AsyncProcess,
-    source: PathBuf,
-    destination: &Path,
-) -> Result<()> {
-    let refuse =
-        |cause| Err(ArgumentError::Other(format!("cannot publish {source:?}: {cause}")).into());
-    match source.symlink_metadata() {
-        Err(cause) => return refuse(cause.to_string()),
-        Ok(metadata) if !metadata.is_file() => return refuse("it is not a regular file".into()),
-        Ok(_) if source.canonicalize().ok() == destination.canonicalize().ok() => {
-            return refuse("it is the destination; write it under another name".into());
-        }
-        Ok(_) => {}
-    }
-    let staging_path = process.create_staging_path(destination).await?;
-    let result = tokio::task::spawn_blocking(move || move_file(&source, &staging_path)).await;
-    // The error is fatal, as those of `publish` are, because a replay need not repeat it.
-    result.expect("a move does not panic").map_err(|cause| {
-        Error::Configuration(format!("cannot publish {destination:?}: {cause}"))
-    })?;
-    process.publish(destination).await
-}
-
-fn move_file(source: &Path, destination: &Path) -> io::Result<()> {
-    match fs::rename(source, destination) {
-        Err(cause) if cause.kind() == ErrorKind::CrossesDevices => {
-            fs::copy(source, destination)?;
-            fs::remove_file(source)
-        }
-        result => result,
     }
 }

@@ -51,6 +51,7 @@ pub async fn send_call<T>(
             call.get_command_name()
         )
     })?;
+    let call = call.resolve_paths()?;
     let request = Request { cluster_path: global.get_cluster_path()?.into(), space, call };
     let mut stream = match UnixStream::connect(format!("\0{name}")).await {
         Err(cause)
@@ -119,7 +120,6 @@ impl Listener {
 pub(super) struct Caller(ManuallyDrop<UnixStream>);
 
 impl Caller {
-    #[allow(dead_code)]
     pub fn get_pid(&self) -> Option<i32> {
         self.0.peer_cred().ok()?.pid()
     }

@@ -8,6 +8,7 @@ mod connection;
 mod machines;
 mod marker;
 mod owner_file;
+mod paths;
 mod scratch;
 mod workspace;
 
@@ -191,7 +192,7 @@ impl Supervisor {
         listener: &Listener,
         child: &mut Child,
     ) -> anyhow::Result<ControlFlow<()>> {
-        let Request { cluster_path, space, call } = caller.receive_request().await?;
+        let Request { cluster_path, space, mut call } = caller.receive_request().await?;
         let name = call.get_command_name();
         let is_same_cluster =
             Path::new(&cluster_path).canonicalize().ok() == self.cluster_path.canonicalize().ok();
@@ -201,6 +202,8 @@ impl Supervisor {
                 "inside `tuplelog exec`, `tuplelog {name}` can use only the cluster and the space of its \
                  worker; pass --external for an effect outside the log"
             ))
+        } else if let Err(message) = call.check_paths(caller.get_pid()) {
+            Err(message)
         } else {
             let result = tokio::select! {
                 biased;

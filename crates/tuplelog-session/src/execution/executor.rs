@@ -221,6 +221,10 @@ impl CallExecutor {
                 context.send_describe(Purpose::TrimCheck);
                 self.output_shape = OutputShape::IncarnationCheck;
             }
+            Call::Transfer(Transfer::CheckUnfinished) => {
+                context.send_finish_check();
+                self.output_shape = OutputShape::IncarnationCheck;
+            }
             call => {
                 self.planner.is_format_7_call =
                     self.log.is_format_7_call(self.last_call.sequence.next());
@@ -287,6 +291,9 @@ impl CallExecutor {
         request: StepRequest,
         response: Response,
     ) -> Result<(), Error> {
+        if matches!(request, StepRequest::FinishCheck) {
+            return Ok(());
+        }
         let live = self.current.as_mut().and_then(|current| current.live.as_mut());
         let live = live.expect("a step completes with no request pending");
         live.handle_response(&mut self.watches, shard, request, response)
@@ -319,7 +326,9 @@ impl CallExecutor {
                 return Ok(Some(CallOutput::Transfer(TransferOutput::Chunk(chunk))));
             }
             OutputShape::IncarnationCheck
-                if context.has_pending(|purpose| matches!(purpose, Purpose::TrimCheck)) =>
+                if context.has_pending(|purpose| {
+                    matches!(purpose, Purpose::TrimCheck | Purpose::Step(StepRequest::FinishCheck))
+                }) =>
             {
                 return Ok(None);
             }

@@ -40,7 +40,7 @@ pub(crate) enum OutputShape {
     Slices,
     /// The next requested chunk.
     Chunk,
-    /// `Done`, once the control shard has confirmed the incarnation.
+    /// `Done`, once a shard has confirmed the incarnation.
     IncarnationCheck,
 }
 

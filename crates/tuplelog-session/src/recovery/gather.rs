@@ -19,7 +19,7 @@ use crate::options::OpenMode;
 /// replay reaches them, so that its memory does not grow with the retained bytes.
 const MAX_KEPT_PAYLOAD_BYTES: usize = 16 << 20;
 /// A gather from here returns the session row and no determinant.
-const END_OF_LOG: DeterminantPosition =
+pub(super) const END_OF_LOG: DeterminantPosition =
     DeterminantPosition { sequence: Sequence(u64::MAX), index: u32::MAX };
 
 /// Everything that the shards have logged for a process after its checkpoint.

@@ -17,7 +17,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::call::DeterminantPosition;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, RecoveryProgress};
-use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, StoreId};
+use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::message::{
     Channel, ClientMessageBody, ForwardableRequest, Request, RequestId, Response, ServerMessage,
     ServerRequest,
@@ -25,9 +25,11 @@ use tuplelog_protocol::message::{
 use tuplelog_protocol::timing::CALLS;
 use tuplelog_router::{Endpoint, Transmit};
 
-use crate::context::{CheckpointRequest, Context, Purpose, expect_control, reject_response};
+use crate::context::{
+    CheckpointRequest, Context, Purpose, StepRequest, expect_control, reject_response,
+};
 use crate::error::Error;
-use crate::recovery::gather::GatheredLog;
+use crate::recovery::gather::{END_OF_LOG, GatheredLog};
 
 /// Bounds those repetitions, because every check is long on a slow link.
 const MAX_CHECK_REPETITION_COUNT: u32 = 2;
@@ -147,6 +149,16 @@ impl Context {
             Some((_, known_count)) => *known_count = count.max(*known_count),
             None => call.determinant_counts.push((shard, count)),
         }
+    }
+
+    /// Sends a read to a tuple shard of the last call, which refuses it if the process has been finished.
+    pub fn send_finish_check(&mut self) {
+        let mut shards = self.rollback_detector.last_call.determinant_counts.iter();
+        let shard =
+            shards.find(|(shard, _)| shard.kind == ShardKind::Tuple).map(|(shard, _)| *shard);
+        let request = Request::Gather { process: self.process, start: END_OF_LOG };
+        let purpose = Purpose::Step(StepRequest::FinishCheck);
+        self.send(shard.unwrap_or(ShardId::tuple(0)), request, purpose);
     }
 
     /// The program is about to see the results in `log`, as if the shards had acknowledged them.

@@ -5,6 +5,7 @@
 //! rename, but it succeeds once, because it consumes its source. So a fenced incarnation cannot replace a
 //! newer file, and a replay only [recreates](recreation) a file that is missing.
 
+mod existing_file;
 mod recreation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,14 +14,15 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use tempfile::TempDir;
-use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
+use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_session::DivergenceCause;
 
-use self::recreation::RecreationMarker;
+use self::recreation::{RecreationMarkers, remove_process_markers};
 use crate::host_program::run_blocking;
-use crate::restart_file::sync_closed_file;
+use crate::restart_file::{StableReader, resolve_destination};
 use crate::{AsyncProcess, Bytes, Error, Result, Value};
 
 /// The start of the name of every staging directory. It continues with `CLUSTER-PROCESS-INCARNATION-RANDOM`.
@@ -90,6 +92,8 @@ impl Destination {
         let path = std::path::absolute(path)?;
         match (path.parent(), path.file_name()) {
             (Some(directory), Some(file_name)) if !path.is_dir() => {
+                // The rename replaces a link itself, but never a device or a link such as `/dev/stdout`.
+                ignore_not_found(resolve_destination(&path).map(drop))?;
                 Ok(Self { directory: directory.into(), file_name: file_name.into() })
             }
             _ => Err(io::Error::other("it is a directory; give the path of a file")),
@@ -102,7 +106,7 @@ impl Destination {
 
     /// Makes the file in `staging_directory` durable under its present name.
     fn sync_staged_file(&self, staging_directory: &Path) -> io::Result<()> {
-        sync_closed_file(&staging_directory.join(&self.file_name))?;
+        StableReader::open(&staging_directory.join(&self.file_name))?.file.sync_all()?;
         sync_directory(staging_directory)?;
         sync_directory(&self.directory)
     }
@@ -123,28 +127,16 @@ impl Destination {
         is_match.then(|| self.directory.join(OsStr::from_bytes(name)))
     }
 
-    /// Renames the file in `logged_directory`, unless an incarnation has done so. Otherwise a replay offers
-    /// `copy`: its own staging directory, with the sequence number of the call.
-    fn complete_publication(
+    /// Renames `logged_path`, unless another incarnation has done so.
+    fn rename_logged_file(
         &self,
-        logged_directory: &Path,
-        marker: &RecreationMarker,
-        copy: Option<(&Path, Sequence)>,
+        logged_path: &Path,
+        markers: &RecreationMarkers,
     ) -> io::Result<()> {
-        let (path, logged_path) = (self.get_path(), logged_directory.join(&self.file_name));
-        if logged_path.try_exists()? {
-            marker.remove_marker()?;
-            ignore_not_found(fs::rename(logged_path, path))?;
-            // A replay may have found the destination missing until the rename.
-            marker.remove_marker()?;
-        } else if let Some((directory, sequence)) = copy {
-            let copy_path = directory.join(&self.file_name);
-            ignore_not_found(marker.recreate_file(&path, &copy_path, sequence))?;
-        }
-        sync_directory(&self.directory)?;
-        // The file is published even if its staging directory remains.
-        let _ = fs::remove_dir_all(logged_directory);
-        Ok(())
+        markers.remove_markers()?;
+        ignore_not_found(fs::rename(logged_path, self.get_path()))?;
+        // A replay may have found the destination missing until the rename.
+        markers.remove_markers()
     }
 
     /// Deletes the staging directories of the incarnations before `incarnation`, as far as possible. The
@@ -204,6 +196,7 @@ impl AsyncProcess {
 
         // A call that fails may be logged all the same, and a successor then needs the file.
         staging_directory.disable_cleanup(!is_read_only);
+        let started_at = Instant::now();
         let record = self.record(destination.encode_record(staging_directory.path())).await?;
         let Some(logged_directory) = destination.decode_record(&record) else {
             staging_directory.disable_cleanup(false);
@@ -214,24 +207,46 @@ impl AsyncProcess {
         }
         let is_live_call = logged_directory == staging_directory.path();
         staging_directory.disable_cleanup(is_live_call);
-        let sequence = self.sequence();
+        let (sequence, logged_path) =
+            (self.sequence(), logged_directory.join(&destination.file_name));
         let files = self.staged_files.get_mut()?;
-        let marker = RecreationMarker::new(&destination, &files.process_prefix);
-        files.marker_roots.extend((!is_live_call).then(|| marker.root.clone()));
+        let markers = RecreationMarkers::new(&destination, &files.process_prefix);
+        files.marker_roots.extend((!is_live_call).then(|| markers.root.clone()));
         let must_clean = is_live_call
             && files.incarnation > Incarnation(1)
             && files.cleaned_directories.insert(destination.directory.clone());
         let (process_prefix, incarnation) = (files.process_prefix.clone(), files.incarnation);
-        run_blocking(move || {
-            let copy = (!is_live_call).then(|| (staging_directory.path(), sequence));
-            destination.complete_publication(&logged_directory, &marker, copy)?;
+        let is_renamed = !is_live_call && {
+            let logged_path = logged_path.clone();
+            let result = run_blocking(move || logged_path.try_exists()).await;
+            !result.map_err(|cause| self.fail_publication(path, &cause))?
+        };
+        let complete_publication = move || {
+            if is_renamed {
+                let copy_path = staging_directory.path().join(&destination.file_name);
+                ignore_not_found(markers.recreate_file(
+                    &destination.get_path(),
+                    &copy_path,
+                    sequence,
+                ))?;
+            } else {
+                destination.rename_logged_file(&logged_path, &markers)?;
+            }
+            sync_directory(&destination.directory)?;
+            // The file is published even if its staging directory remains.
+            let _ = fs::remove_dir_all(logged_directory);
             if must_clean {
                 destination.delete_abandoned_files(&process_prefix, incarnation);
             }
             Ok(())
-        })
-        .await
-        .map_err(|cause| self.fail_publication(path, &cause))
+        };
+        let result = if is_renamed {
+            run_blocking(complete_publication).await
+        } else {
+            let confirmed_at = is_live_call.then_some(started_at);
+            self.rename_unless_finished(confirmed_at, complete_publication).await?
+        };
+        result.map_err(|cause| self.fail_publication(path, &cause))
     }
 
     /// Refuses `operation`, a checkpoint or the `finish`, while a staged file exists. A successor that
@@ -251,9 +266,9 @@ impl AsyncProcess {
 
     /// Must follow a `finish`, before which every recreated file has got its last version.
     pub(crate) fn delete_recreation_markers(&mut self) -> Result<()> {
-        for root in std::mem::take(&mut self.staged_files.get_mut()?.marker_roots) {
-            // The files are complete even if their markers remain.
-            let _ = fs::remove_dir_all(root);
+        let files = self.staged_files.get_mut()?;
+        for root in std::mem::take(&mut files.marker_roots) {
+            remove_process_markers(&root, &files.process_prefix);
         }
         Ok(())
     }

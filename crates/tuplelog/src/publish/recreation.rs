@@ -1,67 +1,182 @@
 //! Recreates a published file that is missing, from the copies that a replay writes.
 //!
 //! A path may be published repeatedly, so a later copy must replace an earlier one, also in another
-//! incarnation, and must never replace a later version. The *marker* of a recreated file is a directory whose
-//! name is the sequence number of its version. A replay advances that by a rename, and moves its copy through
-//! it. So its own rename fails once another incarnation has advanced or removed the marker.
+//! incarnation. It must replace nothing else: no later copy, and no file of a live call or of another program.
+//!
+//! Each copy has a *marker*, a directory whose name has the process, the sequence number of the call and the
+//! identity of the copy. A replay moves its copy into its marker, and only then lists the others. It yields to
+//! a later one, and deletes the copies in the earlier ones. A live call of any process removes all markers of
+//! its file. So the rename of a replay fails once its copy is obsolete, however long it has been paused.
 
-use std::fs;
+use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use tempfile::TempPath;
 use tuplelog_protocol::ids::Sequence;
 
-use super::{Destination, ignore_not_found, sync_directory};
+use super::{Destination, STAGING_PREFIX, ignore_not_found, sync_directory};
 
-/// The marker of one destination, which exists only while that has a copy from a replay.
-pub(super) struct RecreationMarker {
-    /// The directory with the markers of one process, beside the destination.
+const COPY_NAME: &str = "copy";
+/// A replay adds markers only while it has one, or while the file is missing.
+const MAX_REMOVAL_COUNT: u32 = 100;
+
+/// The markers of one destination.
+pub(super) struct RecreationMarkers {
+    /// The directory with the markers of all processes of this user, beside the destination.
     pub root: PathBuf,
-    /// The directory in `root` that has this marker.
+    /// The directory in `root` that has these markers.
     parent: PathBuf,
+    process_prefix: String,
 }
 
-impl RecreationMarker {
+struct Marker {
+    path: PathBuf,
+    sequence: Sequence,
+    identity: String,
+}
+
+impl RecreationMarkers {
     pub fn new(destination: &Destination, process_prefix: &str) -> Self {
-        let root = destination.directory.join(format!("{process_prefix}recreated"));
-        Self { parent: root.join(&destination.file_name), root }
+        let user_id = rustix::process::geteuid().as_raw();
+        let root = destination.directory.join(format!("{STAGING_PREFIX}recreated-{user_id}"));
+        let parent = root.join(&destination.file_name);
+        Self { root, parent, process_prefix: process_prefix.into() }
     }
 
-    pub fn remove_marker(&self) -> io::Result<()> {
-        ignore_not_found(fs::remove_dir_all(&self.parent))
+    /// Removes those of all processes, including any that a replay adds meanwhile.
+    pub fn remove_markers(&self) -> io::Result<()> {
+        for _ in 0..MAX_REMOVAL_COUNT {
+            match fs::remove_dir_all(&self.parent) {
+                Err(cause) if cause.kind() == ErrorKind::DirectoryNotEmpty => {}
+                result => return ignore_not_found(result),
+            }
+        }
+        Err(ErrorKind::DirectoryNotEmpty.into())
     }
 
     /// Makes `copy_path`, the file of the replayed call `sequence`, the file at `path`, if that is missing
-    /// or a copy of no later call.
+    /// or the copy of an earlier call. Fails with `NotFound` if the copy has become obsolete meanwhile.
     pub fn recreate_file(
         &self,
         path: &Path,
         copy_path: &Path,
         sequence: Sequence,
     ) -> io::Result<()> {
-        let marker = self.parent.join(sequence.0.to_string());
-        let entries = fs::read_dir(&self.parent).into_iter().flatten().flatten();
-        let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u64>().ok());
-        match numbers.max() {
-            Some(number) if number > sequence.0 => Ok(()),
-            Some(number) => {
-                fs::rename(self.parent.join(number.to_string()), &marker)?;
-                fs::rename(copy_path, marker.join("copy"))?;
-                fs::rename(marker.join("copy"), path)
+        if read_identity(path)?.is_some() && self.list_markers()?.is_empty() {
+            return Ok(());
+        }
+        let identity = format_identity(&copy_path.metadata()?);
+        let marker = self.parent.join(format!("{}{}-{identity}", self.process_prefix, sequence.0));
+        self.create_marker(&marker)?;
+        let marked_copy = marker.join(COPY_NAME);
+        fs::rename(copy_path, &marked_copy)?;
+        let mut earlier_markers = self.list_markers()?;
+        if earlier_markers.iter().any(|other| other.sequence > sequence) {
+            return fs::remove_dir_all(marker);
+        }
+        earlier_markers.retain(|other| other.sequence < sequence);
+        for other in &earlier_markers {
+            ignore_not_found(fs::remove_file(other.path.join(COPY_NAME)))?;
+        }
+        // A copy that outlasted its marker in a power loss would pass for the last version.
+        self.parent.ancestors().take(3).try_for_each(sync_directory)?;
+        let is_recreated = match read_identity(path)? {
+            None => self.create_missing_file(&marked_copy, path)?,
+            Some(identity) if earlier_markers.iter().any(|other| other.identity == identity) => {
+                fs::rename(&marked_copy, path).map(|()| true)?
             }
-            None if path.try_exists()? => Ok(()),
-            None => {
-                fs::create_dir_all(&marker)?;
-                // A copy that outlasted its marker in a power loss would pass for the last version.
-                self.parent.ancestors().take(3).try_for_each(sync_directory)?;
-                // A link replaces nothing, so even a fenced incarnation may create it.
-                match fs::hard_link(copy_path, path) {
-                    Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                        fs::remove_dir(marker)
-                    }
-                    result => result,
-                }
+            Some(_) => false,
+        };
+        // For the same reason, the earlier copy must be gone before its marker is.
+        sync_directory(self.root.parent().expect("it is beside the destination"))?;
+        let obsolete_paths = earlier_markers.into_iter().map(|other| other.path);
+        for obsolete_path in obsolete_paths.chain((!is_recreated).then_some(marker)) {
+            let _ = fs::remove_dir_all(obsolete_path);
+        }
+        Ok(())
+    }
+
+    /// Another process may remove the parents of `marker` while they are empty.
+    fn create_marker(&self, marker: &Path) -> io::Result<()> {
+        let has_directory = || self.root.parent().is_some_and(Path::is_dir);
+        loop {
+            match fs::create_dir_all(marker) {
+                Err(cause) if cause.kind() == ErrorKind::NotFound && has_directory() => {}
+                result => return result,
             }
         }
     }
+
+    /// Returns those of this process.
+    fn list_markers(&self) -> io::Result<Vec<Marker>> {
+        let parse_marker = |path: PathBuf| {
+            let name = path.file_name()?.to_str()?.strip_prefix(&self.process_prefix)?;
+            let (number, identity) = name.split_once('-')?;
+            let (sequence, identity) = (Sequence(number.parse().ok()?), identity.to_owned());
+            Some(Marker { path, sequence, identity })
+        };
+        match fs::read_dir(&self.parent) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            entries => entries?
+                .filter_map(|entry| entry.map(|entry| parse_marker(entry.path())).transpose())
+                .collect(),
+        }
+    }
+
+    /// Moves `source` to `path`, or returns false if that exists.
+    fn create_missing_file(&self, source: &Path, path: &Path) -> io::Result<bool> {
+        let mut source = TempPath::try_from_path(source)?;
+        let result = match source.persist_noclobber(path) {
+            // Some file systems have neither `RENAME_NOREPLACE` nor hard links between directories.
+            Err(failure)
+                if !matches!(
+                    failure.error.kind(),
+                    ErrorKind::AlreadyExists | ErrorKind::NotFound
+                ) =>
+            {
+                source = failure.path;
+                let directory = path.parent().expect("a destination has a directory");
+                let sibling = (tempfile::Builder::new().prefix(&self.process_prefix))
+                    .tempfile_in(directory)?
+                    .into_temp_path();
+                fs::rename(&source, &sibling)?;
+                sibling.persist_noclobber(path)
+            }
+            result => result,
+        };
+        match result {
+            Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            result => result.map(|()| true).map_err(|failure| failure.error),
+        }
+    }
+}
+
+/// Removes the markers of one process from `root`, and the directories that this leaves empty. The files are
+/// complete even if their markers remain.
+pub(super) fn remove_process_markers(root: &Path, process_prefix: &str) {
+    let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
+    for parent in list_entries(root).map(|entry| entry.path()) {
+        for marker in list_entries(&parent) {
+            if marker.file_name().as_encoded_bytes().starts_with(process_prefix.as_bytes()) {
+                let _ = fs::remove_dir_all(marker.path());
+            }
+        }
+        let _ = fs::remove_dir(parent);
+    }
+    let _ = fs::remove_dir(root);
+}
+
+/// Returns `None` if `path` is missing.
+fn read_identity(path: &Path) -> io::Result<Option<String>> {
+    match path.symlink_metadata() {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
+        result => Ok(Some(format_identity(&result?))),
+    }
+}
+
+/// A rename keeps it. It omits the device number, which differs between the clients of a network file system.
+fn format_identity(file: &Metadata) -> String {
+    format!("{}.{}.{}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec())
 }

@@ -263,7 +263,7 @@ fn name_path(path: &Path, cause: &io::Error) -> io::Error {
 }
 
 /// A network file system may report a failed write only here, and a drop would ignore that.
-fn close_file(file: File) -> io::Result<()> {
+pub(crate) fn close_file(file: File) -> io::Result<()> {
     // SAFETY: the descriptor was owned by `file`.
     let status = unsafe { libc::close(file.into_raw_fd()) };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }

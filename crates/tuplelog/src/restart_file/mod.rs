@@ -7,6 +7,7 @@
 //! process has left there, which the lock file records, and [displaces](displacement) anything else.
 
 mod claim;
+mod destination;
 mod displacement;
 mod file_lock;
 mod lock_list;
@@ -28,13 +29,14 @@ use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_protocol::job::AssignmentId;
 
 use self::claim::{Claimant, DirectoryClaim};
+pub use self::destination::resolve_destination;
 pub(crate) use self::displacement::{displace_foreign_path, displace_path};
 use self::lock_list::LockList;
 pub(crate) use self::lock_list::SHARED_LIST_DIRECTORY;
 pub(crate) use self::predecessor_wait::PredecessorWait;
 use self::private_directory::PrivateDirectory;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
-pub(crate) use self::stable_read::{WriterCheck, open_closed_file, sync_closed_file};
+pub(crate) use self::stable_read::{StableReader, WriterCheck};
 use crate::{ArgumentError, Error, Result};
 
 /// Each claim has one of the 65,530 mappings that Linux allows a process by default, and a model may
@@ -168,6 +170,7 @@ impl RestartFiles {
                 file.as_file().set_permissions(metadata.permissions())?;
             }
             file.write_all(data)?;
+            crate::restart_directory::close_file(file.as_file().try_clone()?)?;
             if !self.is_owner()? {
                 displace_foreign_path(&target, file.path())?;
             }
@@ -285,7 +288,10 @@ fn resolve_links(path: &Path, prepare_parent: fn(&Path) -> io::Result<()>) -> io
         let parent = parent.canonicalize()?;
         match fs::read_link(parent.join(name)) {
             Ok(target) => path = parent.join(target),
-            Err(_) => return Ok(parent.join(name)),
+            Err(cause) if matches!(cause.kind(), ErrorKind::InvalidInput | ErrorKind::NotFound) => {
+                return Ok(parent.join(name));
+            }
+            Err(cause) => return Err(cause),
         }
     }
     Err(rustix::io::Errno::LOOP.into())

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -27,16 +27,6 @@ const F_SETSIG: libc::c_int = 10;
 /// Appends the contents of `path` to `buffer`.
 pub fn read_restart_file(path: &Path, buffer: &mut CheckpointBuffer) -> Result<()> {
     RestartFileReader::open(path.into())?.append_contents(buffer)
-}
-
-/// Makes the contents of `path` durable, unless it is no regular file or is open for writing.
-pub(crate) fn sync_closed_file(path: &Path) -> io::Result<()> {
-    StableReader::open(path)?.file.sync_all()
-}
-
-/// Opens `path`, unless it is no regular file or is open for writing.
-pub(crate) fn open_closed_file(path: &Path) -> io::Result<File> {
-    StableReader::open(path)?.file.try_clone()
 }
 
 /// A restart file that has passed every check that needs no read.
@@ -88,36 +78,78 @@ fn query_version(file: &File) -> io::Result<FileVersion> {
     Ok(FileVersion { length: status.stx_size, modified_at })
 }
 
-struct StableReader {
-    file: File,
+/// A regular file that nothing had open for writing. Every read of a file of the program goes through it.
+pub(crate) struct StableReader {
+    pub file: File,
     version: FileVersion,
     has_lease: bool,
 }
 
 impl StableReader {
-    fn open(path: &Path) -> io::Result<Self> {
+    pub fn open(path: &Path) -> io::Result<Self> {
         // Opening a FIFO would otherwise wait for a writer.
         let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
         if !file.metadata()?.is_file() {
             return Err(io::Error::other("it is not a regular file"));
         }
-        let has_lease = WriterCheck::default().wait_for_writers(&file)?;
-        Ok(Self { version: query_version(&file)?, file, has_lease })
+        let deadline = Instant::now() + WRITER_TIMEOUT;
+        loop {
+            // Without a lease, a writer may truncate the file right after the search for writers.
+            let earlier_version = query_version(&file)?;
+            let is_last_attempt = Instant::now() >= deadline;
+            let has_lease = WriterCheck::default().wait_for_writers(&file)?;
+            let version = query_version(&file)?;
+            if has_lease || version == earlier_version {
+                return Ok(Self { version, file, has_lease });
+            }
+            if is_last_attempt {
+                return Err(create_change_error());
+            }
+        }
+    }
+
+    /// Returns the length at the open.
+    pub fn get_length(&self) -> u64 {
+        self.version.length
+    }
+
+    /// Must follow every read. Fails if the file has been written, or opened for that, since the open.
+    pub fn check_unchanged(&self) -> io::Result<()> {
+        let is_unchanged = query_version(&self.file)? == self.version
+            && (!self.has_lease || control_file(&self.file, libc::F_GETLEASE, 0)? == libc::F_RDLCK);
+        if is_unchanged { Ok(()) } else { Err(create_change_error()) }
+    }
+
+    /// Returns the file without its lease, which would block a writer.
+    pub fn into_file(self) -> io::Result<File> {
+        self.file.try_clone()
+    }
+
+    /// It reads to the end, because a file in `/proc` or `/sys` has no true length.
+    pub fn read_to_end(&self) -> io::Result<Vec<u8>> {
+        let mut contents = Vec::new();
+        let result = (&self.file).read_to_end(&mut contents).map(drop);
+        let has_length = contents.len() as u64 == self.version.length;
+        self.verify_read(result, if has_length { &contents } else { &[] }).map(|()| contents)
     }
 
     fn read_contents(&self, destination: &mut [u8]) -> io::Result<()> {
         let result = self.file.read_exact_at(destination, 0);
-        let is_unchanged = query_version(&self.file)? == self.version
-            && if self.has_lease {
-                control_file(&self.file, libc::F_GETLEASE, 0)? == libc::F_RDLCK
-            } else {
-                result.is_err() || has_contents(&self.file, destination)?
-            };
-        if !is_unchanged {
-            return Err(io::Error::other("it changed while it was read; finish writing it first"));
-        }
-        result
+        self.verify_read(result, destination)
     }
+
+    /// Returns the `result` of the read of `contents`, unless the file has changed.
+    fn verify_read(&self, result: io::Result<()>, contents: &[u8]) -> io::Result<()> {
+        self.check_unchanged().and(result)?;
+        if !self.has_lease && !has_contents(&self.file, contents)? {
+            return Err(create_change_error());
+        }
+        Ok(())
+    }
+}
+
+fn create_change_error() -> io::Error {
+    io::Error::other("it changed while it was read; finish writing it first")
 }
 
 /// A timestamp may be too coarse to show a write, and one through a mapping need not change it.

@@ -3,15 +3,16 @@
 //! A download goes to a *staging file* beside its destination, and is renamed when it is complete. An
 //! incarnation that has been replaced must not rename an older file over a newer one. So it creates the
 //! staging file before it confirms that it is current, and a successor deletes that before its own rename.
+//! A process without a successor needs a [confirmation](super::confirmation) too.
 
 use std::fs::{self, File};
 use std::future::poll_fn;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use rustix::fs::{AtFlags, CWD, linkat};
 use tempfile::TempPath;
@@ -27,7 +28,7 @@ use super::ActiveTransfer;
 use super::match_reader::{MatchReader, MatchWait};
 use crate::host_program::run_blocking;
 use crate::limits::{CHUNK_BYTES, MAX_FIELD_COUNT};
-use crate::restart_file::open_closed_file;
+use crate::restart_file::{StableReader, resolve_destination};
 use crate::{ArgumentError, AsyncProcess, Bytes, Error, FieldType, Result, Template, Tuple};
 
 /// A block that is hashed stays in the cache of the processor.
@@ -69,21 +70,19 @@ impl FileEncoding {
             }
         }
     }
+}
 
-    /// Adds the bytes of the file from `start`, up to `HASHED_RANGE_BYTES`, to each of `digests`.
-    fn hash_range(&self, start: u64, digests: &mut [DigestBuilder]) -> io::Result<()> {
-        let (mut buffer, end) =
-            (vec![0; HASHED_BLOCK_BYTES], self.file_length.min(start + HASHED_RANGE_BYTES));
-        for offset in (start..end).step_by(HASHED_BLOCK_BYTES) {
-            let block = &mut buffer[..HASHED_BLOCK_BYTES.min((end - offset) as usize)];
-            self.file.read_exact_at(block, offset)?;
-            digests.iter_mut().for_each(|digest| digest.update(block));
-        }
-        if self.file.metadata()?.len() != self.file_length {
-            return Err(io::Error::other("it changed while it was read; finish writing it first"));
-        }
+/// Adds the bytes of the file from `start`, up to `HASHED_RANGE_BYTES`, to each of `digests`.
+fn hash_range(reader: &StableReader, start: u64, digests: &mut [DigestBuilder]) -> io::Result<()> {
+    let (mut buffer, end) =
+        (vec![0; HASHED_BLOCK_BYTES], reader.get_length().min(start + HASHED_RANGE_BYTES));
+    let result = (start..end).step_by(HASHED_BLOCK_BYTES).try_for_each(|offset| {
+        let block = &mut buffer[..HASHED_BLOCK_BYTES.min((end - offset) as usize)];
+        reader.file.read_exact_at(block, offset)?;
+        digests.iter_mut().for_each(|digest| digest.update(block));
         Ok(())
-    }
+    });
+    reader.check_unchanged().and(result)
 }
 
 /// A file that is being downloaded. A drop deletes it.
@@ -98,18 +97,7 @@ struct StagingFile {
 
 impl StagingFile {
     fn create(path: &Path, name_prefix: String, has_successor: bool) -> io::Result<Self> {
-        let destination = match path.canonicalize() {
-            Ok(target) if target.is_file() => target,
-            Ok(_) => return Err(io::Error::other("it is not a regular file")),
-            Err(cause) if cause.kind() != ErrorKind::NotFound => return Err(cause),
-            Err(cause) => {
-                let path = std::path::absolute(path)?;
-                let is_directory = path.as_os_str().as_encoded_bytes().ends_with(b"/");
-                let parts = path.parent().zip(path.file_name()).filter(|_| !is_directory);
-                let (directory, name) = parts.ok_or(cause)?;
-                directory.canonicalize()?.join(name)
-            }
-        };
+        let destination = resolve_destination(path)?;
         let permissions = fs::metadata(&destination).map(|metadata| metadata.permissions()).ok();
         let mode = permissions.as_ref().map_or(0o666, PermissionsExt::mode);
         let directory = destination.parent().expect("a file has a directory");
@@ -165,11 +153,10 @@ impl StagingFile {
         Ok(self)
     }
 
-    /// The file is durable before its name is, and both before the tuple can be freed.
-    fn replace_destination(mut self) -> io::Result<()> {
-        let directory = File::open(self.get_directory())?;
+    /// Makes the file durable, and returns its name.
+    fn complete_file(&mut self) -> io::Result<TempPath> {
         self.file.sync_all()?;
-        let name = match self.name.take() {
+        Ok(match self.name.take() {
             Some(name) => name,
             None => {
                 let source = format!("/proc/self/fd/{}", self.file.as_raw_fd());
@@ -179,9 +166,13 @@ impl StagingFile {
                     .make_in(self.get_directory(), link_file)?
                     .into_temp_path()
             }
-        };
+        })
+    }
+
+    /// The file is durable before its name is, and both before the tuple can be freed.
+    fn replace_destination(self, name: TempPath) -> io::Result<()> {
         name.persist(&self.destination)?;
-        directory.sync_all()
+        File::open(self.get_directory())?.sync_all()
     }
 }
 
@@ -195,31 +186,31 @@ impl AsyncProcess {
         let reject = |cause| Error::from(ArgumentError::Other(describe(cause)));
         let (mut prefix, source_path) = (Vec::from(fields.encode()), path.clone());
         let open_file = move || {
-            let file = open_closed_file(&source_path)?;
-            let file_length = file.metadata()?.len();
-            // The encoding of the fields ends with the length of the placeholder.
-            prefix.pop();
-            codec::encode_into(&file_length, &mut prefix);
-            let encoding = FileEncoding { prefix, file, file_length };
-            let is_short = file_length <= CHUNK_BYTES as u64;
-            let contents = is_short.then(|| read_short_file(&encoding.file)).transpose()?;
-            Ok((Arc::new(encoding), contents))
+            let reader = StableReader::open(&source_path)?;
+            let is_short = reader.get_length() <= CHUNK_BYTES as u64;
+            Ok((is_short.then(|| reader.read_to_end()).transpose()?, reader))
         };
-        let (encoding, contents) = run_blocking(open_file).await.map_err(reject)?;
+        let (contents, mut reader) = run_blocking(open_file).await.map_err(reject)?;
         if let Some(contents) = contents {
+            drop(reader);
             *fields.0.last_mut().expect("the placeholder is last") = contents.into();
             return self.put(fields).await;
         }
 
+        // The encoding of the fields ends with the length of the placeholder.
+        let file_length = reader.get_length();
+        prefix.pop();
+        codec::encode_into(&file_length, &mut prefix);
         // The ids of the chunks contain the digest, so the file is read twice. A replay stops after this.
         let mut digests = [DigestBuilder::default(), DigestBuilder::default()];
-        digests[0].update(&encoding.prefix);
-        for start in (0..encoding.file_length).step_by(HASHED_RANGE_BYTES as usize) {
-            let encoding = encoding.clone();
-            let hash = move || encoding.hash_range(start, &mut digests).map(|()| digests);
-            digests = run_blocking(hash).await.map_err(reject)?;
+        digests[0].update(&prefix);
+        for start in (0..file_length).step_by(HASHED_RANGE_BYTES as usize) {
+            let hash = move || hash_range(&reader, start, &mut digests).map(|()| (reader, digests));
+            (reader, digests) = run_blocking(hash).await.map_err(reject)?;
             self.record_activity()?;
         }
+        let encoding =
+            FileEncoding { prefix, file: reader.into_file().map_err(reject)?, file_length };
         let ([digest, contents_digest], length) =
             (digests.map(|digest| digest.finish()), encoding.get_length());
         let (sender, mut chunks) = mpsc::channel::<io::Result<Bytes>>(QUEUED_CHUNK_COUNT);
@@ -267,6 +258,7 @@ impl AsyncProcess {
         let staging_file = staging_file.map_err(|cause| ArgumentError::Other(describe(cause)))?;
         let is_replayed = self.is_replaying() && !self.is_read_only;
         let template = Template([&template.0[..], &[FieldType::Bytes.into()]].concat());
+        let mut confirmed_at = Instant::now();
         let Some(mut reader) = MatchReader::locate(self, template, access, wait).await? else {
             return Ok(None);
         };
@@ -293,11 +285,17 @@ impl AsyncProcess {
             };
             let writer = run_blocking(move || staging_file.write_pieces(pieces));
             let (staging_file, download) = tokio::join!(writer, send_pieces);
-            let staging_file = download.and(staging_file.map_err(fail))?;
+            let mut staging_file = download.and(staging_file.map_err(fail))?;
+            let complete_file =
+                move || staging_file.complete_file().map(|name| (staging_file, name));
+            let (staging_file, name) = run_blocking(complete_file).await.map_err(fail)?;
             if is_replayed {
+                confirmed_at = Instant::now();
                 reader.transfer.run_call(Transfer::CheckIncarnation).await?;
             }
-            if let Err(cause) = run_blocking(move || staging_file.replace_destination()).await {
+            let rename = move || staging_file.replace_destination(name);
+            let process = &mut *reader.transfer.process;
+            if let Err(cause) = process.rename_unless_finished(Some(confirmed_at), rename).await? {
                 // A successor may have deleted the staging file.
                 reader.transfer.run_call(Transfer::CheckIncarnation).await?;
                 return Err(fail(cause));
@@ -340,12 +338,6 @@ impl AsyncProcess {
             .extend(result.is_ok().then_some(directory));
         Ok(result)
     }
-}
-
-/// It reads to the end, because a file in `/proc` has the length 0.
-fn read_short_file(mut file: &File) -> io::Result<Vec<u8>> {
-    let mut contents = Vec::new();
-    io::Read::read_to_end(&mut file, &mut contents).map(|_| contents)
 }
 
 fn check_field_count(field_count: usize) -> Result<(), ArgumentError> {

@@ -2,6 +2,7 @@
 //!
 //! Each is one put, take or read in the log, and several calls of the session.
 
+mod confirmation;
 mod files;
 pub(crate) mod match_reader;
 mod slices;

@@ -1,0 +1,43 @@
+//! Keeps a process that has been cancelled or retired from replacing a file.
+//!
+//! A successor stops the renames of its predecessor by deleting or consuming their sources. Such a process has
+//! none, and may have been paused since its last call, while another job wrote a newer file.
+
+use std::time::{Duration, Instant};
+
+use tuplelog_session::{Call, Transfer};
+
+use super::expect_transfer;
+use crate::host_program::run_blocking;
+use crate::{AsyncProcess, Result};
+
+/// A cancellation and the start of another job take longer than this.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(50);
+
+impl AsyncProcess {
+    /// Starts the blocking `rename` at most `MAX_CONFIRMATION_AGE` after the start of a request that a shard
+    /// would have refused to a finished process. `confirmed_at` is the start of the last such request, if any.
+    pub(crate) async fn rename_unless_finished<T: Send + 'static>(
+        &mut self,
+        mut confirmed_at: Option<Instant>,
+        mut rename: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let mut max_age = MAX_CONFIRMATION_AGE;
+        loop {
+            let deadline = confirmed_at.map(|time| time + max_age);
+            let is_read_only = self.is_read_only;
+            let is_confirmed = move || is_read_only || Some(Instant::now()) < deadline;
+            match run_blocking(move || if is_confirmed() { Ok(rename()) } else { Err(rename) })
+                .await
+            {
+                Ok(output) => return Ok(output),
+                Err(unused_rename) => rename = unused_rename,
+            }
+            // A round trip may take longer than any fixed limit.
+            max_age *= 2;
+            confirmed_at = Some(Instant::now());
+            self.run_session_call(Call::Transfer(Transfer::CheckUnfinished), expect_transfer)
+                .await?;
+        }
+    }
+}
