@@ -198,6 +198,7 @@ impl ClientPath {
                 let Keys::Requested = self.keys else { return };
                 self.keys = Keys::Present(Cipher::for_client(&offer));
             }
+            PathNotice::BackPressure => return,
             PathNotice::NotPending(id) => {
                 // A reply that was only late has arrived by now.
                 let Some(call) = remove_call(&mut self.overdue_calls, id) else { return };

@@ -1,6 +1,7 @@
 //! The liveness of pairs of servers, which takes the place of the heartbeats of idle groups.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -12,7 +13,11 @@ use crate::config::CONTACT_TICKS;
 
 /// What all hosts of one server have exchanged with each other store.
 #[derive(Debug, Default)]
-pub struct ContactTable(Mutex<BTreeMap<StoreId, Contact>>);
+pub struct ContactTable {
+    contacts: Mutex<BTreeMap<StoreId, Contact>>,
+    /// Counts the ticks before which a leader had asked a host for priority.
+    priority_request_count: AtomicU64,
+}
 
 #[derive(Debug, Default)]
 struct Contact {
@@ -31,6 +36,10 @@ pub(crate) struct Contacts {
     pub receivers: FxHashSet<StoreId>,
     /// The `heard_count` of each store at the last tick, and whether it had changed then.
     observations: FxHashMap<StoreId, (u64, bool)>,
+    /// Whether a leader has asked this host for priority since the last tick.
+    pub has_priority_request: bool,
+    /// The `priority_request_count` of the table at the last tick.
+    priority_request_count: u64,
 }
 
 impl Contacts {
@@ -45,7 +54,7 @@ impl Contacts {
         now: Instant,
         watched: impl Iterator<Item = StoreId>,
     ) -> Vec<StoreId> {
-        let mut table = self.table.0.lock().expect("no holder panics");
+        let mut table = self.table.contacts.lock().expect("no holder panics");
         self.senders.drain().for_each(|store| table.entry(store).or_default().heard_count += 1);
         self.receivers
             .drain()
@@ -65,6 +74,14 @@ impl Contacts {
         };
         self.observations = watched.map(observe).collect();
         due_stores
+    }
+
+    /// Returns whether a leader has asked any host for priority since the last call.
+    pub fn exchange_priority_requests(&mut self) -> bool {
+        let increment = u64::from(std::mem::take(&mut self.has_priority_request));
+        let count =
+            self.table.priority_request_count.fetch_add(increment, Ordering::Relaxed) + increment;
+        std::mem::replace(&mut self.priority_request_count, count) != count
     }
 
     /// Returns whether any host has heard the watched `store` between the last two ticks of this one.

@@ -40,6 +40,11 @@ pub(crate) struct Resources {
     /// Why the replicas should not lead, if they should not.
     pub eviction: Option<EvictionCause>,
     pub contacts: Contacts,
+    /// The last tick at which a replica of the server blocked the commits of its shard.
+    pub priority_tick: Option<u64>,
+    /// Whether at most one, or a third, of the stores that follow this host lack old entries. Otherwise
+    /// its own link is the likelier cause, or all are overloaded, and priority would not help.
+    pub has_few_late_followers: bool,
     pub transfer_source: TransferSource,
     pub import_slots: ImportSlots,
     /// The number of snapshots that the host holds for sending.

@@ -7,9 +7,13 @@ use tuplelog_protocol::ids::ShardId;
 use tuplelog_storage::LogStore;
 
 use crate::config::count_ticks;
+use crate::consensus::Progress;
 
-/// A follower that has acknowledged nothing for this long is not waited for.
-const PROGRESS_TIMEOUT_TICKS: u64 = count_ticks(500);
+/// A follower that has acknowledged nothing for this long is not waited for. One chunk can take
+/// seconds on a link that many shards share.
+const PROGRESS_TIMEOUT_TICKS: u64 = count_ticks(5_000);
+/// The same for a follower that is known to have received an entry, and so waits for its disk.
+const WRITE_TIMEOUT_TICKS: u64 = count_ticks(500);
 
 /// What a leader may still append on account of one follower.
 #[derive(Default)]
@@ -19,10 +23,12 @@ pub(crate) struct LagLimit {
     matched_index: u64,
     /// When the follower last acknowledged an entry, or lacked none.
     progress_tick: Option<u64>,
+    /// Since when the follower has had the entry after `matched_index`, if that is known.
+    write_tick: Option<u64>,
 }
 
 impl LagLimit {
-    /// Notes that the follower has the log of `shard` through `matched_index`.
+    /// Notes that the follower has the log of `shard` through `progress.matched_index`.
     ///
     /// Within `window_bytes` of the end of the log it limits nothing. Further behind, as after a
     /// pause, it allows three quarters of what it acknowledges, so it catches up while writes go on.
@@ -30,14 +36,18 @@ impl LagLimit {
         &mut self,
         store: &LogStore,
         shard: ShardId,
-        matched_index: u64,
+        progress: Progress,
         window_bytes: u64,
         tick: u64,
     ) {
+        let matched_index = progress.matched_index;
         let earlier_index = std::mem::replace(&mut self.matched_index, matched_index);
         let last_index = store.get_last_index(shard).0;
         if matched_index > earlier_index || matched_index >= last_index {
-            self.progress_tick = Some(tick);
+            self.restart_timeout(tick);
+        }
+        if progress.commit_index > matched_index {
+            self.write_tick.get_or_insert(tick);
         }
         let sum_bytes = |range| store.sum_entry_bytes(shard, range, window_bytes) as i64;
         let window_bytes = window_bytes as i64;
@@ -48,9 +58,16 @@ impl LagLimit {
             }
             available_bytes => available_bytes,
         };
-        if self.progress_tick.is_none_or(|last| tick - last >= PROGRESS_TIMEOUT_TICKS) {
+        if self.progress_tick.is_none_or(|last| tick - last >= PROGRESS_TIMEOUT_TICKS)
+            || self.write_tick.is_some_and(|start| tick - start >= WRITE_TIMEOUT_TICKS)
+        {
             self.lift_limit();
         }
+    }
+
+    /// Waits for the follower as if it had acknowledged an entry at `tick`.
+    pub fn restart_timeout(&mut self, tick: u64) {
+        (self.progress_tick, self.write_tick) = (Some(tick), None);
     }
 
     /// Allows any entry until the next update.

@@ -7,6 +7,7 @@ use serde::Serialize;
 use tuplelog_protocol::ids::ReplicaId;
 use tuplelog_storage::{OwnershipTicket, ReadId};
 
+use crate::append_window::AppendWindow;
 use crate::config::count_ticks;
 use crate::entry::EntryBuilder;
 use crate::lag_limit::LagLimit;
@@ -46,6 +47,15 @@ pub(crate) struct Follower {
     pub ahead_since: Option<(u64, u64)>,
     /// An entry that it needs and that the leader failed to read.
     pub unreadable_index: Option<u64>,
+    pub window: AppendWindow,
+    /// While its window is full, it gets an empty append at this tick.
+    pub next_probe_tick: u64,
+    /// An entry that it lacks, and the tick at which that was the last of the log.
+    pub backlog: Option<(u64, u64)>,
+    /// The tick of its last `PauseRequest`.
+    pub pause_tick: Option<u64>,
+    /// Its matched index and the tick when a connection to it failed, if it was responsive until then.
+    pub connection_failure: Option<(u64, u64)>,
     pub lag_limit: LagLimit,
     pub export: Option<Export>,
     pub next_invitation_tick: u64,
@@ -66,7 +76,11 @@ impl<T> Leadership<T> {
             next_transfer_tick: 0,
             proposals: Proposals {
                 builder: EntryBuilder::default(),
+                open_count: 0,
                 sealed: VecDeque::new(),
+                urgent_builder: EntryBuilder::default(),
+                urgent_tokens: Vec::new(),
+                appended_count: 0,
                 tokens: VecDeque::new(),
                 command_count: 0,
             },
@@ -98,12 +112,13 @@ impl<T> Leadership<T> {
         }
     }
 
-    /// Returns the sealed entries that every follower allows.
+    /// Returns the urgent commands, and the sealed entries that every follower allows.
     pub fn take_allowed_entries(&mut self) -> Vec<Bytes> {
-        let mut entries = Vec::new();
+        let mut entries = Vec::from_iter(self.proposals.take_urgent_entry());
         while self.followers.values().all(|follower| follower.lag_limit.allows_entry())
-            && let Some(entry) = self.proposals.sealed.pop_front()
+            && let Some((entry, command_count)) = self.proposals.sealed.pop_front()
         {
+            self.proposals.appended_count += command_count;
             let followers = self.followers.values_mut();
             followers.for_each(|follower| follower.lag_limit.record_entry(entry.len()));
             entries.push(entry);
@@ -132,8 +147,15 @@ impl<T> Leadership<T> {
 /// The commands that are proposed and not yet applied, in order.
 pub(crate) struct Proposals<T> {
     builder: EntryBuilder,
-    /// Complete entries that are not yet in the log.
-    sealed: VecDeque<Bytes>,
+    /// The number of commands in `builder`.
+    open_count: usize,
+    /// Complete entries that are not yet in the log, each with the number of its commands.
+    sealed: VecDeque<(Bytes, usize)>,
+    /// The commands that enter the log before `sealed`, and their tokens.
+    urgent_builder: EntryBuilder,
+    urgent_tokens: Vec<(T, u64)>,
+    /// How many of `tokens` belong to entries in the log.
+    appended_count: usize,
     /// The token and the encoded length of each command.
     tokens: VecDeque<(T, u64)>,
     /// Counts the applied commands too.
@@ -146,16 +168,33 @@ impl<T> Proposals<T> {
         let length = self.builder.push_command(command) as u64;
         self.tokens.push_back((token, length));
         self.command_count += 1;
+        self.open_count += 1;
         if self.builder.get_length() >= target_bytes {
             self.seal_entry();
         }
         length
     }
 
+    /// Like [`Self::push_command`], but `command` precedes the others that are not yet in the log.
+    pub fn push_urgent_command(&mut self, command: &impl Serialize, token: T) -> u64 {
+        let length = self.urgent_builder.push_command(command) as u64;
+        self.urgent_tokens.push((token, length));
+        self.command_count += 1;
+        length
+    }
+
+    fn take_urgent_entry(&mut self) -> Option<Bytes> {
+        for token in self.urgent_tokens.drain(..) {
+            self.tokens.insert(self.appended_count, token);
+            self.appended_count += 1;
+        }
+        (!self.urgent_builder.is_empty()).then(|| self.urgent_builder.take_data())
+    }
+
     /// Completes the entry that is accumulating, if it has a command.
     pub fn seal_entry(&mut self) {
         if !self.builder.is_empty() {
-            self.sealed.push_back(self.builder.take_data());
+            self.sealed.push_back((self.builder.take_data(), std::mem::take(&mut self.open_count)));
         }
     }
 
@@ -165,11 +204,11 @@ impl<T> Proposals<T> {
 
     /// Returns the token and the encoded length of the oldest command.
     pub fn pop_token(&mut self) -> Option<(T, u64)> {
-        self.tokens.pop_front()
+        self.tokens.pop_front().inspect(|_| self.appended_count -= 1)
     }
 
     pub fn sum_lengths(&self) -> u64 {
-        self.tokens.iter().map(|(_, length)| length).sum()
+        self.tokens.iter().chain(&self.urgent_tokens).map(|(_, length)| length).sum()
     }
 }
 

@@ -4,6 +4,7 @@
 //! safety argument.
 //! This crate depends on `tuplelog-protocol`, `tuplelog-state` and `tuplelog-storage`.
 
+mod append_window;
 mod config;
 mod consensus;
 mod contacts;
@@ -28,6 +29,6 @@ pub use contacts::ContactTable;
 pub use event::{Event, RecoveryAction, StoreFailure};
 pub use host::ReplicaHost;
 pub use job::{DiskCompletion, DiskJob};
-pub use message::PeerMessage;
+pub use message::{Lane, PeerMessage};
 pub use restore::{CopySet, LogSummary, ReplicaEdit, ShardPlan, edit_log};
 pub use token::{MemoryTokenStore, Token, TokenResult, TokenStore};

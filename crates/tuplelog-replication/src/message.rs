@@ -5,10 +5,11 @@ use tuplelog_protocol::admission::Available;
 use tuplelog_protocol::cluster::{ClusterHistory, Member};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::health::EvictionCause;
-use tuplelog_protocol::ids::{PayloadId, ReplicaId, ShardId};
+use tuplelog_protocol::ids::{PayloadId, ReplicaId, ShardId, ShardKind};
+use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 use tuplelog_storage::LogMark;
 
-use crate::consensus::RaftMessage;
+use crate::consensus::{RaftKind, RaftMessage};
 use crate::membership::Membership;
 use crate::token::Token;
 use crate::transfer::{Invitation, Offer, Piece, PieceRequest};
@@ -35,10 +36,45 @@ impl PeerMessage {
         self.shard
     }
 
+    /// Returns the wire version that has added this message. It is dropped for an older peer.
+    pub fn get_wire_version(&self) -> u32 {
+        match self.body {
+            Body::PriorityRequest | Body::PauseRequest => 13,
+            _ => OLDEST_WIRE_VERSION,
+        }
+    }
+
     /// Returns whether this is catch-up data, which must not delay other messages.
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Piece { .. } | Body::RepairResponse { .. } | Body::LogTail { .. })
     }
+
+    /// Returns the connection for this message, so that no heartbeat or vote waits behind entries.
+    ///
+    /// All appends of a shard share one, also the empty ones: if one overtook another, the follower
+    /// would reject it, and the leader would send its entries again.
+    pub fn get_lane(&self) -> Lane {
+        let kind = if let Body::Raft(message) = &self.body { Some(message.kind) } else { None };
+        match (self.shard.kind, kind) {
+            _ if self.is_bulk() => Lane::Bulk,
+            (ShardKind::Chunk | ShardKind::Checkpoint, Some(RaftKind::Append)) => Lane::Bulk,
+            // The response carries the TCP acknowledgement of the append.
+            (ShardKind::Tuple, Some(RaftKind::Append | RaftKind::AppendResponse)) => Lane::Main,
+            (ShardKind::Tuple, _) => Lane::Liveness,
+            _ => Lane::Main,
+        }
+    }
+}
+
+/// One of the connections between two hosts. Each keeps the order of its own messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Whatever has no other lane.
+    Main,
+    /// Catch-up data, and the entries of shards with chunks.
+    Bulk,
+    /// The heartbeats, votes and other small messages of tuple shards.
+    Liveness,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +121,10 @@ pub(crate) enum Body {
     MarkResponse(Token),
     RepairRequest(PayloadId),
     RepairResponse(PayloadId, Payload),
+    /// Repeated by a leader whose commits wait for the link of this voter.
+    PriorityRequest,
+    /// Repeated by a follower whose server needs its link for another shard. It asks for no entries.
+    PauseRequest,
 }
 
 /// What the sender of a check request needs besides the response.
@@ -151,4 +191,46 @@ pub(crate) enum ReplicaView {
     },
     /// The replica has lost data, and no election can recover that from it.
     Retired,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::MESSAGE_TYPES;
+
+    fn get_lane(shard_kind: ShardKind, kind: RaftKind) -> Lane {
+        let body = Body::Raft(RaftMessage {
+            kind,
+            term: 1,
+            log_term: 1,
+            index: 1,
+            commit: 1,
+            commit_term: 1,
+            reject: false,
+            reject_hint: 0,
+            context: Payload::default(),
+            entries: Vec::new(),
+            applied_index: 1,
+            is_quiet: false,
+        });
+        let shard = ShardId { kind: shard_kind, number: 0 };
+        let (from, to, available) = Default::default();
+        let mark = LogMark { boot_id: 1, ..Default::default() };
+        PeerMessage { shard, from, to, mark, available, eviction: None, is_trusted: true, body }
+            .get_lane()
+    }
+
+    #[test]
+    fn no_heartbeat_or_vote_shares_a_lane_with_the_entries_of_a_data_shard() {
+        for shard_kind in [ShardKind::Tuple, ShardKind::Chunk, ShardKind::Checkpoint] {
+            let data_lanes = [get_lane(shard_kind, RaftKind::Append), Lane::Bulk];
+            for (kind, _) in MESSAGE_TYPES {
+                assert!(
+                    matches!(kind, RaftKind::Append | RaftKind::AppendResponse)
+                        || !data_lanes.contains(&get_lane(shard_kind, kind)),
+                    "{kind:?} of {shard_kind:?}"
+                );
+            }
+        }
+    }
 }

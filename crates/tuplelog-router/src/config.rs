@@ -18,8 +18,16 @@ pub struct RouterConfig {
     pub failover_timeout: Duration,
     /// How long to wait before repeating a request to the same leader. It doubles with each try.
     pub retransmit_timeout: Duration,
-    /// The upper limit of both timeouts. Chunks start at it, since repeating one adds to an overload.
+    /// The upper limit of both timeouts. Chunks and large calls start at it, since repeating one adds
+    /// to an overload.
     pub max_timeout: Duration,
+    /// While bytes move between the router and a server, the timeouts of its requests restart, for up
+    /// to this long after each was sent.
+    pub max_transfer_time: Duration,
+    /// A call, a chunk or a slice of this length is a *large upload*. It costs more to repeat than a round trip.
+    pub large_upload_bytes: usize,
+    /// The backoff of a large upload that a busy leader has refused is this many times as long.
+    pub large_upload_backoff_factor: u32,
 
     /// The lower limit of the interval between route queries, and of their timeout.
     pub min_query_interval: Duration,
@@ -84,6 +92,9 @@ impl Default for RouterConfig {
             failover_timeout: Duration::from_millis(750),
             retransmit_timeout: Duration::from_secs(4),
             max_timeout: Duration::from_secs(30),
+            max_transfer_time: Duration::from_secs(300),
+            large_upload_bytes: 64 << 10,
+            large_upload_backoff_factor: 8,
             min_query_interval: Duration::from_millis(250),
             max_query_interval: Duration::from_secs(2),
             max_first_query_delay: Duration::from_millis(750),
@@ -115,6 +126,7 @@ impl RouterConfig {
     pub(crate) fn assert_valid(&self) {
         assert!(self.min_backoff <= self.max_backoff, "{self:?}");
         assert!(self.failover_timeout.max(self.retransmit_timeout) <= self.max_timeout, "{self:?}");
+        assert!(self.max_timeout <= self.max_transfer_time, "{self:?}");
         assert!(self.min_query_interval <= self.max_query_interval, "{self:?}");
         // Otherwise the deadline of a blocked take could expire on a healthy shard.
         assert!(self.max_query_interval < CALLS.min_deadline, "{self:?}");

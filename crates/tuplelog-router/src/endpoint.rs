@@ -26,8 +26,14 @@ pub trait Endpoint {
     /// Handles a message from the server of `from`.
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage);
 
-    /// Learns that more bytes of a message have arrived, which is still incomplete.
-    fn handle_partial_message(&mut self, _now: Instant) {}
+    /// Learns that more bytes of a message of `store` have arrived, which is still incomplete.
+    fn handle_partial_message(&mut self, _now: Instant, _store: StoreId) {}
+
+    /// Learns that `store` has taken more bytes of the messages that wait for its connection.
+    fn handle_upload_progress(&mut self, _now: Instant, _store: StoreId) {}
+
+    /// Learns that `store` leaves a connection unread until it has capacity for the next request.
+    fn handle_back_pressure(&mut self, _now: Instant, _store: StoreId, _channel: Channel) {}
 
     /// Learns what a reply of `store` has revealed about the network, before that reply.
     fn handle_path_sample(&mut self, _now: Instant, _store: StoreId, _sample: PathSample) {}
@@ -35,7 +41,7 @@ pub trait Endpoint {
     /// Learns that a connection broke or could not be opened, and that its messages may be lost.
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel);
 
-    /// Learns why a server refused a connection, in addition to [`Self::handle_disconnect`].
+    /// Learns that a limit of a server or of this process prevents a connection, in addition to [`Self::handle_disconnect`].
     fn handle_connection_refusal(&mut self, _now: Instant, _store: StoreId, _cause: String) {}
 
     /// Returns whether its driver may close an idle connection now, and if so forgets that. No

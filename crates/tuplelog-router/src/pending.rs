@@ -5,14 +5,20 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::admission::{CapacityRequest, Claim, Subject};
 use tuplelog_protocol::call::{Call, Operation};
+use tuplelog_protocol::codec::measure_encoded_length;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
+use tuplelog_protocol::inspect::Inspection;
 use tuplelog_protocol::message::{
     BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardableRequest, ForwardedRequest,
     Request, ServerRequest,
 };
 
 use crate::config::RouterConfig;
+
+/// After this many connections have failed amid its transfer, moving bytes no longer show that a request
+/// will complete, as under a policer that drops long transfers.
+const MAX_INTERRUPTION_COUNT: u32 = 2;
 
 /// A request that is held up by a fault, rather than by a missing tuple.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,9 +56,16 @@ pub(crate) struct PendingRequest {
     pub healthy_at: Instant,
     /// The last target that answered `NotLeader`.
     pub refused_by: Option<(StoreId, Term)>,
+    /// The encoded length of a call, a chunk or a slice, and otherwise 0.
+    pub upload_bytes: usize,
+    /// Whether a large upload was refused as `NotLeader` or `Overloaded`, and no leader has answered since.
+    pub is_leader_unconfirmed: bool,
     pub busy_cause: Option<BusyCause>,
-    /// When a healthy leader last refused it for the sake of another client.
+    /// When a healthy leader last refused it for the sake of another client, or bytes last moved between
+    /// the router and its server.
     pub postponed_at: Option<Instant>,
+    /// The connections that have failed after `postponed_at`.
+    pub interruption_count: u32,
     pub failure_count: u32,
     pub timeout_count: u32,
     pub forward_count: u32,
@@ -65,7 +78,18 @@ pub(crate) struct PendingRequest {
 
 impl PendingRequest {
     pub fn new(now: Instant, message: ClientMessage) -> Self {
+        let upload_bytes = match &message.body {
+            ClientMessageBody::Shard(_, request)
+                if matches!(request, Request::Call(_) | Request::StageSlice(..))
+                    || request.get_chunk().is_some() =>
+            {
+                measure_encoded_length(request)
+            }
+            _ => 0,
+        };
         Self {
+            upload_bytes,
+            interruption_count: 0,
             message: Arc::new(message),
             target: None,
             relay: None,
@@ -75,6 +99,7 @@ impl PendingRequest {
             query_at: now,
             healthy_at: now,
             refused_by: None,
+            is_leader_unconfirmed: false,
             busy_cause: None,
             postponed_at: None,
             failure_count: 0,
@@ -214,6 +239,7 @@ impl PendingRequest {
     pub fn get_timeout(&self, config: &RouterConfig) -> Duration {
         let initial_timeout = match (self.needs_leader(), self.get_channel()) {
             (true, Channel::Bulk) => config.max_timeout,
+            _ if self.is_large_upload(config) => config.max_timeout,
             (true, Channel::Interactive) | (false, Channel::Bulk) => config.retransmit_timeout,
             (false, Channel::Interactive) => config.failover_timeout,
         };
@@ -226,8 +252,33 @@ impl PendingRequest {
             && self.get_shard() != Some(ShardId::CONTROL)
     }
 
+    pub fn is_large_upload(&self, config: &RouterConfig) -> bool {
+        self.upload_bytes >= config.large_upload_bytes
+    }
+
+    /// Counts the timeout from `start` on, because the request or its reply waits behind other bytes.
+    pub fn restart_timeout(&mut self, config: &RouterConfig, start: Instant) {
+        let latest_at = self.sent_at + config.max_transfer_time;
+        self.send_at = self.send_at.max((start + self.get_timeout(config)).min(latest_at));
+    }
+
+    /// Notes that bytes moved between the router and the server of the request at `time`.
+    pub fn record_progress(&mut self, config: &RouterConfig, time: Instant) {
+        self.restart_timeout(config, time);
+        if self.busy_cause.is_none() && self.interruption_count < MAX_INTERRUPTION_COUNT {
+            (self.healthy_at, self.postponed_at) = (self.healthy_at.max(time), Some(time));
+        }
+    }
+
     /// Returns what to transmit now: the message, or the request that stands for it in a queue.
+    ///
+    /// A leader refuses everything until it has committed an entry, while its followers already name it.
+    /// So a refused upload is repeated only after a leader has answered a small read.
     pub fn select_message(&self, now: Instant, claim: Claim) -> Arc<ClientMessage> {
+        if let Some(shard) = self.get_shard().filter(|_| self.is_leader_unconfirmed) {
+            let body = ClientMessageBody::Shard(shard, Request::Inspect(Inspection::FeedCursor));
+            return Arc::new(ClientMessage { id: self.message.id, body });
+        }
         let (true, ClientMessageBody::Shard(shard, request)) =
             (self.is_queued(), &self.message.body)
         else {
@@ -266,8 +317,11 @@ impl PendingRequest {
     }
 
     pub fn back_off(&mut self, config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) {
-        let backoff =
+        let mut backoff =
             (config.min_backoff * (1 << self.failure_count.min(10))).min(config.max_backoff);
+        if self.busy_cause.is_some() && self.is_large_upload(config) {
+            backoff *= config.large_upload_backoff_factor;
+        }
         self.failure_count = self.failure_count.saturating_add(1);
         self.target = None;
         self.send_at = now + backoff.mul_f64(0.5 + random.f64() / 2.0);

@@ -10,6 +10,7 @@ use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{
     CheckpointId, Digest, ProcessId, Sequence, ShardId, StoreId, Term, TupleId,
 };
+use tuplelog_protocol::inspect::Report;
 use tuplelog_protocol::message::{
     BusyCause, Channel, ClientMessageBody, FetchMode, Refusal, Request, RequestId, Response,
     ServerMessage, ServerRequest,
@@ -178,6 +179,74 @@ fn create_chunk() -> StoreChunk {
         chunk: ChunkId { process, owner, part: 0 },
         payload: Payload(vec![0; 1 << 20].into()),
     }
+}
+
+#[test]
+fn refused_upload_is_repeated_only_after_a_leader_has_answered() {
+    for is_overloaded in [false, true] {
+        let mut fixture = Fixture::with_chunk_shard();
+        let refusal = match is_overloaded {
+            true => Refusal::Busy(BusyCause::Overloaded),
+            false => Refusal::NotLeader(Some(fixture.route.clone())),
+        };
+        let id = fixture.send(Request::StoreChunk(create_chunk()));
+        fixture.advance(1);
+        for _ in 0..10 {
+            fixture.reply(STORES[0], id, Err(refusal.clone()));
+            assert_eq!(fixture.advance(2_100), [STORES[0]]);
+        }
+        assert_eq!(fixture.sent_chunk_count, 1);
+        let report = Response::Report(Box::new(Report::FeedCursor(Default::default())));
+        (0..2).for_each(|_| fixture.reply(STORES[0], id, Ok(report.clone())));
+        fixture.advance(1);
+        assert_eq!((fixture.sent_chunk_count, fixture.router.poll_completion()), (2, None));
+    }
+}
+
+#[test]
+fn request_is_neither_repeated_nor_stalled_while_bytes_of_its_server_move() {
+    let fetch = Request::FetchChunk(create_chunk().chunk, FetchMode::Mandatory);
+    for request in [fetch, Request::StoreChunk(create_chunk()), Request::ListReleases] {
+        for report_progress in [Router::handle_partial_message, Router::handle_upload_progress] {
+            let mut fixture = Fixture::with_chunk_shard();
+            let id = fixture.send(request.clone());
+            let [store] = fixture.advance(1)[..] else { panic!("{request:?}") };
+            fixture.silent_store = Some(store);
+            for _ in 0..500 {
+                report_progress(&mut fixture.router, fixture.now, store);
+                assert_eq!(fixture.advance(200), [], "{request:?}");
+            }
+            fixture.router.handle_timeout(fixture.now);
+            let postponed_at = fixture.router.get_postponement_time(id).unwrap();
+            assert_eq!(fixture.now - postponed_at, Duration::from_millis(200));
+            assert_ne!(fixture.advance(31_000), []);
+        }
+    }
+}
+
+#[test]
+fn request_whose_transfers_keep_failing_is_stalled_although_bytes_move() {
+    let mut fixture = Fixture::with_chunk_shard();
+    let (id, started_at) = (fixture.send(Request::StoreChunk(create_chunk())), fixture.now);
+    for _ in 0..10 {
+        fixture.advance(1_000);
+        fixture.router.handle_upload_progress(fixture.now, STORES[0]);
+        fixture.router.handle_disconnect(fixture.now, STORES[0], Channel::Bulk);
+    }
+    let postponed_at = fixture.router.get_postponement_time(id);
+    assert_eq!(postponed_at, Some(started_at + Duration::from_secs(2)));
+}
+
+#[test]
+fn request_for_a_leader_is_not_repeated_under_back_pressure() {
+    let mut fixture = Fixture::new();
+    fixture.send(Request::ListReleases);
+    fixture.advance(1);
+    for _ in 0..100 {
+        fixture.router.handle_back_pressure(fixture.now, STORES[0], Channel::Interactive);
+        assert_eq!(fixture.advance(1_000), []);
+    }
+    assert_eq!(fixture.advance(4_000), [STORES[0]]);
 }
 
 #[test]

@@ -11,10 +11,10 @@ use tuplelog_protocol::cluster::{ClusterMap, ShardRoute};
 use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::datagram::PathRequest;
-use tuplelog_protocol::ids::ShardKind;
+use tuplelog_protocol::ids::{ShardId, ShardKind};
 use tuplelog_protocol::message::{
-    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedRequest, Refusal, Request,
-    RequestId, Response, Role, ServerMessage, ServerRequest,
+    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedRequest, Refusal, RelayRequest,
+    Request, RequestId, Response, Role, ServerMessage, ServerRequest,
 };
 use tuplelog_service::{ConnectionId, Origin};
 
@@ -74,10 +74,12 @@ pub fn dispatch_message(
         return Destination::Refused(build_refusal(id, Refusal::Forbidden(role)));
     }
     match body {
-        ClientMessageBody::Shard(shard, request) if is_urgent(&request) => Destination::Urgent(
-            layout.get_index(shard),
-            EngineInput::Request(origin, shard, request),
-        ),
+        ClientMessageBody::Shard(shard, request) if is_urgent(shard, &request) => {
+            Destination::Urgent(
+                layout.get_index(shard),
+                EngineInput::Request(origin, shard, request),
+            )
+        }
         ClientMessageBody::Shard(shard, request) => Destination::Engine(
             layout.get_index(shard),
             EngineInput::Request(origin, shard, request),
@@ -90,8 +92,14 @@ pub fn dispatch_message(
 
 /// A fetch adds nothing to the log. The reports of servers show which machines run, and a large job queues seconds
 /// of requests at its start and its end.
-fn is_urgent(request: &Request) -> bool {
+///
+/// Every recovery fences every shard, and releases free the disk, so neither waits behind uploads.
+fn is_urgent(shard: ShardId, request: &Request) -> bool {
     match request {
+        Request::InHistory(wrapped) => matches!(wrapped.1, RelayRequest::ReleaseChunks(_)),
+        Request::Fence(_) | Request::Gather { .. } | Request::ReleaseChunks(_) => {
+            shard.kind.stores_chunks()
+        }
         Request::Control(request) => matches!(
             **request,
             ControlRequest::ServerHeartbeat(_) | ControlRequest::ReportLiveness(_)
@@ -248,7 +256,8 @@ mod tests {
 
     #[test]
     fn liveness_report_does_not_wait_behind_the_requests_of_clients() {
-        assert!(is_urgent(&ControlRequest::ReportLiveness(LivenessReport(Vec::new())).into()));
-        assert!(!is_urgent(&ControlRequest::GetStatus.into()));
+        let report = ControlRequest::ReportLiveness(LivenessReport(Vec::new()));
+        assert!(is_urgent(ShardId::CONTROL, &report.into()));
+        assert!(!is_urgent(ShardId::CONTROL, &ControlRequest::GetStatus.into()));
     }
 }

@@ -99,6 +99,11 @@ pub trait Leader<S: Proposer> {
     /// in the order of the proposals.
     fn propose(&mut self, command: S::Command, origin: Option<Origin>);
 
+    /// Like [`Self::propose`], but the small `command` may be applied before earlier ones that are not urgent.
+    fn propose_urgent(&mut self, command: S::Command, origin: Option<Origin>) {
+        self.propose(command, origin);
+    }
+
     /// Asks a quorum to confirm the leadership. Unless it ends first, [`Service::handle_confirmed`]
     /// follows once the state includes everything that was committed before this call.
     fn confirm(&mut self, origin: Origin, request: Request);

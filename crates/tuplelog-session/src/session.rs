@@ -513,10 +513,19 @@ impl Endpoint for Session {
         });
     }
 
-    fn handle_partial_message(&mut self, now: Instant) {
+    fn handle_partial_message(&mut self, now: Instant, store: StoreId) {
+        self.context.router.handle_partial_message(now, store);
         if let Some(process) = &mut self.process {
             process.executor.fetcher.received_at = Some(now);
         }
+    }
+
+    fn handle_upload_progress(&mut self, now: Instant, store: StoreId) {
+        self.context.router.handle_upload_progress(now, store);
+    }
+
+    fn handle_back_pressure(&mut self, now: Instant, store: StoreId, channel: Channel) {
+        self.context.router.handle_back_pressure(now, store, channel);
     }
 
     fn handle_path_sample(&mut self, now: Instant, store: StoreId, sample: PathSample) {

@@ -94,7 +94,7 @@ impl Connection {
     }
 
     /// Returns the newest wire version that the peer decodes.
-    pub(crate) fn get_peer_wire_version(&self) -> u32 {
+    pub fn get_peer_wire_version(&self) -> u32 {
         self.peer_release.as_ref().map_or(OLDEST_WIRE_VERSION, |release| release.wire_version)
     }
 

@@ -10,6 +10,8 @@ use std::sync::OnceLock;
 use rustix::process::{Resource, getrlimit};
 use tuplelog_protocol::message::Role;
 
+use crate::error::ConnectError;
+
 /// More than the disk jobs, the logs and the scrapes of metrics have open at a time.
 const FILE_COUNT: usize = 96;
 /// What clients leave to the other sockets. These grow with the cluster, so a high limit leaves a
@@ -43,8 +45,25 @@ impl From<DescriptorShortage> for io::Error {
 
 /// Makes [`check_descriptor`] apply to this process, and returns its limit of descriptors.
 pub(crate) fn reserve_descriptors() -> usize {
-    *LIMIT
-        .get_or_init(|| getrlimit(Resource::Nofile).current.map_or(usize::MAX, |own| own as usize))
+    *LIMIT.get_or_init(read_limit)
+}
+
+fn read_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |own| own as usize)
+}
+
+/// Returns the limit of descriptors of this process, if that has caused `error`.
+pub(crate) fn find_exhausted_limit(error: &io::Error) -> Option<usize> {
+    let is_shortage = error.get_ref().is_some_and(|cause| cause.is::<DescriptorShortage>());
+    (is_shortage || error.raw_os_error() == Some(libc::EMFILE)).then(read_limit)
+}
+
+/// Fails if this process can open no file. A resolution of addresses then finds no server.
+pub(crate) fn check_own_limit() -> Result<(), ConnectError> {
+    match std::fs::File::open("/").map_err(ConnectError::from) {
+        Err(error @ ConnectError::OwnDescriptorLimit { .. }) => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// Fails if `socket` must be closed instead of serving `socket_use`.

@@ -171,6 +171,7 @@ impl Dialer {
         let result =
             self.exchange_hello(address, &Hello::Open { node: store.into(), purpose }).await;
         match result {
+            Err(ConnectError::OwnDescriptorLimit { .. }) => {}
             Ok(_) | Err(ConnectError::TooManyConnections { .. }) => {
                 self.book().set_address(store, address)
             }

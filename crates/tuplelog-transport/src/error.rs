@@ -9,6 +9,8 @@ use tuplelog_protocol::limits::MAX_FRAME_BYTES;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::version::WIRE_VERSION;
 
+use crate::descriptors::find_exhausted_limit;
+
 /// A cluster file, or a file that it names, cannot be created or used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
@@ -75,6 +77,11 @@ pub enum ConnectError {
          raise its `ulimit -n`"
     )]
     TooManyConnections { descriptor_limit: usize },
+    #[error(
+        "this process has reached its limit of {descriptor_limit} open files, and cannot open a \
+         connection; raise its `ulimit -n`"
+    )]
+    OwnDescriptorLimit { descriptor_limit: usize },
     #[error("the connection was not established within its timeout")]
     Timeout,
     #[error(transparent)]
@@ -90,7 +97,10 @@ impl ConnectError {
 
 impl From<io::Error> for ConnectError {
     fn from(cause: io::Error) -> Self {
-        Self::Connection(cause.into())
+        match find_exhausted_limit(&cause) {
+            Some(descriptor_limit) => Self::OwnDescriptorLimit { descriptor_limit },
+            None => Self::Connection(cause.into()),
+        }
     }
 }
 

@@ -35,6 +35,17 @@ pub(crate) fn shorten_user_timeout(socket: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+/// Sets `TCP_USER_TIMEOUT`, and returns its previous value.
+pub(crate) fn replace_user_timeout(
+    socket: &TcpStream,
+    user_timeout: Option<Duration>,
+) -> io::Result<Option<Duration>> {
+    let options = SockRef::from(socket);
+    let previous_timeout = options.tcp_user_timeout()?;
+    options.set_tcp_user_timeout(user_timeout)?;
+    Ok(previous_timeout)
+}
+
 /// Accepted sockets inherit the options of the listener.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket =

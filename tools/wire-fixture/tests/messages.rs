@@ -16,7 +16,9 @@ fn requests_to_servers_are_compatible_and_declare_their_wire_version() {
 #[test]
 fn messages_of_servers_are_compatible() {
     assert_compatible::<ServerMessage>("server");
-    assert_compatible::<PeerMessage>("replication");
+    for (version, message) in assert_compatible::<PeerMessage>("replication") {
+        assert_eq!(message.get_wire_version(), version, "{message:?}");
+    }
 }
 
 #[test]

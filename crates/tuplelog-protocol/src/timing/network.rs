@@ -43,8 +43,11 @@ define_timing! {
         /// How long the side that reconnects lets sent data stay unacknowledged. It bounds the
         /// retransmission backoff, and so the delay after a partition heals.
         dialer_user_timeout = 5 * SECOND;
-        /// The same for uploads. Linux also counts the time for which a busy server leaves the data
-        /// unread, and closing the connection then would repeat the upload and add to the overload.
+        /// How often a server tells a client that it leaves its connection unread. Linux counts that
+        /// time toward the user timeouts, so the client suspends those meanwhile.
+        back_pressure_interval = SECOND;
+        /// Like `dialer_user_timeout`, for uploads. Closing the connection would repeat the upload
+        /// and add to an overload.
         bulk_user_timeout = MINUTE;
         /// The same for a command on another machine of a gang, which cannot reconnect. The leases
         /// end the gang sooner.
@@ -69,6 +72,7 @@ define_timing! {
         reply_timeout < request_timeout;
         2 * handshake_eviction_age < listener_handshake_timeout;
         listener_handshake_timeout < dialer_handshake_timeout;
+        2 * back_pressure_interval < dialer_user_timeout;
         dialer_user_timeout < bulk_user_timeout;
         get_micros(POLLING.retry_interval) < reply_timeout;
     }

@@ -41,6 +41,9 @@ pub enum PathNotice {
     Offer(PathOffer),
     /// The request never arrived, or its reply was already sent.
     NotPending(RequestId),
+    /// The server reads neither the connection nor its path until it has capacity for the next request.
+    /// It is repeated every `NETWORK.back_pressure_interval`, to a client with wire version 13.
+    BackPressure,
 }
 
 /// The parameters of a path.

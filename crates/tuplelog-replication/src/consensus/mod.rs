@@ -40,10 +40,14 @@ pub(crate) enum Role {
 /// What a leader knows of the log of a member.
 #[derive(Clone, Copy)]
 pub(crate) struct Progress {
+    /// The commit index that the member has reported. It has received the log up to there.
+    pub commit_index: u64,
     pub matched_index: u64,
     pub next_index: u64,
     /// Whether no further append may be sent now.
     pub is_paused: bool,
+    /// Whether the leader has yet to confirm that the log of the member reaches `next_index - 1`.
+    pub is_probing: bool,
 }
 
 /// The output of a node. Its caller must write it, and then call [`RaftNode::confirm_persisted`].
@@ -140,6 +144,9 @@ impl RaftNode {
         from: ReplicaId,
         message: RaftMessage,
     ) -> Result<(), ReplicaFault> {
+        if message.kind == RaftKind::AppendResponse && !message.reject {
+            self.finish_probe(from, message.term, message.index);
+        }
         let message = message.into_raft(from.0, self.0.raft.id);
         // The only error is a response from a replica that is no longer a member.
         catch_panic(|| self.0.step(message)).map(drop)
@@ -341,9 +348,11 @@ impl RaftNode {
 
     pub fn get_progress(&self, member: ReplicaId) -> Option<Progress> {
         self.0.raft.prs().get(member.0).map(|progress| Progress {
+            commit_index: progress.committed_index,
             matched_index: progress.matched,
             next_index: progress.next_idx,
             is_paused: progress.is_paused(),
+            is_probing: progress.state == ProgressState::Probe,
         })
     }
 
@@ -360,6 +369,47 @@ impl RaftNode {
         {
             self.0.report_unreachable(member.0);
         }
+    }
+
+    /// raft-rs keeps probing after a response that confirms only the matched index, as that to an empty
+    /// append does.
+    fn finish_probe(&mut self, member: ReplicaId, term: u64, index: u64) {
+        if self.is_leader()
+            && term == self.get_term()
+            && let Some(progress) = self.0.raft.mut_prs().get_mut(member.0)
+            && progress.state == ProgressState::Probe
+            && (progress.matched, progress.next_idx) == (index, index + 1)
+        {
+            progress.become_replicate();
+        }
+    }
+
+    /// Sends an append without entries, which `member` rejects if an earlier one was lost. The log must
+    /// have the entry before the next index of `member`.
+    pub fn send_probe(&mut self, member: ReplicaId) {
+        let raft = &mut self.0.raft;
+        let Some(progress) = raft.mut_prs().get_mut(member.0) else { return };
+        if progress.state == ProgressState::Probe {
+            progress.pause();
+        }
+        let index = progress.next_idx - 1;
+        let message = Message {
+            msg_type: MessageType::MsgAppend,
+            from: raft.id,
+            to: member.0,
+            term: raft.term,
+            index,
+            log_term: raft.raft_log.term(index).unwrap_or(0),
+            commit: raft.raft_log.committed,
+            ..Default::default()
+        };
+        raft.msgs.push(message);
+    }
+
+    /// Pauses or resumes the stream of entries to `member`, and keeps its next index.
+    pub fn set_window_full(&mut self, member: ReplicaId, is_full: bool) {
+        let capacity = if is_full { 0 } else { MAX_INFLIGHT_APPEND_COUNT };
+        self.0.raft.adjust_max_inflight_msgs(member.0, capacity);
     }
 
     /// Sends `entries`, which must start at the next index of `member`.

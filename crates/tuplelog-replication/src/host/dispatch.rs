@@ -160,14 +160,29 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         }
     }
 
+    fn count_late_followers(&mut self) {
+        let (resources, mut stores) = (&mut self.context.resources, BTreeMap::<_, bool>::new());
+        for replica in self.replicas.values() {
+            for (store, is_late) in replica.iter_follower_stores(resources.tick) {
+                *stores.entry(store).or_default() |= is_late;
+            }
+        }
+        let late_count = stores.values().filter(|is_late| **is_late).count();
+        resources.has_few_late_followers = late_count <= (stores.len() / 3).max(1);
+    }
+
     pub(super) fn dispatch_tick(&mut self, now: Instant) {
         let memory_bytes = self.estimate_memory_bytes();
         let resources = &mut self.context.resources;
         resources.tick += 1;
         resources.store.handle_tick(now);
         resources.memory_bytes = memory_bytes;
+        if resources.contacts.exchange_priority_requests() {
+            resources.priority_tick = Some(resources.tick);
+        }
         self.is_store_active = true;
         self.exchange_contacts(now);
+        self.count_late_followers();
         self.update_all_replicas(Replica::handle_tick);
         self.reload_stopped_replicas();
         // Without a map, an old disk could lack a replica that it once had.

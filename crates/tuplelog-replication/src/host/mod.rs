@@ -86,6 +86,8 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             transfer_source: Default::default(),
             import_slots: Default::default(),
             export_count: 0,
+            priority_tick: None,
+            has_few_late_followers: false,
             copied_bytes: 0,
             trust: recovered.trust,
             opening_trust: recovered.trust,
@@ -214,8 +216,8 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
 
     /// Notes that the connection to `store` failed. It is a hint that speeds up the reaction.
     pub fn handle_peer_unreachable(&mut self, store: StoreId) {
-        self.update_all_replicas(|replica, _| {
-            replica.handle_peer_unreachable(store);
+        self.update_all_replicas(|replica, context| {
+            replica.handle_peer_unreachable(store, context.resources.tick);
             Ok(())
         });
     }
@@ -247,6 +249,13 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// The command is dropped if the replica does not lead.
     pub fn propose(&mut self, shard: ShardId, command: &M::Command, token: T) {
         self.notify_replica(shard, |replica, context| replica.propose(context, command, token));
+    }
+
+    /// Like [`Self::propose`], but the small `command` passes those that wait for a lagging follower.
+    pub fn propose_urgent(&mut self, shard: ShardId, command: &M::Command, token: T) {
+        self.notify_replica(shard, |replica, context| {
+            replica.propose_urgent(context, command, token)
+        });
     }
 
     /// Asks a quorum to confirm the leadership. [`Event::Confirmed`] follows, unless

@@ -25,7 +25,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         if !self.is_following(from, invitation.leader_term)
             || self.import.as_ref().is_some_and(|import| import.is_suspended(tick))
             || self.lacks_space_for_import(resources)
-            || !resources.import_slots.claim_slot(address.shard, tick)
+            || !(resources.import_slots.claim_slot(address.shard, tick) || self.has_priority(tick))
         {
             return;
         }
@@ -63,6 +63,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         piece: Piece,
     ) {
         resources.copied_bytes += piece.get_length() as u64;
+        self.data_tick = resources.tick;
         if let Some(import) = self.get_import(index) {
             import.handle_piece(resources, piece);
         }
@@ -121,6 +122,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         let is_refusing_data = self.is_refusing_data(resources)
             && (resources.store.get_pressure() >= Pressure::Full
                 || import.leader_memory_bytes >= self.state.estimate_memory_bytes());
+        // A snapshot continues, because it is short, and its leader pins it.
+        import.is_paused = import.get_index().is_none() && self.is_yielding(resources);
         match import.advance(resources, is_refusing_data) {
             ImportStatus::Pending => self.import = Some(import),
             ImportStatus::Complete(header, state) => {

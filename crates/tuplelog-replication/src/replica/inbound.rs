@@ -81,6 +81,8 @@ impl<M: StateMachine, T> Replica<M, T> {
             Body::SilentVoter(voter) => self.prepare_exclusion(resources, voter),
             Body::MarkRequest(token) => self.handle_mark_request(resources, from, token),
             Body::MarkResponse(token) => self.handle_mark_response(from, token),
+            Body::PriorityRequest => self.handle_priority_request(resources),
+            Body::PauseRequest => self.handle_pause_request(tick, from.replica),
             Body::RepairRequest(payload) => self.handle_repair_request(resources, from, payload),
             Body::RepairResponse(payload, bytes) => {
                 self.repair_payload(resources, payload, bytes.0)
@@ -131,6 +133,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         if !is_acceptable {
             return Ok(());
         }
+        if !message.entries.is_empty() {
+            self.data_tick = context.resources.tick;
+        }
         if message.kind == RaftKind::TimeoutNow {
             self.timeout_now = Some((from.replica, message));
             return Ok(());
@@ -153,8 +158,15 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// Stops streaming entries to `store`. If it is the leader, only the variable part of the election
     /// timeout remains; pre-vote makes a false alarm harmless.
-    pub fn handle_peer_unreachable(&mut self, store: StoreId) {
+    pub fn handle_peer_unreachable(&mut self, store: StoreId, tick: u64) {
         for peer in self.peers.iter_mut().filter(|peer| peer.member.store == store) {
+            let (id, leadership) = (peer.member.replica, self.leadership.as_mut());
+            if let Some(follower) = leadership.and_then(|own| own.followers.get_mut(&id)) {
+                let progress = self.node.get_progress(id).filter(|_| peer.is_responsive(tick));
+                follower.connection_failure = progress
+                    .filter(|progress| progress.matched_index < self.node.get_last_index())
+                    .map(|progress| (progress.matched_index, tick));
+            }
             (peer.heard_tick, peer.quiet_tick) = (None, None);
             self.node.stop_streaming(peer.member.replica);
             if self.node.get_leader() == Some(peer.member.replica) {

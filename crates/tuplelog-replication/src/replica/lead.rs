@@ -9,9 +9,12 @@ use crate::config::count_ticks;
 use crate::context::{Context, Resources};
 use crate::event::Event;
 use crate::leadership::Leadership;
+use crate::membership::Health;
 
 /// A leader steps down once its own disk has blocked the shard for this long.
 const HUNG_DISK_TICKS: u64 = count_ticks(3_000);
+/// The time in which a new connection to a follower should deliver an entry.
+const RECONNECTION_TICKS: u64 = count_ticks(1_000);
 
 impl<M: StateMachine, T> Replica<M, T> {
     /// Makes `leadership` agree with the role of the Raft node.
@@ -69,6 +72,28 @@ impl<M: StateMachine, T> Replica<M, T> {
             })
     }
 
+    /// Returns whether the entries of this leader reach no quorum although its heartbeats do, as when its
+    /// large packets are lost, and the other voters can elect a successor.
+    ///
+    /// A slow link is no evidence. A follower counts only after a connection to it has failed, if it has
+    /// acknowledged nothing for `RECONNECTION_TICKS` since. So one failure ends at most one term.
+    pub(super) fn detect_lost_entries(&self, tick: u64) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let is_cut_off = |id| {
+            let failure = leadership.followers.get(&id).and_then(|own| own.connection_failure);
+            failure.zip(self.node.get_progress(id)).is_some_and(
+                |((index, start_tick), progress)| {
+                    progress.matched_index == index && tick - start_tick >= RECONNECTION_TICKS
+                },
+            )
+        };
+        let is_responsive = |voter| self.get_health(voter, tick) != Health::Silent;
+        self.membership.voters.iter().any(|voter| is_cut_off(voter.replica))
+            && !self.membership.is_quorum(|own| is_responsive(*own) && !is_cut_off(own.replica))
+            && (self.membership)
+                .is_quorum(|own| own.replica != self.address.replica && is_responsive(*own))
+    }
+
     pub(super) fn end_leadership(&mut self, context: &mut Context<M, T>) {
         let Some(leadership) = self.leadership.take() else { return };
         self.wake_peers(&mut context.resources);
@@ -93,6 +118,12 @@ impl<M: StateMachine, T> Replica<M, T> {
             let target_bytes = context.resources.config.entry_target_bytes;
             context.unapplied_bytes +=
                 leadership.proposals.push_command(command, token, target_bytes);
+        }
+    }
+
+    pub fn propose_urgent(&mut self, context: &mut Context<M, T>, command: &M::Command, token: T) {
+        if let Some(leadership) = self.get_started_leadership() {
+            context.unapplied_bytes += leadership.proposals.push_urgent_command(command, token);
         }
     }
 
@@ -139,19 +170,26 @@ impl<M: StateMachine, T> Replica<M, T> {
     fn update_lag_limits(&mut self, resources: &Resources) {
         let Resources { store, config, tick, .. } = resources;
         let window_bytes = config.uncommitted_limit_bytes.div_ceil(store.count_replicas() as u64);
-        for (id, follower) in self.leadership.iter_mut().flat_map(|own| &mut own.followers) {
-            let is_evicted = self.peers.get_peer(*id).is_none_or(|peer| peer.eviction.is_some());
+        for index in 0..self.membership.voters.len() + self.membership.learners.len() {
+            let Some(member) = self.membership.iter_members().nth(index) else { continue };
+            // Entries that pass a follower which the quorum needs would only delay later fences.
+            let is_needed = self.is_needed_for_quorum(member, *tick);
+            let is_healthy = (self.peers.get_peer(member.replica))
+                .is_some_and(|peer| peer.eviction.is_none() && peer.is_responsive(*tick))
+                && !self.is_follower_yielding(member, *tick);
+            let leadership = self.leadership.as_mut();
+            let Some(follower) = leadership.and_then(|own| own.followers.get_mut(&member.replica))
+            else {
+                continue;
+            };
             let limit = &mut follower.lag_limit;
-            match self.node.get_progress(*id).filter(|_| !is_evicted) {
+            if is_needed {
+                limit.restart_timeout(*tick);
+            }
+            match self.node.get_progress(member.replica).filter(|_| is_needed || is_healthy) {
                 Some(progress) => {
                     let shard = self.address.shard;
-                    limit.update_allowance(
-                        store,
-                        shard,
-                        progress.matched_index,
-                        window_bytes,
-                        *tick,
-                    );
+                    limit.update_allowance(store, shard, progress, window_bytes, *tick);
                 }
                 None => limit.lift_limit(),
             }

@@ -12,6 +12,7 @@ mod log_tail;
 mod loss;
 mod open;
 mod persist;
+mod priority;
 mod quiet;
 mod reconcile;
 mod repair;
@@ -102,6 +103,10 @@ pub(crate) struct Replica<M, T> {
     /// The term and the leader in the last route event, or `None` if the voters have changed.
     reported_leader: Option<(u64, Option<ReplicaId>)>,
 
+    /// The tick at which its leader last reported that this replica blocks the shard.
+    priority_tick: Option<u64>,
+    /// The tick at which it last received entries or a piece, or gained priority.
+    data_tick: u64,
     import: Option<Import<M>>,
     corrupt_payloads: BTreeSet<PayloadId>,
     repair_reads: Vec<(ReadId, Member)>,
@@ -138,6 +143,8 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.tick_node(context)?;
         }
         self.update_leadership(context);
+        self.track_backlogs(context.resources.tick);
+        self.send_priority_messages(&mut context.resources);
         self.reconcile_placement(context);
         self.pin_entries_for_followers(&mut context.resources);
         self.save_last_marks(&mut context.resources);

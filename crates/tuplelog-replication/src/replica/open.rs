@@ -170,6 +170,8 @@ impl<M: StateMachine, T> Replica<M, T> {
             timeout_now: None,
             leadership: None,
             reported_leader: None,
+            priority_tick: None,
+            data_tick: 0,
             import: None,
             corrupt_payloads: BTreeSet::new(),
             repair_reads: Vec::new(),

@@ -57,6 +57,14 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
     }
 
+    /// Returns whether the other current voters form no quorum. This replica must lead.
+    pub(super) fn is_needed_for_quorum(&self, member: Member, tick: u64) -> bool {
+        self.membership.voters.contains(&member)
+            && !self.membership.is_quorum(|voter| {
+                *voter != member && self.get_health(*voter, tick) == Health::Current
+            })
+    }
+
     /// Takes at most one step. It is called on every tick.
     pub(super) fn reconcile_placement(&mut self, context: &mut Context<M, T>) {
         let tick = context.resources.tick;
@@ -65,6 +73,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         if self.detect_hung_disk(tick) {
             // A transfer would have to send the successor entries from that disk.
             tracing::warn!(shard = %self.address.shard, "stepping down: a disk operation blocks the shard");
+            return self.resign_leadership(context);
+        }
+        if self.detect_lost_entries(tick) {
+            tracing::warn!(shard = %self.address.shard, "stepping down: the connections for entries fail");
             return self.resign_leadership(context);
         }
         let (Some(leadership), Some(placement)) = (&self.leadership, &self.placement) else {
@@ -120,9 +132,6 @@ impl<M: StateMachine, T> Replica<M, T> {
         leadership.record_commit_index(self.node.get_commit_index());
         for member in self.membership.iter_members() {
             let health = self.get_health(member, tick);
-            if health == Health::Silent {
-                self.node.stop_streaming(member.replica);
-            }
             let followers = self.leadership.as_mut().map(|own| &mut own.followers);
             if let Some(follower) = followers.and_then(|all| all.get_mut(&member.replica)) {
                 follower.current_tick_count =

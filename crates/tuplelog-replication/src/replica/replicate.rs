@@ -6,7 +6,7 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, ReadError, ReadId};
 
 use super::Replica;
-use crate::config::APPEND_MESSAGE_BYTES;
+use crate::config::{APPEND_MESSAGE_BYTES, HEARTBEAT_TICKS};
 use crate::context::Resources;
 use crate::job::{ReplicaFault, catch_panic};
 use crate::membership::Health;
@@ -15,6 +15,9 @@ use crate::transfer::{Export, Invitation, REPEAT_INTERVAL_TICKS};
 
 /// The most serialized states that a host holds in memory for sending.
 const MAX_EXPORT_COUNT: usize = 4;
+/// A follower gets no further entry while it has not acknowledged this many of the bytes sent to it.
+/// One that lags, and that the quorum does not need, has a window of `APPEND_MESSAGE_BYTES`.
+const APPEND_WINDOW_BYTES: u64 = 8 << 20;
 
 impl<M: StateMachine, T> Replica<M, T> {
     pub(super) fn replicate_to_followers(
@@ -41,6 +44,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         member: Member,
     ) -> Result<(), ReplicaFault> {
         let health = self.get_health(member, resources.tick);
+        let is_yielding = self.is_follower_yielding(member, resources.tick);
         self.node.correct_next_index(member.replica);
         // A full follower drops the entries that would free its payloads, and a catch-up frees them.
         let is_dropping_entries = health == Health::Lagging
@@ -65,7 +69,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         let is_snapshot_requested = std::mem::take(&mut follower.is_snapshot_requested);
         match needs_snapshot {
-            _ if health == Health::Silent => {}
+            _ if health == Health::Silent => self.node.set_window_full(member.replica, true),
+            false if is_yielding => self.node.set_window_full(member.replica, true),
             false => self.stream_entries(resources, member),
             true if follower.export.is_some() => {}
             true if is_snapshot_requested && resources.export_count < MAX_EXPORT_COUNT => {
@@ -111,16 +116,35 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     /// Sends cached entries until the window of `member` is full, and reads the first that is not.
+    ///
+    /// An entry is sent again only after a rejection or a lost connection. A slow follower and a lost
+    /// message look alike, so the leader asks with empty appends, which queue behind the entries.
     fn stream_entries(&mut self, resources: &mut Resources, member: Member) {
         let (shard, id) = (self.address.shard, member.replica);
+        let is_optional = self.get_health(member, resources.tick) == Health::Lagging
+            && !self.is_needed_for_quorum(member, resources.tick);
+        let window_bytes = if is_optional { APPEND_MESSAGE_BYTES } else { APPEND_WINDOW_BYTES };
         let Some(leadership) = &mut self.leadership else { return };
         let follower = leadership.followers.entry(member.replica).or_default();
         let end = resources.store.get_last_index(shard).next();
-        while follower.entry_read.is_none()
-            && let Some(progress) = self.node.get_progress(id)
-            && !progress.is_paused
-            && progress.next_index < end.0
-        {
+        while let Some(progress) = self.node.get_progress(id) {
+            let is_full =
+                follower.window.update_total(&resources.store, shard, progress) >= window_bytes;
+            if progress.is_probing {
+                if !progress.is_paused && progress.next_index < end.0 {
+                    self.node.send_probe(id);
+                }
+                return;
+            }
+            self.node.set_window_full(id, is_full);
+            if is_full && resources.tick >= follower.next_probe_tick {
+                follower.next_probe_tick = resources.tick + HEARTBEAT_TICKS as u64;
+                self.node.send_probe(id);
+            }
+            let is_paused = self.node.get_progress(id).is_none_or(|progress| progress.is_paused);
+            if is_paused || follower.entry_read.is_some() || progress.next_index >= end.0 {
+                return;
+            }
             let (range, store) = (LogIndex(progress.next_index)..end, &mut resources.store);
             let entries = store.get_cached_entries(shard, range.clone(), APPEND_MESSAGE_BYTES);
             if entries.is_empty() {

@@ -77,6 +77,8 @@ pub(crate) struct Import<M> {
     leader: Member,
     /// As in the last invitation.
     pub leader_memory_bytes: u64,
+    /// While this is set, it requests no further payloads.
+    pub is_paused: bool,
     /// The tick of the last invitation or offer.
     heard_tick: u64,
     /// After a failure, invitations and offers are ignored until this tick.
@@ -101,6 +103,7 @@ impl<M: StateMachine> Import<M> {
             log_end,
             leader,
             leader_memory_bytes: u64::MAX,
+            is_paused: false,
             heard_tick: tick,
             retry_tick: tick,
             offer: None,
@@ -345,6 +348,7 @@ impl<M: StateMachine> Import<M> {
             self.requests.push_request(tick, None, PieceRequest::List { start });
         }
         while !missing.is_empty()
+            && !self.is_paused
             && self.write_count < MAX_WRITE_COUNT
             && let Some(source) = self.requests.find_free_source()
         {

@@ -13,6 +13,8 @@ use tuplelog_state::{PayloadChange, StateMachine, StateSnapshot};
 thread_local! {
     /// The number of payloads that a state retains.
     pub static QUEUE_LENGTH: Cell<usize> = const { Cell::new(100) };
+    /// The upper limit of the length of a payload.
+    pub static MAX_PAYLOAD_BYTES: Cell<usize> = const { Cell::new(400) };
     /// How many more applications of [`Command::Panic`] do panic. Each test has its own thread.
     pub static REMAINING_PANIC_COUNT: Cell<u32> = const { Cell::new(0) };
     /// Returns the memory of a state with the given number of commands.
@@ -43,7 +45,7 @@ impl Command {
 
 pub fn build_payload(command_id: u64) -> Bytes {
     let mut rng = fastrand::Rng::with_seed(command_id);
-    let mut bytes = vec![0; rng.usize(1..400)];
+    let mut bytes = vec![0; rng.usize(1..MAX_PAYLOAD_BYTES.get())];
     rng.fill(&mut bytes);
     bytes.into()
 }

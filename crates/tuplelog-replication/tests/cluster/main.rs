@@ -9,6 +9,7 @@ mod hung_disks;
 mod machine;
 mod model;
 mod network;
+mod overload;
 mod panics;
 mod quiet;
 mod racks;

@@ -1,6 +1,45 @@
 //! Decides the fate of each message.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use tuplelog_replication::Lane;
+
+/// The link into one node. Its connections share its rate equally, and each keeps its order, as in TCP.
+#[derive(Default)]
+pub struct CappedLink {
+    pub bytes_per_ms: usize,
+    pub delivered_bytes: usize,
+    /// For each sender and lane, the messages and how many bytes of each have yet to pass.
+    queues: BTreeMap<(usize, Lane), VecDeque<(usize, Bytes)>>,
+}
+
+impl CappedLink {
+    pub fn queue_message(&mut self, sender: usize, lane: Lane, message: Bytes) {
+        self.queues.entry((sender, lane)).or_default().push_back((message.len(), message));
+    }
+
+    pub fn sum_queued_bytes(&self) -> usize {
+        self.queues.values().flatten().map(|(length, _)| length).sum()
+    }
+
+    /// Returns the messages that arrive in the next millisecond, each with its sender.
+    pub fn take_arrivals(&mut self) -> Vec<(usize, Bytes)> {
+        self.queues.retain(|_, queue| !queue.is_empty());
+        let (share_bytes, mut arrivals) =
+            (self.bytes_per_ms / self.queues.len().max(1), Vec::new());
+        for ((sender, _), queue) in &mut self.queues {
+            let mut budget_bytes = share_bytes;
+            while let Some((length, message)) = queue.pop_front_if(|own| own.0 <= budget_bytes) {
+                budget_bytes -= length;
+                self.delivered_bytes += message.len();
+                arrivals.push((*sender, message));
+            }
+            queue.front_mut().into_iter().for_each(|(length, _)| *length -= budget_bytes);
+        }
+        arrivals
+    }
+}
 
 #[derive(Default)]
 pub struct Network {
@@ -14,6 +53,10 @@ pub struct Network {
     /// The rate of a link that all bulk messages share, if it is limited.
     pub bulk_bytes_per_ms: Option<u64>,
     bulk_idle_time_ms: u64,
+    /// The receivers whose link has a limited rate. It loses nothing.
+    pub capped_links: BTreeMap<usize, CappedLink>,
+    /// The senders and the lanes on which all their messages are lost.
+    pub blocked_lanes: BTreeSet<(usize, Lane)>,
 }
 
 impl Network {

@@ -176,6 +176,20 @@ impl Simulation {
         self.get_host(index).confirm_leadership(shard, Token::Confirm { history_length });
     }
 
+    /// Proposes a put at the leader of `shard`, and returns its id.
+    pub fn propose_put(&mut self, shard: u32, is_urgent: bool) -> u64 {
+        self.last_command_id += 1;
+        let (command_id, leader) = (self.last_command_id, self.find_leader(shard).unwrap());
+        let propose = if is_urgent { ReplicaHost::propose_urgent } else { ReplicaHost::propose };
+        let (command, token) = (Command::put(command_id), Token::Put { command_id });
+        propose(self.get_host(leader), ShardId::tuple(shard), &command, token);
+        command_id
+    }
+
+    pub fn count_elections(&self) -> usize {
+        self.leaders.len()
+    }
+
     /// Ends the process. Its unsynced writes survive.
     pub fn kill_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
@@ -299,6 +313,12 @@ impl Simulation {
 
     fn run_step(&mut self) {
         self.time_ms += 1;
+        for (&receiver, link) in &mut self.network.capped_links {
+            for (sender, message) in link.take_arrivals() {
+                let (to, from) = (self.nodes[receiver].store, self.nodes[sender].store);
+                self.messages.entry(self.time_ms).or_default().push((receiver, to, from, message));
+            }
+        }
         for (receiver, to, from, message) in self.messages.remove(&self.time_ms).unwrap_or_default()
         {
             if let Some(node) = self.nodes.get_mut(receiver).filter(|node| node.store == to)
@@ -369,7 +389,13 @@ impl Simulation {
         while let Some((to, message)) = self.get_host(index).poll_transmit() {
             self.message_count += 1;
             for receiver in 0..self.nodes.len() {
-                if self.nodes[receiver].store != to {
+                if self.nodes[receiver].store != to
+                    || self.network.blocked_lanes.contains(&(index, message.get_lane()))
+                {
+                    continue;
+                }
+                if let Some(link) = self.network.capped_links.get_mut(&receiver) {
+                    link.queue_message(index, message.get_lane(), codec::encode(&message));
                     continue;
                 }
                 let mut sent_time_ms = self.time_ms;

@@ -12,6 +12,7 @@ impl Router {
         let silent_stores: Vec<_> = (self.pending.values())
             .filter(|request| request.send_at <= now && !request.needs_leader())
             .filter_map(|request| request.target)
+            .filter(|(store, _)| !self.transfers.is_moving(&self.config, now, *store))
             .collect();
         silent_stores.into_iter().for_each(|(store, _)| self.abandon_server(now, store));
     }

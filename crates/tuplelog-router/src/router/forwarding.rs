@@ -20,7 +20,9 @@ impl Router {
         now: Instant,
         request: &mut PendingRequest,
     ) -> Option<()> {
-        if request.forward_count == self.config.max_forward_count {
+        if request.forward_count == self.config.max_forward_count
+            || request.is_large_upload(&self.config)
+        {
             return None;
         }
         let target @ (leader, _) = self.routes.get_leader(request.get_shard()?)?;

@@ -27,6 +27,8 @@ pub(super) struct FailureReports {
     call_start: Option<Option<Instant>>,
     /// The last measurement of the stall, and its time.
     stall: Option<(Duration, Instant)>,
+    /// When back-pressure or a limit of descriptors last explained the stall.
+    excused_at: Option<Instant>,
 }
 
 impl FailureReports {
@@ -35,7 +37,7 @@ impl FailureReports {
         let stall =
             self.stall.filter(|(_, time)| now - *time <= 2 * SUPERVISION.link_report_interval);
         let Some(((stall, _), start)) = stall.zip(self.call_start) else { return Duration::ZERO };
-        start.map_or(stall, |start| stall.min(now - start))
+        start.max(self.excused_at).map_or(stall, |start| stall.min(now - start))
     }
 }
 
@@ -59,6 +61,7 @@ impl Router {
             has_isolation_signal: false,
             call_start: Some(None),
             stall: None,
+            excused_at: None,
         });
     }
 
@@ -75,6 +78,11 @@ impl Router {
         if reports.get_call_stall(now) >= CALLS.failover_timeout {
             reports.due_at.get_or_insert(now);
         }
+    }
+
+    /// Keeps the stall so far out of the reports, because its cause is no link, and a move would not end it.
+    pub(super) fn excuse_stall(&mut self, now: Instant) {
+        self.failure_reports.iter_mut().for_each(|reports| reports.excused_at = Some(now));
     }
 
     /// Returns the state of the links that were probed recently.

@@ -11,6 +11,7 @@ mod forwarding;
 mod heartbeats;
 mod links;
 mod queries;
+mod transfers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 
 use self::links::{FailureReports, PROBE_NUMBER};
 use self::queries::RouteQueries;
+use self::transfers::Transfers;
 use crate::config::RouterConfig;
 use crate::endpoint::{Endpoint, Transmit};
 use crate::failure_detector::FailureDetector;
@@ -64,6 +66,7 @@ pub struct Router {
     gateways: Gateways,
     /// When a relay last delivered the reply to a fence or a gather, if no timeout reflects that yet.
     fan_out_reply_at: Option<Instant>,
+    transfers: Transfers,
     homes: Homes,
     links: LinkMonitor,
     failure_reports: Option<FailureReports>,
@@ -100,6 +103,7 @@ impl Router {
             detector: FailureDetector::default(),
             gateways: Gateways::default(),
             fan_out_reply_at: None,
+            transfers: Transfers::default(),
             homes: Homes::new(seed),
             links: LinkMonitor::new(config.probes),
             failure_reports: None,
@@ -215,7 +219,7 @@ impl Router {
         self.pending.get(&id.0)?.get_stall()
     }
 
-    /// Returns when a healthy leader last postponed the request `id`. No answer was due before then.
+    /// Returns when a healthy leader or a transfer last postponed the request `id`. No answer was due before then.
     pub fn get_postponement_time(&self, id: RequestId) -> Option<Instant> {
         self.pending.get(&id.0)?.postponed_at
     }
@@ -369,6 +373,9 @@ impl Router {
         id: RequestId,
         result: Result<Response, Refusal>,
     ) {
+        if matches!(result, Ok(Response::Payloads(_))) {
+            self.record_transfer_progress(now, from);
+        }
         let Some(mut request) = self.pending.remove(&id.0) else { return };
         request.bulk_failure = None;
         let leader = request.target.map_or(from, |(leader, _)| leader);
@@ -385,6 +392,7 @@ impl Router {
             }
             Err(Refusal::NotLeader(route)) => {
                 request.refused_by = request.target;
+                request.is_leader_unconfirmed = request.is_large_upload(&self.config);
                 request.busy_cause = None;
                 request.back_off(&self.config, now, &mut self.random);
                 // A server that still leads can refuse a fetch. It must not count as a new leader, which ends the backoff.
@@ -397,6 +405,8 @@ impl Router {
             }
             Err(Refusal::Busy(cause)) => {
                 (request.busy_cause, self.has_refusal) = (Some(cause), true);
+                request.is_leader_unconfirmed =
+                    cause == BusyCause::Overloaded && request.is_large_upload(&self.config);
                 if cause == BusyCause::AwaitingTaker {
                     (request.healthy_at, request.postponed_at) = (now, Some(now));
                 }
@@ -410,6 +420,14 @@ impl Router {
             }
             Ok(Response::Admissible) => {
                 if request.is_queued() && request.is_sent_to(from) {
+                    (request.busy_cause, request.timeout_count) = (None, 0);
+                    self.transmit(now, &mut request);
+                }
+                None
+            }
+            Ok(Response::Report(_)) if request.is_large_upload(&self.config) => {
+                if request.is_leader_unconfirmed && request.is_sent_to(from) {
+                    request.is_leader_unconfirmed = false;
                     (request.busy_cause, request.timeout_count) = (None, 0);
                     self.transmit(now, &mut request);
                 }
@@ -496,11 +514,24 @@ impl Endpoint for Router {
         }
     }
 
+    fn handle_partial_message(&mut self, now: Instant, store: StoreId) {
+        self.record_transfer_progress(now, store);
+    }
+
+    fn handle_upload_progress(&mut self, now: Instant, store: StoreId) {
+        self.record_transfer_progress(now, store);
+    }
+
+    fn handle_back_pressure(&mut self, now: Instant, store: StoreId, channel: Channel) {
+        self.record_back_pressure(now, store, channel);
+    }
+
     fn handle_path_sample(&mut self, now: Instant, store: StoreId, sample: PathSample) {
         self.relays.record_path_sample(&self.config, now, store, sample, &mut self.random);
     }
 
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
+        self.extend_transfer_timeouts(now);
         self.abandon_server(now, store);
         self.record_failed_connection(now, store);
         self.homes.record_failure(now, store);
@@ -512,6 +543,8 @@ impl Endpoint for Router {
                 {
                     self.links.record_stuck_request(now, store);
                 }
+                request.interruption_count +=
+                    u32::from(request.postponed_at.is_some_and(|time| time > request.sent_at));
                 request.busy_cause = None;
                 request.back_off(&self.config, now, &mut self.random);
             } else if is_query_lost && request.target.is_none() {
@@ -523,10 +556,12 @@ impl Endpoint for Router {
 
     fn handle_connection_refusal(&mut self, now: Instant, store: StoreId, _cause: String) {
         self.ignore_link(now, store);
+        self.excuse_stall(now);
     }
 
     fn handle_timeout(&mut self, now: Instant) {
         self.extend_fan_out_timeouts();
+        self.extend_transfer_timeouts(now);
         self.expire_query(now);
         self.abandon_silent_servers(now);
         self.handle_link_timeout(now);

@@ -45,6 +45,13 @@ impl RouteQueries {
         }
     }
 
+    /// Counts the timeout of an unanswered query at `store` from `start` on.
+    pub fn restart_query_timeout(&mut self, store: StoreId, start: Instant) {
+        if let Some((_, sent_at)) = self.unanswered_query.as_mut().filter(|own| own.0 == store) {
+            *sent_at = start.max(*sent_at);
+        }
+    }
+
     /// Returns whether `store` had an unanswered query.
     pub fn cancel_query(&mut self, store: StoreId) -> bool {
         self.unanswered_query.take_if(|(queried, _)| *queried == store).is_some()

@@ -100,6 +100,14 @@ impl<S: Service> Leader<S> for LedShard<'_, S> {
         self.replicas.host.propose(self.shard, &command, Continuation::Proposal(origin));
     }
 
+    fn propose_urgent(
+        &mut self,
+        command: <S::Machine as StateMachine>::Command,
+        origin: Option<Origin>,
+    ) {
+        self.replicas.host.propose_urgent(self.shard, &command, Continuation::Proposal(origin));
+    }
+
     fn confirm(&mut self, origin: Origin, request: Request) {
         let continuation = Continuation::Confirmation(Box::new((origin, request)));
         self.replicas.host.confirm_leadership(self.shard, continuation);

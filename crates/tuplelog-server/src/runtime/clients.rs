@@ -3,6 +3,8 @@
 //! A pass reads the connections that are ready, hands their requests to the engines in one batch
 //! each, and writes the replies with one system call for each connection.
 
+mod back_pressure;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,13 +16,14 @@ use futures_util::future::BoxFuture;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::admission::Reservation;
-use tuplelog_protocol::datagram::PathId;
+use tuplelog_protocol::datagram::{PathId, PathNotice};
 use tuplelog_protocol::message::{Channel, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
 use tuplelog_transport::{
     ClusterClient, Connection, ConnectionError, DatagramRequest, DatagramServer, Dialer, ReadyList,
 };
 
+use self::back_pressure::BackPressureTimer;
 use super::call_rate::CallRateMeter;
 use super::handshakes::admit_connection;
 use super::intake::{Intake, Submission};
@@ -57,6 +60,7 @@ struct Client {
     upload: Upload,
     /// A request that waits for capacity at its destination. The connection is not read meanwhile.
     blocked_request: Option<BoxFuture<'static, ()>>,
+    back_pressure: BackPressureTimer,
     has_new_replies: bool,
     /// Its requests less its replies. Some requests get no reply, so this can be too high.
     unanswered_count: usize,
@@ -65,6 +69,15 @@ struct Client {
 impl Client {
     fn is_interactive_client(&self) -> bool {
         (self.role, self.channel) == (Role::Client, Channel::Interactive)
+    }
+
+    /// Returns whether to tell the client now that its connection is unread.
+    fn poll_back_pressure(&mut self) -> bool {
+        let is_unread = self.blocked_request.is_some()
+            || matches!(self.upload, Upload::Waiting(_))
+            || self.connection.queued_bytes() >= READ_PAUSE_BYTES;
+        let context = &mut Context::from_waker(&self.waker);
+        self.back_pressure.poll_notice(context, &self.connection, is_unread)
     }
 }
 
@@ -130,6 +143,8 @@ impl Clients {
             let Some(id) = self.ready_ids.pop_front() else { break };
             if let Poll::Ready(Err(cause)) = self.poll_client(id) {
                 self.close_connection(id, &cause);
+            } else if self.clients.get_mut(&id).is_some_and(Client::poll_back_pressure) {
+                self.replies.push((id, ServerMessage::Path(PathNotice::BackPressure)));
             }
         }
         if let Some(meter) = &mut self.call_rate_meter {
@@ -235,6 +250,7 @@ impl Clients {
             waker: self.ready_list.create_waker(id),
             upload: Upload::default(),
             blocked_request: None,
+            back_pressure: BackPressureTimer::default(),
             has_new_replies: false,
             unanswered_count: 0,
         };

@@ -1,6 +1,6 @@
 //! The replication connections of one engine.
 //!
-//! Two engines with the same number share one connection for both directions, so that a response
+//! Two engines with the same number share one connection of each lane for both directions, so that a response
 //! carries the TCP acknowledgement of its request. Either opens it. If both do, that of the lower
 //! store id stays. A store that dials later has a new process, whose predecessor may be paused with
 //! the old connection open.
@@ -14,7 +14,7 @@ use futures_util::future::BoxFuture;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
 use tuplelog_protocol::timing::{NETWORK, SERVERS};
-use tuplelog_replication::PeerMessage;
+use tuplelog_replication::{Lane, PeerMessage};
 use tuplelog_transport::{ConnectError, Connection, ConnectionError, Dialer, Purpose};
 
 use crate::engine::EngineId;
@@ -26,14 +26,22 @@ const MAX_WAITING_MESSAGE_COUNT: usize = 1024;
 /// The bytes that one connection may deliver before the engine processes them.
 const RECEIVE_BATCH_BYTES: usize = 1 << 20;
 
-fn encode_lane(engine: EngineId, is_bulk: bool) -> u32 {
-    (engine.number * ShardKind::ALL.len() as u32 + engine.kind as u32) << 1 | u32::from(is_bulk)
+/// Release 0.9 takes this bit for a part of the number of the engine, and so only receives on that lane.
+const LIVENESS_BIT: u32 = 1 << 31;
+
+fn encode_lane(engine: EngineId, lane: Lane) -> u32 {
+    let lane_bits = match lane {
+        Lane::Main => 0,
+        Lane::Bulk => 1,
+        Lane::Liveness => LIVENESS_BIT,
+    };
+    (engine.number * ShardKind::ALL.len() as u32 + engine.kind as u32) << 1 | lane_bits
 }
 
 /// Returns one of the shards of the engine that opened `lane`. If both stores have the same layout,
 /// the local engine of that shard is the receiver of every message on the connection.
 pub(super) fn decode_lane(lane: u32) -> ShardId {
-    let engine_code = lane >> 1;
+    let engine_code = (lane & !LIVENESS_BIT) >> 1;
     ShardId {
         kind: ShardKind::ALL[engine_code as usize % ShardKind::ALL.len()],
         number: engine_code / ShardKind::ALL.len() as u32,
@@ -84,7 +92,9 @@ impl Link {
 }
 
 fn queue_message(connection: &mut Connection, message: &PeerMessage) {
-    if let Err(cause) = connection.queue(message) {
+    if message.get_wire_version() <= connection.get_peer_wire_version()
+        && let Err(cause) = connection.queue(message)
+    {
         tracing::error!(shard = %message.get_shard(), %cause, "cannot send a replication message");
     }
 }
@@ -93,8 +103,7 @@ pub(super) struct Peers {
     dialer: Dialer,
     store: StoreId,
     engine: EngineId,
-    /// Keyed by the store and by whether the link carries snapshot transfers.
-    links: BTreeMap<(StoreId, bool), Link>,
+    links: BTreeMap<(StoreId, Lane), Link>,
     /// Duplicates that their dialer will close, and connections of engines with another number.
     receive_only: Vec<(StoreId, Connection)>,
 }
@@ -112,8 +121,11 @@ impl Peers {
                 return tracing::warn!(%from, %cause, "cannot serve a replication connection");
             }
         };
-        let is_bulk = lane & 1 == 1;
-        let has_dialed = match self.links.get(&(from, is_bulk)) {
+        let mut own_lanes = [Lane::Main, Lane::Bulk, Lane::Liveness].into_iter();
+        let Some(lane) = own_lanes.find(|own| encode_lane(self.engine, *own) == lane) else {
+            return self.receive_only.push((from, connection));
+        };
+        let has_dialed = match self.links.get(&(from, lane)) {
             Some(Link::Connecting { .. }) => true,
             Some(Link::Connected { dialer, opened_at, .. }) => {
                 // A connection that is accepted later after an own dial did not race with it.
@@ -121,16 +133,16 @@ impl Peers {
             }
             _ => false,
         };
-        if lane != encode_lane(self.engine, is_bulk) || (has_dialed && self.store < from) {
+        if has_dialed && self.store < from {
             return self.receive_only.push((from, connection));
         }
-        self.links.entry((from, is_bulk)).or_insert(Link::Closed).set_connection(connection, from);
+        self.links.entry((from, lane)).or_insert(Link::Closed).set_connection(connection, from);
     }
 
     /// Queues `message` for the next [`Self::flush`], or drops it.
     pub fn queue_message(&mut self, now: Instant, store: StoreId, message: PeerMessage) {
-        let link =
-            self.links.entry((store, message.is_bulk())).or_insert(Link::Failed { retry_at: now });
+        let lane = message.get_lane();
+        let link = self.links.entry((store, lane)).or_insert(Link::Failed { retry_at: now });
         match link {
             Link::Connected { connection, .. } if connection.queued_bytes() < MAX_QUEUED_BYTES => {
                 queue_message(connection, &message)
@@ -141,7 +153,7 @@ impl Peers {
                 waiting_messages.push(message)
             }
             Link::Failed { retry_at } if *retry_at <= now => {
-                let lane = encode_lane(self.engine, message.is_bulk());
+                let lane = encode_lane(self.engine, lane);
                 let (dialer, purpose) =
                     (self.dialer.clone(), Purpose::Replication { from: self.store, lane });
                 let attempt = async move { dialer.connect(store, purpose).await }.boxed();

@@ -13,7 +13,7 @@ use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::{template, tuple};
 use tuplelog_session::{Call, Durability, Endpoint, Error, Session, SessionOptions};
 
-use crate::script::{Script, Sent, create_opened, create_options, create_take, inline};
+use crate::script::{SERVER, Script, Sent, create_opened, create_options, create_take, inline};
 
 fn create_options_with_deadline() -> SessionOptions {
     SessionOptions { deadline: Some(Duration::from_secs(5)), ..create_options() }
@@ -242,7 +242,7 @@ fn download_outlasts_the_deadline_only_while_bytes_arrive() {
     script.answer_fences(|_| Gathered::default());
     for _ in 0..5 {
         script.advance_time(Duration::from_secs(4));
-        script.session.handle_partial_message(script.now);
+        script.session.handle_partial_message(script.now, SERVER);
     }
     script.advance_time(Duration::from_secs(4));
     script.reply(&fetches[0], Response::Payloads(vec![Some(Payload(vec![0; CHUNK_BYTES].into()))]));

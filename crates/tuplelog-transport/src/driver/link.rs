@@ -14,6 +14,7 @@ use tuplelog_protocol::datagram::{PathId, PathNotice};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{Channel, ClientMessage, Refusal, ServerMessage};
 
+use super::back_pressure::UserTimeoutSuspension;
 use super::datagrams::{DatagramRoute, DatagramSockets};
 use super::outage::OutageMonitor;
 use super::silence::SilenceTimer;
@@ -42,6 +43,7 @@ struct OpenLink {
     address: SocketAddr,
     silence: SilenceTimer,
     outage: OutageMonitor,
+    user_timeout: UserTimeoutSuspension,
     path: ClientPath,
     /// Without one the probes of `path` are lost, so it uses the connection.
     route: Option<DatagramRoute>,
@@ -54,6 +56,16 @@ pub(super) enum Disconnect {
     /// The link is waiting for its backoff.
     Backoff,
     Failed(ConnectError),
+}
+
+/// What one poll has shown of a connection, besides its messages.
+#[derive(Default)]
+pub(super) struct Activity {
+    /// More bytes of an incomplete message have arrived.
+    pub has_partial_message: bool,
+    /// The socket was full, and has taken more bytes.
+    pub has_upload_progress: bool,
+    pub has_back_pressure: bool,
 }
 
 /// What has become of a message.
@@ -112,12 +124,6 @@ impl Link {
         matches!(self.state, State::Open(_))
     }
 
-    /// Returns how many bytes of the next message are still to come, if it has begun.
-    pub fn get_missing_bytes(&self) -> Option<usize> {
-        let State::Open(link) = &self.state else { return None };
-        link.connection.get_missing_bytes()
-    }
-
     /// Drops the connection and the queued messages. The next message opens a new one.
     pub fn close(&mut self) {
         self.messages.clear();
@@ -139,6 +145,7 @@ impl Link {
         [link.path.poll_timeout(), link.silence.poll_timeout(), link.outage.poll_timeout()]
             .into_iter()
             .flatten()
+            .chain(link.user_timeout.poll_timeout())
             .min()
     }
 
@@ -170,7 +177,7 @@ impl Link {
         dialer: &Dialer,
         sockets: &mut DatagramSockets,
         handle_message: impl FnMut(ServerMessage),
-    ) -> Result<(), Disconnect> {
+    ) -> Result<Activity, Disconnect> {
         if let State::Closed { retry_at } = self.state
             && !self.messages.is_empty()
         {
@@ -199,7 +206,7 @@ impl Link {
         now: Instant,
         sockets: &mut DatagramSockets,
         mut handle_message: impl FnMut(ServerMessage),
-    ) -> Result<(), ConnectError> {
+    ) -> Result<Activity, ConnectError> {
         let context = &mut Context::from_waker(&self.waker);
         if let State::Connecting(attempt, _) = &mut self.state
             && let Poll::Ready(connection) = attempt.poll_unpin(context)?
@@ -210,13 +217,21 @@ impl Link {
                 connection,
                 silence: SilenceTimer::default(),
                 outage: OutageMonitor::Idle,
+                user_timeout: UserTimeoutSuspension::default(),
                 path,
                 route: None,
                 messages: VecDeque::new(),
             };
             self.state = State::Open(Box::new(link));
         }
-        let State::Open(link) = &mut self.state else { return Ok(()) };
+        let mut activity = Activity::default();
+        let State::Open(link) = &mut self.state else { return Ok(activity) };
+        let (missing_bytes, queued_bytes) =
+            (link.connection.get_missing_bytes(), link.connection.queued_bytes());
+        if queued_bytes > 0 {
+            let _ = link.connection.poll_flush(context)?;
+            activity.has_upload_progress = link.connection.queued_bytes() < queued_bytes;
+        }
         link.path.handle_timeout(now, &sockets.peak_delay);
         for message in self.messages.drain(..) {
             if !link.connection.can_send(&message) {
@@ -235,6 +250,8 @@ impl Link {
                     .inspect_err(|cause| tracing::debug!(%cause, "cannot open a UDP socket"))
                     .ok();
             }
+            activity.has_back_pressure |=
+                matches!(message, ServerMessage::Path(PathNotice::BackPressure));
             match link.path.handle_message(now, message) {
                 Some(message) => handle_message(message),
                 None => link.send_outputs(context, now, sockets)?,
@@ -244,7 +261,17 @@ impl Link {
             // Only a server that answers ends the backoff, not one that accepts and then closes.
             self.backoff = Backoff::default();
         }
-        Ok(link.outage.poll(context, now, &link.connection)?)
+        activity.has_partial_message =
+            link.connection.get_missing_bytes().is_some_and(|bytes| Some(bytes) != missing_bytes);
+        // The notice of a server that has too many unsent replies waits behind those.
+        if activity.has_back_pressure
+            || activity.has_partial_message && link.connection.queued_bytes() > 0
+        {
+            link.user_timeout.extend_suspension(now, &link.connection)?;
+        }
+        link.user_timeout.handle_timeout(now, &link.connection)?;
+        link.outage.poll(context, now, &link.connection)?;
+        Ok(activity)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Runs a sans-IO [`Endpoint`] on real connections, in the task of whoever polls it.
 
+mod back_pressure;
 mod datagrams;
 mod idle_links;
 mod link;
@@ -31,6 +32,7 @@ pub use self::ready_list::ReadyList;
 use self::ready_list::Source;
 use crate::backoff::Backoff;
 use crate::datagram::ReceivedDatagram;
+use crate::descriptors::check_own_limit;
 use crate::dialer::Dialer;
 use crate::error::ConnectError;
 
@@ -231,14 +233,21 @@ impl<E: Endpoint> Driver<E> {
     fn poll_link(&mut self, now: Instant, index: usize) {
         let link = &mut self.links[index];
         let (store, channel, was_open) = (link.store, link.channel, link.is_open());
-        let missing_bytes = link.get_missing_bytes();
         let handle_message = |message| self.endpoint.handle_message(now, store, message);
         let result = link.poll(now, &self.dialer, &mut self.datagrams, handle_message);
         if !was_open && link.is_open() {
             self.idle_check_at.get_or_insert(now + self.idle_config.timeout);
         }
-        if link.get_missing_bytes().is_some_and(|bytes| Some(bytes) != missing_bytes) {
-            self.endpoint.handle_partial_message(now);
+        if let Ok(activity) = &result {
+            if activity.has_partial_message {
+                self.endpoint.handle_partial_message(now, store);
+            }
+            if activity.has_upload_progress {
+                self.endpoint.handle_upload_progress(now, store);
+            }
+            if activity.has_back_pressure {
+                self.endpoint.handle_back_pressure(now, store, channel);
+            }
         }
         let (silent_address, is_attempt_slow) =
             (link.poll_silent_address(now), link.poll_slow_attempt(now));
@@ -264,14 +273,20 @@ impl<E: Endpoint> Driver<E> {
         if let Disconnect::Failed(cause) = disconnect {
             tracing::debug!(%store, ?channel, %cause, "connection failed");
             self.report_servers(now);
-            if matches!(cause, ConnectError::TooManyConnections { .. }) {
-                if !mem::replace(&mut self.has_logged_refusal, true) {
-                    tracing::warn!(%store, "{cause}");
-                }
-                self.endpoint.handle_connection_refusal(now, store, cause.to_string());
-            } else if cause.is_permanent() {
-                self.permanent_error = Some(cause);
+            self.report_cause(now, store, cause);
+        }
+    }
+
+    fn report_cause(&mut self, now: Instant, store: StoreId, cause: ConnectError) {
+        if let ConnectError::TooManyConnections { .. } | ConnectError::OwnDescriptorLimit { .. } =
+            cause
+        {
+            if !mem::replace(&mut self.has_logged_refusal, true) {
+                tracing::warn!(%store, "{cause}");
             }
+            self.endpoint.handle_connection_refusal(now, store, cause.to_string());
+        } else if cause.is_permanent() {
+            self.permanent_error = Some(cause);
         }
     }
 
@@ -294,7 +309,7 @@ impl<E: Endpoint> Driver<E> {
             Poll::Ready(Err(cause)) => {
                 *discovery =
                     wait_for_servers(self.dialer.clone(), Some(POLLING.max_backoff)).boxed();
-                self.permanent_error = Some(cause);
+                self.report_cause(now, StoreId(0), cause);
                 waker.wake();
             }
         }
@@ -353,6 +368,7 @@ async fn wait_for_servers(dialer: Dialer, delay: Option<Duration>) -> Result<(),
     }
     let mut backoff = Backoff::default();
     while dialer.discover_stores().await?.is_empty() {
+        check_own_limit()?;
         sleep(backoff.next_delay()).await;
     }
     Ok(())

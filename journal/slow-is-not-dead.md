@@ -1,0 +1,38 @@
+# Slow is not dead
+
+## The problem
+
+Release 0.9.0 took a slow link for a dead one, and answered with more traffic. 96 puts of 4 MB [collapsed](bugs/burst-of-large-puts-collapses.md) a healthy cluster. With 6,400 workers and two servers capped at
+520 Mbit/s, the loss of a rack took 122 and 159 s instead of 12.5 s. The simulator has its own model of the queues, and saw none of it. So the tests now include real processes behind capped links, and the
+replication tests have a link whose connections share its rate as TCP does.
+
+## What each change gains
+
+These figures are those of a prototype on one busy machine with capped links, mostly one run each. *Evicted* runs forced the eviction of a capped follower, before another server and a process were lost.
+
+| Change | Its own effect |
+|---|---|
+| Lanes | Alone, the burst takes 4 s instead of over 75 s; the evicted case still fails. With 96 `put_many`, the third lane turns 7 lost leaderships and 6 s into 0 and 4 s. |
+| A window in bytes, and empty probes | Alone, it ends the duplicates, a third of the traffic of a slow follower, but both cases still fail. With lanes, the evicted case takes 12.5 s. |
+| The lag limit lasts while entries are in transit | Not evicted: 23.6 s without the limit; 13.8, 20.3 and over 30 s with its old timeout of 500 ms; 6.0 to 11.8 s with the new one (4 runs). |
+| Priority for blocked shards | Evicted: 14.5 and over 30 s without it, 3.8 to 10.5 s with it (5 runs). |
+| Fences pass uploads | Unclear. A recovery beside 192 puts at 300 Mbit/s took 12.6 s without it, 5.0 and 6.0 s with it, but 6.3 s with lanes alone. |
+| A small read before a refused upload is repeated | Uploads after the loss: 92 to 136 MB/s without it, 39 to 57 with it. No gain in recovery time where the link of the clients is free. |
+| Arriving bytes restart timeouts | A replay: 54 s and 393 MB become 21 s and 79 MB. |
+
+With all of them, the prototype recovered the 6,400 workers in 13.2 s (one run).
+
+## What failed
+
+- Renewing an upload permit while bytes arrive changed neither time nor memory, and did not end the burst.
+- A window that sums the log leaks, because the log drops entries that are still queued. Hence `AppendWindow`.
+- Priority for every late follower let a slow *leader* starve the other replicas of its healthy followers. Hence `has_few_late_followers`.
+- A plain lag timeout of 3 s fails the test of a stalled disk. The commit index of the follower tells a slow link from a slow disk.
+
+## What the prototype lacked
+
+| Gap | Decision |
+|---|---|
+| Heartbeats no longer test the connection of the entries. A leader whose large packets are lost kept its term, and an eviction cannot help, because a transfer needs those entries. | It steps down after a failed connection. A timeout of its own would end every term on a link that is slower than that timeout. |
+| The priority used a spare field of heartbeats. | Two messages of wire version 13, which are dropped for an older peer. So they work before `upgrade finish`. |
+| A blocking replica that never advanced kept the other replicas of its server behind. | It pauses them only while it receives data. |

@@ -1,0 +1,184 @@
+"""More traffic than links and disks carry. The tests count bytes, elections and restarts."""
+
+import contextlib
+import json
+import os
+import re
+import subprocess
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import tuplelog
+from testbed.cluster import Cluster
+from testbed.network import drop_packets, run_shell
+from testbed.space import Space, create_command
+from testbed.waiting import wait_until
+
+#: The source address of a client without `TUPLELOG_SOURCE_IP`.
+CLIENT_IP = "127.0.0.1"
+#: Includes the 5% that the headers of 1,500-byte packets take.
+MAX_BYTE_RATIO = 1.2
+SMALL_TUPLE_BYTES = 16_000
+
+
+@contextlib.contextmanager
+def cap_links(ips: Iterable[str], rate: str) -> Iterator[Callable[[], int]]:
+    """Gives each of `ips` its own inbound link. Yields a function that sums their bytes."""
+    run_shell("ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb")
+    for number, ip in enumerate(ips, 1):
+        run_shell(f"""
+            tc class add dev lo parent 1: classid 1:{number} htb rate {rate} quantum 1500
+            tc qdisc add dev lo parent 1:{number} bfifo limit 1mb
+            tc filter add dev lo parent 1: u32 match ip dst {ip} flowid 1:{number}
+        """)
+
+    def sum_bytes() -> int:
+        queues = json.loads(subprocess.check_output(["tc", "-j", "-s", "qdisc", "show"]))
+        return sum(queue["bytes"] for queue in queues if queue["kind"] == "bfifo")
+
+    try:
+        yield sum_bytes
+    finally:
+        run_shell("tc qdisc delete dev lo root; ip link set lo mtu 65536")
+
+
+def start_cluster(cluster: Cluster, monkeypatch: pytest.MonkeyPatch, *options: str) -> Space:
+    monkeypatch.setenv("TUPLELOG_LOG", "info,tuplelog_server::engine=debug")
+    cluster.start(*options, "--", "--threads", "2")
+    cluster.wait_until_healthy()
+    return Space(cluster, "overload")
+
+
+def count_log_lines(cluster: Cluster, text: str) -> int:
+    return sum(path.read_text().count(text) for path in cluster.directory.glob("logs/server-*.log"))
+
+
+def run_together(space: Space, count: int, call: Callable[[tuplelog.Process, int], object]) -> None:
+    """Starts `call` in `count` open processes at the same time."""
+    barrier = threading.Barrier(count)
+
+    def run_process(rank: int) -> None:
+        with space.open(f"rank-{rank}", deadline=120) as process:
+            barrier.wait(120)
+            call(process, rank)
+
+    with ThreadPoolExecutor(count) as executor:
+        list(executor.map(run_process, range(count)))
+
+
+@pytest.mark.parametrize("tuple_bytes", [4_000_000, SMALL_TUPLE_BYTES])
+def test_burst_of_puts_is_sent_once_and_keeps_the_leaders(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, tuple_bytes: int
+) -> None:
+    """Each of 32 processes puts 4 MB. The links carry that in 11 s."""
+    space, payload = start_cluster(cluster, monkeypatch), os.urandom(tuple_bytes)
+    process_count, tuple_count = 32, 4_000_000 // tuple_bytes
+    first_count = count_log_lines(cluster, "leadership ended")
+
+    with cap_links([node.ip for node in cluster.get_nodes("server")], "100mbit") as sum_bytes:
+        run_together(
+            space,
+            process_count,
+            lambda process, rank: process.put_many([("field", rank, payload)] * tuple_count),
+        )
+        wait_until(lambda: cluster.get_status()["under_replicated_shard_count"] == 0)
+        byte_ratio = sum_bytes() / (3 * process_count * 4_000_000)
+
+    assert byte_ratio <= MAX_BYTE_RATIO
+    # None ends on an idle machine. A server that lacks a processor for 600 ms loses a third.
+    lost_count = count_log_lines(cluster, "leadership ended") - first_count
+    assert lost_count < len(cluster.get_status()["shards"]) / 2
+    wait_until(lambda: cluster.get_status()["tuple_count"] == process_count * tuple_count)
+
+
+def put_fields(space: Space, count: int) -> None:
+    with space.open("producer") as process:
+        process.put_many([("field", key, bytes(SMALL_TUPLE_BYTES)) for key in range(count)])
+
+
+def test_replay_downloads_its_tuples_once(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    space, tuple_count = start_cluster(cluster, monkeypatch), 1500
+    put_fields(space, tuple_count)
+
+    def read_fields() -> tuplelog.Process:
+        process = space.open("reader", deadline=120)
+        for key in range(tuple_count):
+            process.read(("field", key, bytes))
+        return process
+
+    read_fields().close()
+    with cap_links([CLIENT_IP], "30mbit") as sum_bytes:
+        read_fields().close()
+        assert sum_bytes() <= MAX_BYTE_RATIO * tuple_count * SMALL_TUPLE_BYTES
+
+
+def start_workers(space: Space, count: int, call: str) -> None:
+    """Starts workers on one agent, and then adds an idle one. They make `call` after `start`."""
+    program = f"""
+    import os, time, tuplelog
+    with tuplelog.open() as process:
+        print("opened", flush=True)
+        while not os.path.exists("start"):
+            time.sleep(0.05)
+        {call}
+    """
+    space.submit_job("-n", str(count), *create_command(program))
+    space.wait_for_output("opened", count)
+    space.cluster.start("--agents", "2")
+
+
+def assert_no_worker_restarts(space: Space, count: int) -> None:
+    space.cluster.directory.with_name("start").touch()
+    assert space.wait_for_job().count("opened") == count
+
+
+def test_workers_that_fill_their_link_download_once_and_stay(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The calls take 20 s, twice the lease."""
+    space = start_cluster(cluster, monkeypatch, "--agents", "1", "--spare-slots", "8")
+    worker_count, tuple_count = 8, 1500
+    put_fields(space, tuple_count)
+    start_workers(space, worker_count, "process.read_all(('field', int, bytes))")
+    with cap_links([cluster.get_nodes("agent")[0].ip], "80mbit") as sum_bytes:
+        assert_no_worker_restarts(space, worker_count)
+        assert sum_bytes() <= MAX_BYTE_RATIO * worker_count * tuple_count * SMALL_TUPLE_BYTES
+
+
+def count_tcp_timeouts() -> int:
+    output = subprocess.check_output(["nstat", "-azs", "TcpExtTCPAbortOnTimeout"], text=True)
+    return int(re.findall(r"Timeout\s+(\d+)", output)[0])
+
+
+def test_back_pressure_ends_no_connection_and_restarts_no_worker(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Only the links between the servers are capped, so the leaders leave the uploads unread."""
+    space = start_cluster(
+        cluster, monkeypatch, "--agents", "1", "--spare-slots", "16", "--tuple-shards", "1"
+    )
+    call = f"process.put_many([('output', 0, bytes({SMALL_TUPLE_BYTES}))] * 1000)"
+    start_workers(space, 16, call)
+    status, first_count = cluster.get_status(), count_tcp_timeouts()
+    leader = next(shard["leader"] for shard in status["shards"] if shard["name"] == "tuple-0")
+    with cap_links([own.ip for own in cluster.get_nodes("server") if own.name != leader], "80mbit"):
+        assert_no_worker_restarts(space, 16)
+    assert count_tcp_timeouts() == first_count
+
+
+def test_shard_leaves_a_leader_whose_large_packets_are_lost(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The heartbeats of the leader arrive, and its entries do not."""
+    space = start_cluster(cluster, monkeypatch)
+    servers = cluster.get_nodes("server")
+    tuples = [("field", key, bytes(size)) for key in range(24) for size in (8_000, 100_000)]
+    selectors = [f"ip saddr {servers[1].ip} ip daddr {own.ip} ip length > 1400" for own in servers]
+    with space.open(deadline=60) as process, drop_packets(*selectors):
+        process.put_many(tuples)
+    assert space.read_all(("field", int, bytes)) == sorted(tuples)
