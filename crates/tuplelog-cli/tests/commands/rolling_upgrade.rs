@@ -14,6 +14,7 @@ use crate::upgrade::start_model;
 
 /// The newest version of `store.json` that release 0.8.0 opens.
 const OLD_FORMAT_VERSION: u64 = 10;
+const NEW_FORMAT_VERSION: u64 = WIRE_VERSION as u64 - 1;
 
 fn start_old_cluster() -> TestCluster {
     start_model("format-8/servers.tar.gz", "run_format_8_model")
@@ -85,7 +86,7 @@ fn old_cluster_keeps_its_formats_and_refuses_new_requests_until_a_finish_with_ev
     wait_until("the finish succeeds", || {
         cluster.build_command("upgrade finish").output().unwrap().status.success().then_some(())
     });
-    assert_eq!(read_format_versions(&cluster), [OLD_FORMAT_VERSION + 1; 3]);
+    assert_eq!(read_format_versions(&cluster), [NEW_FORMAT_VERSION; 3]);
 
     cluster.0.stop().unwrap();
     cluster.0.start_stopped_nodes().unwrap();
@@ -114,6 +115,6 @@ fn server_that_has_missed_the_finish_learns_the_version_from_a_peer() {
     cluster.0.start_stopped_nodes().unwrap();
 
     wait_until("the restarted server has recorded the version", || {
-        (read_format_versions(&cluster)[..2] == [OLD_FORMAT_VERSION + 1; 2]).then_some(())
+        (read_format_versions(&cluster)[..2] == [NEW_FORMAT_VERSION; 2]).then_some(())
     });
 }
