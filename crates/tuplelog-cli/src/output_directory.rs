@@ -19,16 +19,17 @@ use crate::report::print_notice;
 /// Marks a directory as used before it has output, so that only one of two concurrent jobs gets it.
 const MARKER_FILE: &str = ".tuplelog-output";
 
-/// Returns the time in UTC, such as `20270107-150217`.
-pub fn format_current_time() -> String {
+/// Returns the time in UTC and 64 random bits, such as `20270107-150217-5e1f0c9a77d2b346`. Nothing checks whether
+/// the name exists: of 10,000 names in one second, two are equal with a probability of 3e-12.
+pub fn generate_unique_name() -> String {
     let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-    time.replace(['-', ':', 'Z'], "").replace('T', "-")
+    let suffix = getrandom::u64().expect("the operating system provides random numbers");
+    format!("{}-{suffix:016x}", time.replace(['-', ':', 'Z'], "").replace('T', "-"))
 }
 
 /// Returns `parent/SPACE/TIME-RANDOM`, which the agents create.
 pub fn generate_subdirectory(parent: &Path, space: &str) -> PathBuf {
-    let name = format!("{}-{:08x}", format_current_time(), fastrand::u32(..));
-    parent.join(escape_file_name(space)).join(name)
+    parent.join(escape_file_name(space)).join(generate_unique_name())
 }
 
 /// Returns a new directory beside the cluster file, which agents usually share with this machine.
@@ -107,4 +108,18 @@ fn reserve_directory(directory: &Path, jobs: &[JobSummary]) -> anyhow::Result<bo
 /// Reverses [`choose_directory`], for a job that was not submitted.
 pub fn release_directory(directory: &Path) {
     let _ = fs::remove_file(directory.join(MARKER_FILE));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn names_of_simultaneous_submissions_differ() {
+        const NAME_COUNT: usize = 500_000;
+        let names: HashSet<_> = (0..NAME_COUNT).map(|_| generate_unique_name()).collect();
+        assert_eq!(names.len(), NAME_COUNT);
+    }
 }

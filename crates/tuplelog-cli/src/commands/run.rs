@@ -28,7 +28,7 @@ use crate::job_file::{Group, JobFile, convert_path, resolve_variables};
 use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
 use crate::job_update::{adopt_search_paths, store_spec};
 use crate::output_directory::{
-    choose_directory, format_current_time, generate_default_directory, release_directory,
+    choose_directory, generate_default_directory, generate_unique_name, release_directory,
 };
 use crate::report::print_notice;
 use crate::shape_options::ShapeOptions;
@@ -281,8 +281,7 @@ impl Arguments {
             space.is_some() || !self.resume,
             "--resume needs the name of a space; pass --space"
         );
-        let space = space
-            .unwrap_or_else(|| format!("run-{}-{:04x}", format_current_time(), fastrand::u16(..)));
+        let space = space.unwrap_or_else(|| format!("run-{}", generate_unique_name()));
         validate_name(&space)?;
         let output_directory = self.output_dir.as_ref().or(file.output_directory.as_ref());
         let max_failure_count = self.max_failures.or(file.max_failure_count);
