@@ -193,42 +193,56 @@ fn find_older_copies(
     set: &CopySet<'_>,
     replica_count: u32,
 ) -> BTreeMap<StoreId, String> {
-    let describe_newer_copy =
-        |newer_copy: &StoreCopy| format!("is an older copy than {}", newer_copy.name);
-    let newer_copies = set.find_old_stores().into_iter();
-    let mut old_copies = BTreeMap::from_iter(
-        newer_copies.map(|(store, newer_copy)| (store, describe_newer_copy(copies[&newer_copy].0))),
-    );
     let pairs =
         copies.values().flat_map(|&first| copies.values().map(move |&second| (first, second)));
     // Each start and each clean stop changes a record, so parts with equal records are from one time.
     let is_simultaneous =
         |first: &Manifest, second: &Manifest| first.run_records == second.run_records;
-    // A sole replica has no peer with its marks, but each start of a server lengthens the history.
-    for (own @ (copy, part), other @ (other_copy, other_part)) in
-        pairs.clone().filter(|_| replica_count == 1)
-    {
-        let is_proven_current = is_simultaneous(part, other_part)
-            && [own, other].map(has_recorded_token) == [Some(true); 2];
-        let lengths = [copy, other_copy]
-            .map(|copy| copy.summary.get_served_history().map(ClusterHistory::get_length));
-        if !is_proven_current
-            && matches!(lengths, [Some(length), Some(other_length)] if length < other_length)
-        {
-            old_copies.entry(copy.summary.id).or_insert_with(|| describe_newer_copy(other_copy));
+    let has_shared_records = copies.values().all(|(_, part)| part.seeds.is_empty());
+
+    // A mark shows only the stores that the newer copy has heard from. A sole replica has no peer with
+    // its marks, and without shared records nothing shows which other stores are as old as those. But each
+    // start of a server lengthens the history.
+    let mut newer_stores = set.find_old_stores();
+    if replica_count == 1 || (!has_shared_records && !newer_stores.is_empty()) {
+        for (own @ (copy, part), other @ (other_copy, other_part)) in pairs.clone() {
+            let is_proven_current = is_simultaneous(part, other_part)
+                && [own, other].map(has_recorded_token) == [Some(true); 2];
+            let lengths = [copy, other_copy]
+                .map(|copy| copy.summary.get_served_history().map(ClusterHistory::get_length));
+            if !is_proven_current
+                && matches!(lengths, [Some(length), Some(other_length)] if length < other_length)
+            {
+                newer_stores.entry(copy.summary.id).or_insert(other_copy.summary.id);
+            }
         }
     }
-    let has_shared_records = copies.values().all(|(_, part)| part.seeds.is_empty());
-    if has_shared_records && old_copies.is_empty() {
-        // Nothing shows which is the older one.
-        for ((copy, _), (other, _)) in
-            pairs.filter(|((_, part), (_, other))| !is_simultaneous(part, other))
+    let mut old_copies = BTreeMap::from_iter(newer_stores.iter().map(|(store, newer_store)| {
+        (*store, format!("is an older copy than {}", copies[newer_store].0.name))
+    }));
+
+    // A store that was already old when it was copied says nothing about the time of its part.
+    let ordered_records = BTreeSet::from_iter(
+        (newer_stores.iter())
+            .filter(|(store, _)| has_recorded_token(copies[store]) != Some(false))
+            .map(|(older, newer)| [older, newer].map(|store| &copies[store].1.run_records)),
+    );
+    let is_earlier = |first: &Manifest, second: &Manifest| {
+        let [first, second] = [&first.run_records, &second.run_records];
+        ordered_records.contains(&[first, second]) && !ordered_records.contains(&[second, first])
+    };
+    // A copy is current only if it has not run since, up to the time of every part that may be later.
+    for ((copy, part), (other, other_part)) in pairs.filter(|_| has_shared_records) {
+        if !is_simultaneous(part, other_part)
+            && has_recorded_token((copy, other_part)) != Some(true)
+            && !is_earlier(other_part, part)
         {
-            let evidence = format!(
-                "and {} were copied at different times: a server has started or stopped in between",
-                other.name
-            );
-            old_copies.entry(copy.summary.id).or_insert(evidence);
+            old_copies.entry(copy.summary.id).or_insert_with(|| {
+                format!(
+                    "and {} were copied at different times: a server has started or stopped in between",
+                    other.name
+                )
+            });
         }
     }
     old_copies

@@ -28,7 +28,7 @@ pub struct AgentOptions {
     /// The name to display [default: the host name]
     #[arg(long)]
     pub name: Option<String>,
-    /// The failure domain of this machine [default: the name]
+    /// The failure domain of this machine [default: the host name]
     #[arg(long)]
     pub rack: Option<String>,
     /// The number of processes to take when jobs start [default: the number of cores]
@@ -96,7 +96,7 @@ impl AgentOptions {
     ) -> Result<AgentDescriptor, AgentError> {
         let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         let name = self.name.clone().unwrap_or_else(get_host_name);
-        let rack = self.rack.clone().unwrap_or_else(|| name.clone());
+        let rack = self.rack.clone().unwrap_or_else(get_host_name);
         validate_name(&name).and(validate_name(&rack))?;
         let id = directory.load_agent_id(&name)?;
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);

@@ -115,6 +115,10 @@ fn logs_are_spread_over_the_drives_and_found_after_a_move_and_a_wrong_mount_is_r
         this.expect_refusal(&this.format_options(), expected);
         swap_directories(&first, other);
     }
+    // No log is missing, and the drive must not be taken from its owner.
+    let options = format!("{} --chunk-dir {}", this.format_options(), foreign.display());
+    this.expect_refusal(&options, "of another server");
+    assert_eq!(fs::read_dir(&foreign).unwrap().count(), 1);
     fs::rename(&first, &unmounted).unwrap();
     this.expect_refusal(&this.format_options(), "mount its drive");
     fs::rename(&unmounted, &first).unwrap();

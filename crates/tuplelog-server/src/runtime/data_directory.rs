@@ -70,6 +70,9 @@ impl DataDirectory {
         let read_identity =
             || read_compatible_identity(&path, &cluster_id, config.settings.replica_count);
         let identity = read_identity()?;
+        if let Some(identity) = &identity {
+            config.drives.check_owners(&path, identity.store)?;
+        }
         // A server of format 1 has no epoch, and would not notice a takeover.
         let is_fenced = identity.is_none_or(|identity| identity.format_version > 1);
         let data_drive =
@@ -162,6 +165,11 @@ impl DataDirectory {
 
     pub fn layout(&self) -> EngineLayout {
         self.identity.layout
+    }
+
+    /// Lists the data directory and the further drives.
+    pub fn list_drive_paths(&self) -> Vec<PathBuf> {
+        self.drives.as_slice().iter().map(|drive| drive.path.clone()).collect()
     }
 
     /// Lists the directory of the store on each drive. Those without a log need not exist.

@@ -103,6 +103,29 @@ impl DriveConfig {
             }
         })
     }
+
+    /// Refuses a further drive of another server than that of `store`. It modifies nothing.
+    pub fn check_owners(&self, data_path: &Path, store: StoreId) -> Result<(), ServerError> {
+        // A drive keeps the store of a lost data directory beside the new one, until that is rebuilt.
+        for path in self.further_paths.iter().filter(|path| !get_store_path(path, store).exists()) {
+            if let Some(other) = find_unknown_store(path, data_path)? {
+                let problem = format!(
+                    "has store {other} of another server; check the mounts of the drives and the options \
+                     --chunk-dir and --checkpoint-dir, or empty it"
+                );
+                return Err(refuse(path, problem));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns a store that has a directory in `drive_path`, but none in `data_path`.
+fn find_unknown_store(drive_path: &Path, data_path: &Path) -> Result<Option<StoreId>, ServerError> {
+    let names =
+        drive_path.list_names().map_err(ServerError::from_io(format!("list {drive_path:?}")))?;
+    let mut stores = names.iter().filter_map(|name| parse_store_id(name.as_ref()));
+    Ok(stores.find(|store| !get_store_path(data_path, *store).exists()))
 }
 
 /// A directory that this server has taken over.
@@ -142,7 +165,10 @@ impl Drives {
         for path in &config.further_paths {
             let describe_io = || ServerError::from_io(format!("write to {path:?}"));
             create_trusted_directory(path, 0o700).map_err(describe_io())?;
-            let drive = Drive::take_over(path.clone(), Some(SERVERS.lock_holder_timeout))?;
+            // The holder of the lock is a predecessor only if it can have used this data directory.
+            let is_predecessor = find_unknown_store(path, &drives[0].path)?.is_none();
+            let probe_timeout = is_predecessor.then_some(SERVERS.lock_holder_timeout);
+            let drive = Drive::take_over(path.clone(), probe_timeout)?;
             let id_path = path.join(CLUSTER_ID_FILE_NAME);
             if !id_path.exists() {
                 (drive.epoch.replace_file(&id_path, cluster_id.as_bytes()))
@@ -196,22 +222,6 @@ impl Drives {
                  --checkpoint-dir or, if it is lost, remove {link_path:?} to rebuild this server"
             );
             return Err(refuse(&self.drives[0].path, problem));
-        }
-        for Drive { path, .. } in &self.drives[1..] {
-            let names = path
-                .as_path()
-                .list_names()
-                .map_err(ServerError::from_io(format!("list {path:?}")))?;
-            let mut stores = names.iter().filter_map(|name| parse_store_id(name.as_ref()));
-            if let Some(other) =
-                stores.find(|other| !get_store_path(&self.drives[0].path, *other).exists())
-            {
-                let problem = format!(
-                    "has store {other} of another server, and no drive has the log {engine} of store \
-                     {store}; check the mounts of the drives, or empty it to rebuild this server"
-                );
-                return Err(refuse(path, problem));
-            }
         }
         Ok(())
     }

@@ -161,11 +161,14 @@ fn run_store(
 ) -> Result<(), ServerError> {
     let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
     let history_file = HistoryFile::read(directory);
-    let token_store =
-        TokenFiles::locate(cluster, directory.get_store_path()).map(TokenFiles::spawn_store);
+    let token_thread = TokenFiles::locate(cluster, directory.list_drive_paths())
+        .filter(|_| config.settings.replica_count > 1)
+        .map(TokenFiles::spawn_thread);
     let (history, contact_table) = (history_file.get_history(), Arc::default());
     let engines = open_engines(config, directory, |id, host| {
-        (host.stored_history, host.token_store) = (history.clone(), token_store.clone());
+        host.stored_history = history.clone();
+        let log_path = directory.get_store_path().join(id.to_string());
+        host.token_store = token_thread.as_ref().map(|thread| thread.create_store(log_path));
         host.contact_table = Some(Arc::clone(&contact_table));
         host.storage.previous_stop = stop_record.get_previous_stop(id);
     })?;
@@ -296,10 +299,9 @@ async fn keep_rollback_markers(
     logs: &[(EngineId, Arc<RealFileSystem>)],
     stop_record: &StopRecord,
 ) -> Result<(), ServerError> {
-    let (mut has_failed, mut is_announced) = (false, false);
+    let mut has_failed = false;
     loop {
         tokio::time::sleep(POLLING.background_interval).await;
-        is_announced = is_announced || stop_record.announce_separate_data().is_ok();
         if let Err(cause) = stop_record.remove_missed_record() {
             tracing::debug!(%cause, "cannot remove the stop record");
         }

@@ -51,7 +51,7 @@ pub struct ServerOptions {
     /// The name of this server [default: the host name]
     #[arg(long)]
     pub name: Option<String>,
-    /// The failure domain; the replicas of a shard go to different ones [default: the name]
+    /// The failure domain; the replicas of a shard go to different ones [default: the host name]
     #[arg(long)]
     pub rack: Option<String>,
     /// The address to listen on and connect from [default: that of the host name, any free port]
@@ -142,7 +142,7 @@ impl ServerConfig {
     pub fn resolve(cluster: &ClusterFile, options: ServerOptions) -> Result<Self, ServerError> {
         let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let name = options.name.unwrap_or_else(|| host_name.clone());
-        let rack = options.rack.unwrap_or_else(|| name.clone());
+        let rack = options.rack.unwrap_or_else(|| host_name.clone());
         validate_name(&name)?;
         validate_name(&rack)?;
         if let Some(quota) = options.disk_quota.filter(|quota| *quota < MIN_DISK_QUOTA) {

@@ -67,7 +67,7 @@ impl StopRecord {
             .map(|path| path.join(format!("{}.{STOP_TOKEN_NAME}", directory.store())));
         let is_sole_replica = replica_count == 1;
         let token_files =
-            TokenFiles::locate(cluster, directory.get_store_path()).filter(|_| !is_sole_replica);
+            TokenFiles::locate(cluster, directory.list_drive_paths()).filter(|_| !is_sole_replica);
         let markers_path = store_path.with_file_name(SAVED_MARKERS_NAME);
         let saved = match fs::read(&markers_path) {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
@@ -112,11 +112,6 @@ impl StopRecord {
             Some(None) => PreviousStop::Unconfirmed,
             Some(Some(mark)) => PreviousStop::Confirmed(*mark),
         }
-    }
-
-    /// See [`TokenFiles::announce_separate_data`]. It fails until the rendezvous directory exists.
-    pub fn announce_separate_data(&self) -> io::Result<()> {
-        self.token_files.as_ref().map_or(Ok(()), TokenFiles::announce_separate_data)
     }
 
     /// Removes a record that [`Self::take`] has missed, as before the mount of the rendezvous directory.
@@ -181,11 +176,12 @@ impl StopRecord {
         [&self.store_path, path]
             .into_iter()
             .try_for_each(|path| write_record_file(path, &token))?;
-        if !self.token_files.map_or(Ok(false), |files| files.can_vouch_for_store())? {
+        // Only the saved markers can be rolled back together with the record. They reveal any older log.
+        let directory = self.store_path.with_file_name("");
+        if !self.token_files.map_or(Ok(false), |files| files.can_vouch_for_path(&directory))? {
             return Ok(());
         }
         let saved = SavedMarkers { record: (token.into(), read_stamp(path)?), marks };
-        let directory = self.store_path.with_file_name("");
         let mut file = tempfile::NamedTempFile::new_in(&directory)?;
         file.write_all(&serde_json::to_vec(&saved)?)?;
         file.as_file().sync_all()?;

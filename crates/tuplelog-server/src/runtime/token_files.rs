@@ -7,8 +7,10 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_replication::{Token, TokenResult, TokenStore};
 use tuplelog_storage::fs::ignore_not_found;
 use tuplelog_transport::ClusterFile;
@@ -26,38 +28,45 @@ pub(super) fn read_stamp(path: &Path) -> io::Result<u64> {
 
 pub(super) struct TokenFiles {
     directory: PathBuf,
-    store_path: PathBuf,
+    /// The data directory and the further drives of this server.
+    drive_paths: Vec<PathBuf>,
 }
 
 impl TokenFiles {
     /// Returns `None` for a cluster with seeds. Each of its machines may have its own rendezvous
     /// directory, on the disk of its data.
-    pub fn locate(cluster: &ClusterFile, store_path: PathBuf) -> Option<Self> {
+    pub fn locate(cluster: &ClusterFile, drive_paths: Vec<PathBuf>) -> Option<Self> {
         let rendezvous =
             cluster.get_rendezvous_directory().filter(|_| cluster.seeds().is_empty())?;
-        Some(Self { directory: rendezvous.join(DIRECTORY_NAME), store_path })
+        Some(Self { directory: rendezvous.join(DIRECTORY_NAME), drive_paths })
     }
 
-    fn shares_file_system(&self) -> io::Result<bool> {
+    fn shares_file_system(&self, path: &Path) -> io::Result<bool> {
         let rendezvous = self.directory.with_file_name("");
-        Ok(fs::metadata(rendezvous)?.dev() == fs::metadata(&self.store_path)?.dev())
+        Ok(fs::metadata(rendezvous)?.dev() == fs::metadata(path)?.dev())
     }
 
-    /// Tells the other servers if a snapshot of the rendezvous directory would omit this store.
-    pub fn announce_separate_data(&self) -> io::Result<()> {
+    /// Tells every server if a snapshot of the rendezvous directory would omit a drive of this one.
+    fn announce_separate_data(&self) -> io::Result<()> {
         let path = self.directory.join(SEPARATE_DATA_NAME);
-        if !self.shares_file_system()? && !path.try_exists()? {
-            fs::create_dir_all(&self.directory)?;
-            File::create(path)?;
-            self.sync_directory()?;
+        for drive_path in &self.drive_paths {
+            if !self.shares_file_system(drive_path)? && !path.try_exists()? {
+                fs::create_dir_all(&self.directory)?;
+                File::create(&path)?;
+                self.sync_directory()?;
+            }
         }
         Ok(())
     }
 
-    /// Returns false if one snapshot can roll back the rendezvous directory and this store, but not
-    /// every store. The old store would then find its tokens unused.
-    pub fn can_vouch_for_store(&self) -> io::Result<bool> {
-        Ok(!self.shares_file_system()? || !self.directory.join(SEPARATE_DATA_NAME).try_exists()?)
+    /// Returns false if one snapshot can roll back the rendezvous directory and `path`, but not every
+    /// drive of the cluster. The old files at `path` would then find their tokens unused.
+    pub fn can_vouch_for_path(&self, path: &Path) -> io::Result<bool> {
+        if !self.shares_file_system(path)? {
+            return Ok(true);
+        }
+        self.announce_separate_data()?;
+        Ok(!self.directory.join(SEPARATE_DATA_NAME).try_exists()?)
     }
 
     fn get_path(&self, id: u64) -> PathBuf {
@@ -99,8 +108,8 @@ impl TokenFiles {
         File::open(&self.directory)?.sync_all()
     }
 
-    fn redeem_token(&self, token: Token) -> io::Result<bool> {
-        Ok(self.can_vouch_for_store()?
+    fn redeem_token(&self, token: Token, log_path: &Path) -> io::Result<bool> {
+        Ok(self.can_vouch_for_path(log_path)?
             && self.change_file(token, fs::remove_file)?
             && self.sync_directory().is_ok())
     }
@@ -120,22 +129,47 @@ impl TokenFiles {
     }
 
     /// Starts a thread that runs the requests, and ends after the last owner of the result.
-    pub fn spawn_store(self) -> Arc<dyn TokenStore> {
+    pub fn spawn_thread(self) -> TokenThread {
         let (sender, requests) = mpsc::channel::<Request>();
-        let run_requests = move || requests.into_iter().for_each(|request| request(&self));
+        let run_requests = move || {
+            loop {
+                // The rendezvous directory may be mounted late, or be emptied.
+                if let Err(cause) = self.announce_separate_data() {
+                    tracing::debug!(%cause, "cannot write to {:?}", self.directory);
+                }
+                match requests.recv_timeout(POLLING.background_interval) {
+                    Ok(request) => request(&self),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => return,
+                }
+            }
+        };
         let builder = std::thread::Builder::new().name("tokens".into());
         builder.spawn(run_requests).expect("a thread can start");
-        Arc::new(TokenThread(sender))
+        TokenThread(sender)
     }
 }
 
 type Request = Box<dyn FnOnce(&TokenFiles) + Send>;
 
 /// A shared file system can hang, so no engine waits for it.
-#[derive(Debug)]
-struct TokenThread(mpsc::Sender<Request>);
+#[derive(Clone, Debug)]
+pub(super) struct TokenThread(mpsc::Sender<Request>);
 
 impl TokenThread {
+    /// Returns the tokens of the log at `log_path`, which may be a link to another drive.
+    pub fn create_store(&self, log_path: PathBuf) -> Arc<dyn TokenStore> {
+        Arc::new(LogTokens { thread: self.clone(), log_path })
+    }
+}
+
+#[derive(Debug)]
+struct LogTokens {
+    thread: TokenThread,
+    log_path: PathBuf,
+}
+
+impl LogTokens {
     fn submit_request<T: Send + Sync + 'static>(
         &self,
         request: impl FnOnce(&TokenFiles) -> io::Result<T> + Send + 'static,
@@ -146,18 +180,19 @@ impl TokenThread {
             let log = |cause: &io::Error| tracing::debug!(%cause, "cannot write to {:?}", files.directory);
             slot.get_or_init(|| request(files).inspect_err(log).ok());
         };
-        self.0.send(Box::new(run)).expect("the thread outlives its sender");
+        self.thread.0.send(Box::new(run)).expect("the thread outlives its sender");
         result
     }
 }
 
-impl TokenStore for TokenThread {
+impl TokenStore for LogTokens {
     fn create_token(&self) -> TokenResult<Token> {
         self.submit_request(TokenFiles::create_token)
     }
 
     fn redeem_token(&self, token: Token) -> TokenResult<bool> {
-        self.submit_request(move |files| files.redeem_token(token))
+        let log_path = self.log_path.clone();
+        self.submit_request(move |files| files.redeem_token(token, &log_path))
     }
 
     fn cancel_token(&self, token: Token) -> TokenResult<bool> {
@@ -173,47 +208,62 @@ impl TokenStore for TokenThread {
 mod tests {
     use super::*;
 
-    fn create_files(rendezvous: &Path, store_path: &Path) -> TokenFiles {
-        TokenFiles { directory: rendezvous.join(DIRECTORY_NAME), store_path: store_path.into() }
+    fn create_files(rendezvous: &Path, drive_paths: &[&Path]) -> TokenFiles {
+        let drive_paths = drive_paths.iter().map(PathBuf::from).collect();
+        TokenFiles { directory: rendezvous.join(DIRECTORY_NAME), drive_paths }
     }
 
     #[test]
-    fn store_beside_the_tokens_redeems_none_once_another_store_is_on_its_own_file_system() {
-        let directory = tempfile::tempdir().unwrap();
-        let [local, separate] =
-            [directory.path(), Path::new("/proc")].map(|path| create_files(directory.path(), path));
-        let redeem_new_token =
-            |files: &TokenFiles| files.redeem_token(files.create_token().unwrap()).unwrap();
-        local.announce_separate_data().unwrap();
-        assert!(redeem_new_token(&local));
+    fn log_beside_the_tokens_redeems_one_only_if_every_drive_of_the_cluster_is_there() {
+        // Each bit puts one of the two drives of one of two servers on another file system.
+        for layout in 0..16 {
+            let directory = tempfile::tempdir().unwrap();
+            let is_separate = |index: usize| layout >> index & 1 == 1;
+            let paths = [0, 1, 2, 3].map(|index| {
+                if is_separate(index) { Path::new("/proc") } else { directory.path() }
+            });
+            let [own, other] =
+                [&paths[..2], &paths[2..]].map(|paths| create_files(directory.path(), paths));
+            other.announce_separate_data().unwrap();
 
-        separate.announce_separate_data().unwrap();
-
-        assert_eq!([&local, &separate].map(redeem_new_token), [false, true]);
+            for (index, path) in paths[..2].iter().enumerate() {
+                let link_path = directory.path().join(format!("log-{index}"));
+                std::os::unix::fs::symlink(path, &link_path).unwrap();
+                let is_redeemed =
+                    own.redeem_token(own.create_token().unwrap(), &link_path).unwrap();
+                assert_eq!(is_redeemed, is_separate(index) || layout == 0, "{layout:04b} {index}");
+            }
+        }
     }
 
     #[test]
     fn token_is_redeemed_once_although_its_file_is_restored() {
         let directory = tempfile::tempdir().unwrap();
-        let files = create_files(directory.path(), directory.path());
+        let files = create_files(directory.path(), &[directory.path()]);
         let token = files.create_token().unwrap();
-        assert_eq!([(); 2].map(|()| files.redeem_token(token).unwrap()), [true, false]);
+        assert_eq!(
+            [(); 2].map(|()| files.redeem_token(token, directory.path()).unwrap()),
+            [true, false]
+        );
 
         // The change time has the resolution of the kernel tick.
         while File::create(files.get_path(token.id)).is_ok()
             && files.read_token(token.id).unwrap() == token
         {}
 
-        assert!(!files.redeem_token(token).unwrap() && !files.cancel_token(token).unwrap());
+        assert!(
+            !files.redeem_token(token, directory.path()).unwrap()
+                && !files.cancel_token(token).unwrap()
+        );
     }
 
     #[test]
     fn cancellation_can_be_repeated_and_excludes_a_redemption() {
         let directory = tempfile::tempdir().unwrap();
-        let files = create_files(directory.path(), directory.path());
+        let files = create_files(directory.path(), &[directory.path()]);
         let token = files.create_token().unwrap();
         assert_eq!([(); 2].map(|()| files.cancel_token(token).unwrap()), [true; 2]);
-        assert!(!files.redeem_token(token).unwrap());
+        assert!(!files.redeem_token(token, directory.path()).unwrap());
         files.discard_token(token).unwrap();
         assert_eq!(fs::read_dir(&files.directory).unwrap().count(), 0);
     }
