@@ -173,7 +173,10 @@ fn rebooted_servers_do_not_wait_for_a_server_that_was_declared_lost_before() {
 
 /// Stops `server-2`, so that it misses elections, and then `server-0`, with a copy of its directory.
 fn stop_servers_in_turn() -> TestCluster {
-    let cluster = start_with_items("");
+    stop_running_servers_in_turn(start_with_items(""))
+}
+
+fn stop_running_servers_in_turn(cluster: TestCluster) -> TestCluster {
     cluster.0.stop_node("server-2").unwrap();
     assert_eq!(open_process(&cluster, "probe").try_take(&template![ANY]).unwrap(), None);
     cluster.0.stop_node("server-0").unwrap();
@@ -330,7 +333,15 @@ fn copy_of_a_cleanly_stopped_server_does_not_substitute_once_the_original_has_ru
 /// Only the change times of the stop records differ from those after a stop and a reboot.
 #[test]
 fn cleanly_stopped_server_that_is_restored_with_the_rendezvous_directory_blocks() {
-    verify_restore_with_rendezvous_directory(stop_servers_in_turn());
+    let cluster = start_with_items("");
+    // Without tokens no voter is excluded, however long the stops take. The next test has exclusions.
+    let token_directory = cluster.0.directory().join("rendezvous/tokens");
+    wait_until("no voter is excluded", || {
+        let _ = fs::remove_dir(&token_directory);
+        std::os::unix::fs::symlink("missing", &token_directory).ok()
+    });
+
+    verify_restore_with_rendezvous_directory(stop_running_servers_in_turn(cluster));
 }
 
 /// `server-1` cannot cancel its restored tokens, and the third voter of each shard is retired.
