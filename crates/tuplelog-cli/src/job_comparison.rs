@@ -5,10 +5,9 @@ use std::collections::BTreeSet;
 
 use anyhow::ensure;
 use tuplelog_protocol::context::SubmitterContext;
-use tuplelog_protocol::job::{JobSpec, Launch, ProcessGroup};
+use tuplelog_protocol::job::{JobSpec, Launch, ProcessGroup, SEARCH_PATH_VARIABLES};
 use tuplelog_protocol::space::Space;
 
-use crate::job_file::SEARCH_PATH_VARIABLES;
 use crate::space_options::SpaceOptions;
 
 /// Returns how the workers of `stored` differ from those of `requested`, if they do. Of the

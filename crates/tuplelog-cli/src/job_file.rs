@@ -9,7 +9,9 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, de};
 use tuplelog_protocol::gang::WorkerShape;
-use tuplelog_protocol::job::{Elasticity, FailurePolicy, Launch, ProcessGroup, StandbyMode};
+use tuplelog_protocol::job::{
+    Elasticity, FailurePolicy, Launch, ProcessGroup, SEARCH_PATH_VARIABLES, StandbyMode,
+};
 use tuplelog_protocol::space::KeyDeclaration;
 use tuplelog_protocol::tuple::validate_name;
 use tuplelog_transport::config_value::{self, deserialize_path, expand_home};
@@ -17,9 +19,6 @@ use tuplelog_transport::config_value::{self, deserialize_path, expand_home};
 use crate::shape_options::ShapeOptions;
 use crate::space_options::{LimitOptions, SpaceOptions};
 use crate::submitter_context::is_local_variable;
-
-/// These belong to the command of a group, and are replaced with it.
-pub const SEARCH_PATH_VARIABLES: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
 
 /// A job file. Its paths are relative to its own directory.
 #[derive(Debug, Default, Deserialize)]

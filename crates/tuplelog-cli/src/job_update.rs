@@ -10,13 +10,12 @@ use tuplelog_admin::Admin;
 use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::environment::OUTPUT_USER_ID;
-use tuplelog_protocol::job::{Elasticity, FailurePolicy, JobSpec, Launch, StandbyMode};
+use tuplelog_protocol::job::{
+    Elasticity, FailurePolicy, JobSpec, Launch, SEARCH_PATH_VARIABLES, StandbyMode,
+};
 use tuplelog_transport::config_value::parse_duration;
 
-use crate::job_file::{
-    SEARCH_PATH_VARIABLES, convert_path, convert_program_files, list_search_paths,
-    resolve_variables,
-};
+use crate::job_file::{convert_path, convert_program_files, list_search_paths, resolve_variables};
 use crate::output_directory::choose_directory;
 use crate::shape_options::ShapeOptions;
 use crate::submitter_context::{ContextOptions, report_omitted_secrets};

@@ -13,12 +13,12 @@ use tuplelog_agent::context::create_input;
 use tuplelog_protocol::call::DeterminantPosition;
 use tuplelog_protocol::ids::{ProcessId, Sequence, ShardId};
 use tuplelog_protocol::inspect::ProcessSummary;
-use tuplelog_protocol::job::{JobSpec, JobState, environment};
+use tuplelog_protocol::job::{JobSpec, JobState, SEARCH_PATH_VARIABLES, environment};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::replay_report::ReplayReport;
 use tuplelog_protocol::space::Space;
+use tuplelog_transport::ClusterFile;
 
-use crate::job_file::SEARCH_PATH_VARIABLES;
 use crate::report::print_notice;
 use crate::signals::StopSignals;
 
@@ -33,6 +33,12 @@ pub async fn replay_process(
 ) -> anyhow::Result<()> {
     check_job_stopped(admin, process).await?;
     let (variables, input) = load_job_context(admin, process).await?;
+    if process.launch_group.is_some() && ClusterFile::load(cluster_path)?.role().is_restricted() {
+        print_notice!(
+            "tuplelog: a restricted credential gets neither the variables that the job inherited from \
+             its submitter nor its secrets; set those that the program reads"
+        );
+    }
     let mut writable_paths = Vec::new();
     for path in writable_directories {
         let result = path.canonicalize();

@@ -5,10 +5,9 @@ use std::env;
 
 use anyhow::bail;
 use tuplelog_agent::context::read_process_context;
-use tuplelog_protocol::context::SubmitterContext;
-use tuplelog_protocol::job::{JobSpec, environment};
+use tuplelog_protocol::context::{SubmitterContext, is_secret_variable};
+use tuplelog_protocol::job::{JobSpec, SEARCH_PATH_VARIABLES, environment};
 
-use crate::job_file::SEARCH_PATH_VARIABLES;
 use crate::report::print_notice;
 
 /// The variables that describe the machine, the account, the login session or the batch step of the
@@ -58,10 +57,6 @@ const LOCAL_PREFIXES: &[&str] = &[
     "TMUX",
     "XDG_SESSION_",
 ];
-/// A variable with one of these words in its name is not stored: the disks and backups of the servers
-/// would have it, and every client could read it.
-const SECRET_WORDS: [&str; 9] =
-    ["APIKEY", "CREDENTIAL", "CREDENTIALS", "JWT", "KEY", "PASSWD", "PASSWORD", "SECRET", "TOKEN"];
 
 /// Returns whether the variable `name` is valid only where the submitter runs.
 pub fn is_local_variable(name: &str) -> bool {
@@ -69,10 +64,6 @@ pub fn is_local_variable(name: &str) -> bool {
         || environment::WORKER_VARIABLES.contains(&name)
         || tuplelog_agent::gang::is_launcher_variable(name)
         || LOCAL_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
-}
-
-fn is_secret_variable(name: &str) -> bool {
-    name.split('_').any(|word| SECRET_WORDS.iter().any(|secret| word.eq_ignore_ascii_case(secret)))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -104,8 +95,10 @@ impl ContextOptions {
             if is_local_variable(&text) || SEARCH_PATH_VARIABLES.contains(&&*text) {
                 continue;
             }
+            // The disks and backups of the servers would have it.
+            let is_secret = is_secret_variable(&text, &value.to_string_lossy());
             match (name.to_str(), value.into_string()) {
-                _ if is_secret_variable(&text) => secret_names.push(text.into()),
+                _ if is_secret => secret_names.push(text.into()),
                 (Some(name), Ok(value)) => context.environment.push((name.into(), value)),
                 _ => bail!(
                     "the variable {name:?} is not UTF-8, so a job cannot pass it to its workers; \
@@ -129,20 +122,5 @@ pub fn report_omitted_secrets(spec: &JobSpec, secret_names: &[String]) {
             "tuplelog: the job does not store {names:?}, which may be secrets, so workers have the \
              values of their agents; to store one, pass --env NAME"
         );
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn secrets_are_recognized_by_whole_words() {
-        for name in ["HF_TOKEN", "AWS_SECRET_ACCESS_KEY", "db_password"] {
-            assert!(is_secret_variable(name), "{name}");
-        }
-        for name in ["TOKENIZERS_PARALLELISM", "KEYBOARD", "OMP_NUM_THREADS"] {
-            assert!(!is_secret_variable(name), "{name}");
-        }
     }
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::control::ControlRequest;
 use crate::ids::AgentId;
 use crate::message::{
-    ClientMessageBody, ForwardableRequest, ForwardedRequest, Request, ServerRequest,
+    ClientMessageBody, ForwardableRequest, ForwardedRequest, RelayRequest, Request, ServerRequest,
 };
 
 /// The newest version of the wire format. It only adds variants to the earlier ones.
@@ -64,6 +65,17 @@ impl ClientMessageBody {
             Self::Server(ServerRequest::GetVersions | ServerRequest::ActivateVersion(_)) => 12,
             Self::Shard(_, Request::StageSlice(..) | Request::CollectSlice(..)) => 12,
             Self::Forward(ForwardedRequest { request: ForwardableRequest::Control(_), .. }) => 12,
+            Self::Shard(_, Request::ReleaseValue(_)) => 13,
+            Self::Shard(_, Request::InHistory(wrapped))
+                if matches!(wrapped.1, RelayRequest::ReleaseValue(_)) =>
+            {
+                13
+            }
+            Self::Shard(_, Request::Control(request))
+                if matches!(**request, ControlRequest::GetRedactedJobSpec { .. }) =>
+            {
+                13
+            }
             _ => OLDEST_WIRE_VERSION,
         }
     }

@@ -12,6 +12,9 @@ use crate::ids::{AgentId, AssignmentEpoch, ProcessId};
 use crate::space::SpaceSettings;
 use crate::stored::shape::{Resources, WorkerShape};
 
+/// These belong to the command of a group, and are replaced with it.
+pub const SEARCH_PATH_VARIABLES: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
+
 /// How to start a worker. No shell is involved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Launch {

@@ -103,6 +103,16 @@ impl ClientMessageBody {
         }
     }
 
+    /// Replaces a request that `role` may not send by one that reveals less, if it has such a form.
+    pub fn restrict_to_role(&mut self, role: Role) {
+        if role.is_restricted()
+            && let Self::Shard(_, Request::Control(request)) = self
+            && let ControlRequest::GetJobSpec { job } = **request
+        {
+            **request = ControlRequest::GetRedactedJobSpec { job };
+        }
+    }
+
     /// Replaces a request whose target is the cluster by one for the space `name`, if it has such a form.
     /// Returns false if that needs the `id` of the space, which is not known.
     pub fn restrict_to_space(&mut self, name: &str, id: Option<SpaceId>) -> bool {
@@ -200,6 +210,7 @@ impl Request {
             | Self::ListReleases
             | Self::InHistory(_)
             | Self::ReleaseChunks(_)
+            | Self::ReleaseValue(_)
             | Self::WithdrawCall(_)
             | Self::AcknowledgeReleases(_) => Only(Role::Server),
         }
@@ -223,7 +234,7 @@ impl ControlRequest {
                 Read(Target::from_space(*space))
             }
             Self::LocateCopies { process } => Read(Target::from_processes([*process])),
-            Self::ListJobEvents { job, .. } | Self::GetJobSpec { job } => {
+            Self::ListJobEvents { job, .. } | Self::GetRedactedJobSpec { job } => {
                 Read(Target::from_job(*job))
             }
             Self::ListProcesses { filter, .. } => Read(match filter {
@@ -267,6 +278,7 @@ impl ControlRequest {
             | Self::AwaitReplayBarrier(..)
             | Self::Spawn { .. }
             | Self::SubmitJob { .. }
+            | Self::GetJobSpec { .. }
             | Self::UpdateJob { .. }
             | Self::BranchJob(_)
             | Self::CompleteSpaceCopy { .. }

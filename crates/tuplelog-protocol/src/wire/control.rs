@@ -183,6 +183,9 @@ pub enum ControlRequest {
     /// Like `Describe`, for a session that is open. It gets `Finished` if `space` is deleted, and
     /// `NotFound` if a restore has given its ids to another process or to none.
     DescribeById { process: ProcessId, space: SpaceId, name: String },
+    /// Like `GetJobSpec`, but see [`JobSpec::redact_variables`]. A server substitutes it for that request
+    /// of a restricted credential.
+    GetRedactedJobSpec { job: JobId },
 }
 
 impl ControlRequest {

@@ -9,7 +9,7 @@ use crate::call::{
     AttemptResult, Call, Determinant, DeterminantPosition, Fence, Gathered, Match, Probe,
     ProbeResult, Revocation, Watch,
 };
-use crate::chunk::{ChunkId, DiscardChunks, ReleaseBatch, StoreChunk};
+use crate::chunk::{ChunkId, ChunkedValue, DiscardChunks, ReleaseBatch, StoreChunk};
 use crate::cluster::{ClusterHistory, LeaseHolder, ShardRoute, WorkerActivity};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
@@ -249,6 +249,8 @@ pub enum Request {
     StageSlice(SpaceId, SliceKey, StagedSlice),
     /// Chunk shards: removes a staged slice. The response is `Slice`, or `Done` if the leader has none.
     CollectSlice(SpaceId, SliceKey),
+    /// Servers only, to chunk shards: frees every chunk that the shard has of a tuple. The response is `Done`.
+    ReleaseValue(Box<ChunkedValue>),
 }
 
 /// The requests with which a server carries data between shards. Each stands for the request of its name.
@@ -260,6 +262,7 @@ pub enum RelayRequest {
     ListReleases,
     ReleaseChunks(Vec<ChunkId>),
     AcknowledgeReleases(OutboxPosition),
+    ReleaseValue(Box<ChunkedValue>),
 }
 
 impl RelayRequest {
@@ -277,6 +280,7 @@ impl From<RelayRequest> for Request {
             RelayRequest::ListReleases => Self::ListReleases,
             RelayRequest::ReleaseChunks(chunks) => Self::ReleaseChunks(chunks),
             RelayRequest::AcknowledgeReleases(end) => Self::AcknowledgeReleases(end),
+            RelayRequest::ReleaseValue(value) => Self::ReleaseValue(value),
         }
     }
 }

@@ -60,6 +60,7 @@ impl Intake {
         if !message.body.is_active_in(self.dialer.versions().get_active_version()) {
             return Submission::Refused(build_refusal(message.id, Refusal::Unsupported));
         }
+        message.body.restrict_to_role(role);
         if let Some(Err(refusal)) = space_guard.map(|guard| guard.check_message(&mut message.body))
         {
             return Submission::Refused(build_refusal(message.id, refusal));

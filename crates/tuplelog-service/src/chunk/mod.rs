@@ -9,7 +9,7 @@ use tuplelog_protocol::call::Fence;
 use tuplelog_protocol::chunk::StoreChunk;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
-use tuplelog_protocol::limits::CHUNK_BYTES;
+use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH};
 use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
@@ -79,6 +79,15 @@ impl ChunkService {
                 ChunkCommand::ApplyFeed(leader.state().sessions().filter_feed(update))
             }
             Request::ReleaseChunks(chunks) => ChunkCommand::Release(chunks),
+            // An empty list is proposed too, because a deposed leader may lack the chunks.
+            Request::ReleaseValue(value) => {
+                let mut chunks = leader.state().list_value_chunks(&value);
+                while chunks.len() > MAX_PAGE_LENGTH {
+                    let page = chunks.split_off(chunks.len() - MAX_PAGE_LENGTH);
+                    leader.propose(ChunkCommand::Release(page), None);
+                }
+                ChunkCommand::Release(chunks)
+            }
             Request::ReleaseAbandonedChunks(chunks) => {
                 let sessions = leader.state().sessions();
                 require(chunks.iter().all(|chunk| sessions.is_finished(chunk.process)), || {

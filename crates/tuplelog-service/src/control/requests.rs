@@ -80,6 +80,7 @@ impl ControlService {
             | Request::CheckScope { .. }
             | Request::ListJobEvents { .. }
             | Request::GetJobSpec { .. }
+            | Request::GetRedactedJobSpec { .. }
             | Request::GetEnsemble { .. }
             | Request::ListProcesses { .. }
             | Request::ListSpaces(_)
@@ -287,6 +288,9 @@ impl ControlService {
             }
             ControlRequest::GetJobSpec { job } => {
                 ControlResponse::JobSpec(state.get_job_spec(job)?)
+            }
+            ControlRequest::GetRedactedJobSpec { job } => {
+                ControlResponse::JobSpec(state.get_job_spec(job)?.redact_variables())
             }
             ControlRequest::ListJobEvents { job, start } => {
                 ControlResponse::Events(state.list_job_events(job, start)?)

@@ -5,7 +5,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tuplelog_collections::PagedMap;
 use tuplelog_protocol::call::{CallHeader, Fence};
-use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, DiscardChunks, PutOwner, StoreChunk};
+use tuplelog_protocol::chunk::{
+    ChunkId, ChunkOwner, ChunkedValue, DiscardChunks, PutOwner, StoreChunk,
+};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::FeedUpdate;
 use tuplelog_protocol::format::AddedIn;
@@ -95,6 +97,14 @@ impl ChunkState {
     /// Returns the payload of `chunk`, if the shard has it.
     pub fn get_payload(&self, chunk: ChunkId) -> Option<PayloadId> {
         self.chunks.get(chunk).map(|record| record.payload)
+    }
+
+    /// Lists the chunks of `value` that the shard has.
+    pub fn list_value_chunks(&self, value: &ChunkedValue) -> Vec<ChunkId> {
+        let ChunkedValue { process, owner, .. } = *value;
+        let chunks = self.chunks.iter_from(ChunkId { process, owner, part: 0 });
+        let chunks = chunks.map(|&(chunk, _)| chunk);
+        chunks.take_while(|chunk| (chunk.process, chunk.owner) == (process, owner)).collect()
     }
 
     /// Returns the chunks of the last put that the shard has of each finished process of `space` from `start`

@@ -11,7 +11,7 @@ use tuplelog_protocol::control::{JobChange, SuspensionRequester};
 use tuplelog_protocol::event::JobEventKind;
 use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
-use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup, StandbyMode};
+use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup, SEARCH_PATH_VARIABLES, StandbyMode};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
@@ -184,6 +184,25 @@ impl Job {
         };
         self.groups.iter().zip(&spec.groups).all(is_same)
             && (&*self.context, &self.output_directory) == (&spec.context, &spec.output_directory)
+    }
+
+    /// Returns whether the job resumes without an operator, so that none would accept another program (R37).
+    fn is_requeued(&self) -> bool {
+        self.suspension_requester
+            .is_some_and(|requester| requester != SuspensionRequester::Operator)
+    }
+
+    /// Returns whether `spec` has other search paths and the same commands, as that of a new allocation can.
+    fn differs_only_in_search_paths(&self, spec: &JobSpec) -> bool {
+        let remove_search_paths = |group: &ProcessGroup| {
+            let mut group = group.clone();
+            let environment = &mut group.launch.environment;
+            environment.retain(|(name, _)| !SEARCH_PATH_VARIABLES.contains(&&**name));
+            environment.sort();
+            group
+        };
+        let [old, new] = [&self.groups[..], &spec.groups];
+        old != new && old.iter().map(remove_search_paths).eq(new.iter().map(remove_search_paths))
     }
 }
 
@@ -410,6 +429,7 @@ impl ControlState {
         }
         job.check_update(id, &spec)
             .map_err(|cause| Refusal::Invalid(format!("cannot update job {id}: {cause}")))?;
+        let keeps_programs = job.is_requeued() && job.differs_only_in_search_paths(&spec);
         if job.standby_mode != spec.standby_mode {
             // The mode of a standby never changes, so the leader starts others.
             self.tables.jobs.list_remaining(id).into_iter().for_each(|id| self.end_standby(id));
@@ -427,7 +447,9 @@ impl ControlState {
             self.announce_spares(id);
         } else {
             job.started_groups.clear();
-            job.programs.clear();
+            if !keeps_programs {
+                job.programs.clear();
+            }
         }
         self.record_event(id, JobEventKind::Updated);
         Ok(())
@@ -439,11 +461,7 @@ impl ControlState {
         if !matches!(state, JobState::Suspending | JobState::Suspended) {
             record.suspension_requester = None;
         }
-        // The job resumes without an operator, so none would accept a change (R37).
-        let is_requeued = record
-            .suspension_requester
-            .is_some_and(|requester| requester != SuspensionRequester::Operator);
-        if !record.is_active() && !is_requeued {
+        if !record.is_active() && !record.is_requeued() {
             record.programs.clear();
         }
         self.record_event(job, JobEventKind::StateChanged(state));

@@ -8,7 +8,13 @@ mod replay;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{FeedVersion, MapVersion};
+use tuplelog_protocol::call::CallHeader;
+use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, ChunkedValue, StoreChunk};
+use tuplelog_protocol::codec::Payload;
+use tuplelog_protocol::ids::{
+    Digest, FeedVersion, Incarnation, MapVersion, ProcessId, Sequence, SpaceId,
+};
+use tuplelog_protocol::limits::MAX_STREAMED_TUPLE_BYTES;
 use tuplelog_protocol::message::{FetchMode, Refusal, RelayRequest, RequestId, Response};
 use tuplelog_storage::fs::MemoryFileSystem;
 
@@ -130,6 +136,39 @@ fn server_refuses_the_feed_and_the_releases_of_another_history() {
         let reply = store.send_request(shard, request.with_history(&own_map.history));
         assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
     }
+}
+
+#[test]
+fn release_of_a_value_frees_its_chunks_and_no_others() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = TestStore::open_directory(directory.path(), u64::MAX);
+    store.bootstrap_cluster();
+    let (shard, process, sequence) = (ShardId::chunk(0), ProcessId(1), Sequence(1));
+    let (space, incarnation, call_hash) = (SpaceId(1), Incarnation(1), Default::default());
+    let header = CallHeader { space, process, incarnation, sequence, call_hash };
+    let owners =
+        [0, 1, 2].map(|index| ChunkOwner::Put { sequence, index, digest: Digest([0; 16]) });
+    let chunks =
+        owners.map(|owner| [0, 300, u32::MAX - 1].map(|part| ChunkId { process, owner, part }));
+    for &chunk in chunks.as_flattened() {
+        let request = StoreChunk { header, chunk, payload: Payload("x".into()) };
+        store.send_request(shard, Request::StoreChunk(request)).unwrap().unwrap();
+    }
+
+    let value = ChunkedValue {
+        process,
+        owner: owners[1],
+        length: MAX_STREAMED_TUPLE_BYTES,
+        shard_count: 1,
+    };
+    store.send_request(shard, Request::ReleaseValue(value.into())).unwrap().unwrap();
+
+    let is_stored = |chunk| {
+        let reply = store.send_request(shard, Request::FetchChunk(chunk, FetchMode::Mandatory));
+        matches!(reply, Some(Ok(Response::Payloads(payloads))) if payloads[0].is_some())
+    };
+    let stored_chunks = chunks.as_flattened().iter().copied().map(is_stored);
+    assert_eq!(Vec::from_iter(stored_chunks), [[true; 3], [false; 3], [true; 3]].concat());
 }
 
 #[test]
