@@ -102,9 +102,10 @@ class Upgrade:
         """Does what the runbook and systemd do. An agent of release 0.8.0 exits at SIGHUP."""
         node, is_upgrade = self.nodes[name], path == self.new_path
         self.install_release(path)
-        was_new = b"--inherited-state" in Path(f"/proc/{node.pid}/exe").read_bytes()
+        executables = [Path(f"/proc/{node.pid}/exe"), path]
+        can_reload = all(b"--inherited-state" in own.read_bytes() for own in executables)
         send_signal([node.pid], signal.SIGTERM if node.role == "server" else signal.SIGHUP)
-        if not (node.role == "agent" and was_new and is_upgrade):
+        if not (node.role == "agent" and can_reload):
             wait_for_exit([node.pid])
             self.start_node(name)
         # Only a server of this release knows the release of an agent.

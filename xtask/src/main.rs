@@ -13,6 +13,8 @@ use crate::python::Python;
 use crate::stages::run_concurrently;
 use crate::suites::*;
 
+const TESTBED_DIRECTORIES: [&str; 2] = ["tools/testbed/regressions", "tools/testbed/known_issues"];
+
 /// Development commands of tuplelog.
 #[derive(Parser)]
 enum Task {
@@ -64,6 +66,7 @@ fn main() -> Result<()> {
                 define_faults("faults", &[]),
                 define_faults("standby-faults", &["--standby".into(), "--idle-takers=64".into()]),
                 define_wheel_test(&Python::find_wheel()?),
+                define_testbed(&python, &TESTBED_DIRECTORIES.map(String::from)),
             ])?;
             lint_result
         }

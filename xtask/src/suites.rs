@@ -1,6 +1,6 @@
 //! The stages of `cargo xtask test`. The reserved cores of the test stages add up to 32.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::command::{
     create_build_command, create_command, get_target_directory, get_workspace_root,
@@ -56,11 +56,14 @@ pub fn define_binding_tests(python: &Python) -> Stage {
         python.create_command("cargo", "test --workspace --test installed -- --ignored");
     // They use the Fortran client that the first command has installed.
     let mut examples = python.create_module_command("pytest -rs examples --ignore examples/veros");
-    examples
-        .env("PKG_CONFIG_PATH", get_target_directory().join("tmp/bindings/prefix/lib/pkgconfig"));
+    examples.env("PKG_CONFIG_PATH", get_package_config_path());
     let old_compiler = python
         .create_command(get_workspace_root().join("bindings/fortran/tests/gfortran-8.sh"), "");
     Stage { name: "bindings", core_count: 6, commands: vec![installation, examples, old_compiler] }
+}
+
+fn get_package_config_path() -> PathBuf {
+    get_target_directory().join("tmp/bindings/prefix/lib/pkgconfig")
 }
 
 /// Installs `wheel` in an environment of its own, and runs a recorded job on it under faults.
@@ -77,8 +80,10 @@ pub fn define_wheel_test(wheel: &Path) -> Stage {
     Stage { name: "installed-wheel", core_count: 4, commands: vec![creation, installation, test] }
 }
 
+/// Some of its tests use the C and Fortran clients that [`define_binding_tests`] installs.
 pub fn define_testbed(python: &Python, arguments: &[String]) -> Stage {
-    let mut command = python.create_module_command("pytest -rsxX --numprocesses 8 --timeout 600");
-    command.args(arguments);
-    Stage { name: "testbed", core_count: 0, commands: vec![command] }
+    let options = "-rsxX --numprocesses 8 --timeout 600 --durations 10";
+    let mut command = python.create_module_command(&format!("pytest {options}"));
+    command.args(arguments).env("PKG_CONFIG_PATH", get_package_config_path());
+    Stage { name: "testbed", core_count: 32, commands: vec![command] }
 }
