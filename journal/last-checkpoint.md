@@ -11,7 +11,9 @@ that counts before the program's files are synced loses those files in a power l
 |---|---|
 | A timeout of 30 s, as further handles had | A hundred members that finish together on slow disks lose their checkpoints, and a full cluster delays each by 30 s. |
 | At the first refusal of the admission | A new leader refuses everything until the servers have reported, and so does one whose room other flushes have reserved. |
-| The request says that it is optional, and the leader answers whether room can come (chosen) | No timer. It can come if the leader has no report yet, or if another flush is running and this one fits the room without that. |
+| The request says that it is optional, and the leader answers whether room can come (chosen until 0.9.0) | No timer. It can come if the leader has no report yet, or if another flush is running and this one fits the room without that. |
+
+All three lose the final state of a run, with exit code 0. So `finish` [no longer gives up](bugs/finish-kept-older-checkpoint.md): it stalls, and its job is suspended.
 
 An external process first did not flush, because its `finish` freed the checkpoint. But a script that opened one in a `with` block then destroyed the
 only checkpoint of a run. It now flushes and keeps it too. No new command frees it: `process finish` already means "free what this process holds", and on a

@@ -250,7 +250,6 @@ impl Process {
             return Ok(());
         }
         assert!(!self.is_replaying(context), "a finish would drop logged calls (R9)");
-        self.checkpointer.start_finish();
         self.stage = Stage::PreparingFinish(context.request_output_sync());
         Ok(())
     }
@@ -284,11 +283,6 @@ impl Process {
         if data.is_streamed() {
             self.checkpointer.record_streamed_checkpoint(context);
         }
-        // No checkpoint may precede the report of the frontier (R19). The next one is due after it.
-        if self.is_promoting_in_background() {
-            self.checkpointer.schedule.record_answer(false);
-            return Ok(None);
-        }
         if durability == Durability::Final {
             self.executor.check_finish(context)?;
             self.supervision.handle_call_start(context);
@@ -296,9 +290,11 @@ impl Process {
         }
         self.executor.located.clear();
         let last_call = self.executor.last_call();
-        if !self.can_checkpoint(context) {
+        let has_reported_frontier = !context.is_standby() && !self.is_promoting_in_background();
+        if !self.can_checkpoint(context) || !has_reported_frontier {
             self.has_unflushed_wait |= durability == Durability::Immediate;
-            self.checkpointer.keep_replayed(context, last_call, data, durability);
+            let checkpointer = &mut self.checkpointer;
+            checkpointer.keep_replayed(context, last_call, data, durability, has_reported_frontier);
             return Ok(None);
         }
         self.saved_sequence = last_call.sequence;
@@ -641,12 +637,16 @@ impl Process {
         if self.stage == Stage::Restoring {
             return Ok(());
         }
+        // This follows `handle_frontier`, which a promotion or a streamed restore defers until here.
+        if matches!(self.stage, Stage::PreparingFinish(_)) && !self.checkpointer.is_finishing() {
+            self.checkpointer.start_finish(context);
+        }
         self.checkpointer.advance(context)?;
         if let Stage::PreparingFinish(sync) = self.stage
             // The replay of another stream may continue only after this `finish`.
             && (!context.is_barrier_closed || context.has_other_streams())
             && context.is_output_synced(sync)
-            && self.checkpointer.poll_finish(context)
+            && self.checkpointer.poll_finish(context)?
         {
             self.send_finish(context);
         }

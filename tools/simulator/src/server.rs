@@ -26,6 +26,8 @@ use tuplelog_server::engine::{
     open_engine,
 };
 use tuplelog_service::{ConnectionId, Origin};
+use tuplelog_state::StateMachine;
+use tuplelog_state::control::{ControlMachine, ControlState};
 use tuplelog_storage::fs::MemoryFileSystem;
 
 use self::superseded::SupersededProcess;
@@ -126,6 +128,17 @@ impl Server {
             .flat_map(|process| &process.engines)
             .map(|slot| slot.payload_bytes)
             .sum()
+    }
+
+    /// Returns the state of its replica of the control shard, if that runs.
+    pub fn read_control_state(&self) -> Option<ControlState> {
+        let mut engines = self.process.as_ref()?.engines.iter().map(|slot| &slot.engine);
+        let engine = engines.find(|engine| {
+            engine.list_applied_indexes().into_iter().any(|(shard, _)| shard == ShardId::CONTROL)
+        })?;
+        let machine =
+            ControlMachine::restore_snapshot(&engine.audit_state(ShardId::CONTROL).into());
+        Some(machine.expect("a new snapshot is valid").get_state().clone())
     }
 
     fn get_address(&self) -> Address {

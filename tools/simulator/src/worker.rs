@@ -9,7 +9,7 @@ use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
 
 use crate::environment::{Address, Environment, Event, Node};
-use crate::execution::Execution;
+use crate::execution::{Execution, LastCheckpoint};
 use crate::finish::FinishHistory;
 use crate::gangs::Gang;
 use crate::history::History;
@@ -79,6 +79,8 @@ pub(crate) struct Job {
     pub program_files: ProgramFiles,
     /// Whether a noisy execution has diverged since the operator last accepted that.
     pub needs_acceptance: bool,
+    /// That of the execution whose `finish` has just returned, until it is checked.
+    pub finished_checkpoint: Option<LastCheckpoint>,
 }
 
 impl Job {
@@ -105,6 +107,7 @@ impl Job {
             is_aborted: false,
             is_deleted: false,
             needs_acceptance: false,
+            finished_checkpoint: None,
             installed_version: InstalledVersion::Original,
             program_files: ProgramFiles::default(),
         };

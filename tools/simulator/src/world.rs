@@ -164,6 +164,21 @@ impl World {
         self.job.supervision.check_assignments(&mut self.environment, state)
     }
 
+    /// A cancellation frees the checkpoints, and so does the operator after the job.
+    fn check_finished_checkpoint(&mut self) -> Result<(), Violation> {
+        let may_be_freed = self.job.is_aborted || self.operator.statistics.is_some();
+        let Some(checkpoint) = self.job.finished_checkpoint.take().filter(|_| !may_be_freed) else {
+            return Ok(());
+        };
+        for state in self.servers.iter().filter_map(Server::read_control_state) {
+            if checkpoint.check_is_durable(&state)? {
+                self.environment.increment_count("last checkpoint checked");
+                break;
+            }
+        }
+        Ok(())
+    }
+
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let end_time = self.environment.now + duration;
         while let Some((node, event)) = self.environment.pop_event(end_time) {
@@ -180,7 +195,8 @@ impl World {
                     self.servers[index].handle_event(&mut self.environment, event)?
                 }
                 (None, Node::Worker(index), event) => {
-                    self.job.handle_event(&mut self.environment, index, event)?
+                    self.job.handle_event(&mut self.environment, index, event)?;
+                    self.check_finished_checkpoint()?
                 }
                 (None, Node::Agent(index), event) => self.machines[index].handle_event(
                     &mut self.environment,

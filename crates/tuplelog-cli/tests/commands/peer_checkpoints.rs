@@ -497,14 +497,14 @@ fn run_worker_with_oversized_checkpoint() {
 }
 
 #[test]
-fn r31_worker_whose_last_checkpoint_exceeds_the_disks_finishes_and_keeps_the_previous_one() {
+fn r31_worker_whose_last_checkpoint_exceeds_the_quotas_fails_and_keeps_the_previous_one() {
     let server_arguments = ["--disk-quota", "256MiB"].map(String::from).into();
     let cluster = TestCluster::start_with(LocalOptions {
         agent_count: 1,
         server_arguments,
         ..LocalOptions::default()
     });
-    let mut command = cluster.build_command("run --space test --");
+    let mut command = cluster.build_command("run --space test --max-failures 1 --");
     command.arg(std::env::current_exe().unwrap());
     command.args([
         "--exact",
@@ -512,9 +512,9 @@ fn r31_worker_whose_last_checkpoint_exceeds_the_disks_finishes_and_keeps_the_pre
         "--ignored",
     ]);
 
-    let (output, errors) = Background::spawn(&mut command).expect_exit(0);
+    let (output, errors) = Background::spawn(&mut command).expect_exit(1);
 
-    assert!((output + &errors).contains("without storing its last checkpoint"));
+    assert!((output + &errors).contains("can never fit"));
     let options =
         OpenOptions::new().cluster(cluster.0.cluster_file()).space("test").name("worker-0");
     assert_eq!(options.read_only(true).open().unwrap().restored_checkpoint().unwrap()[..], [1]);

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
-use tuplelog_protocol::message::BusyCause;
 use tuplelog_protocol::timing::CHECKPOINTS;
 
 use crate::context::{CheckpointRequest, Context, Purpose};
@@ -22,18 +21,6 @@ pub(super) struct FlushGoal {
     pub deadline: Duration,
     pub is_awaited: bool,
     pub blocked_bytes: Option<u64>,
-    pub is_optional: bool,
-}
-
-/// Returns whether the servers refuse the flush for lack of disk space, and no other flush may free that.
-pub(super) fn is_flush_refused(context: &Context) -> bool {
-    context.list_stalls().any(|(purpose, stall, _)| {
-        matches!(
-            (purpose, stall.cause),
-            (Purpose::Checkpoint(_), Some(BusyCause::NoCheckpointCapacity(_)))
-                | (Purpose::Checkpoint(CheckpointRequest::Chunk(_)), Some(BusyCause::Full(_)))
-        )
-    })
 }
 
 pub(super) struct Admission {
@@ -72,7 +59,7 @@ impl Admission {
             self.due_at = if is_expedited { due_at } else { self.due_at };
             return is_expedited;
         }
-        let get_need = |goal: FlushGoal| (goal.is_awaited, goal.blocked_bytes, goal.is_optional);
+        let get_need = |goal: FlushGoal| (goal.is_awaited, goal.blocked_bytes);
         if is_sooner
             || goal.growth_bytes < self.goal.growth_bytes
             || get_need(goal) != get_need(self.goal)
@@ -109,15 +96,8 @@ impl Admission {
     }
 
     fn send_request(&self, context: &mut Context, stored_bytes: Option<u64>, purpose: Purpose) {
-        let FlushGoal {
-            length,
-            part_count,
-            growth_bytes,
-            is_awaited,
-            blocked_bytes,
-            is_optional,
-            ..
-        } = self.goal;
+        let FlushGoal { length, part_count, growth_bytes, is_awaited, blocked_bytes, .. } =
+            self.goal;
         let request = FlushRequest {
             process: context.process,
             incarnation: context.incarnation,
@@ -127,7 +107,7 @@ impl Admission {
             growth_bytes,
             is_awaited,
             blocked_bytes,
-            is_optional,
+            is_optional: false,
             deadline: self.due_at - context.now,
         };
         context.send_control(ControlRequest::AdmitFlush(request), purpose);

@@ -188,7 +188,6 @@ impl Coordinator {
             deadline,
             is_awaited: urgency >= FlushUrgency::Awaited,
             blocked_bytes,
-            is_optional: self.reports.iter().any(|report| report.phase == StreamPhase::Finishing),
         })
     }
 
@@ -259,18 +258,11 @@ impl Coordinator {
             complete_counter: self.complete_counter,
             pause_counter: self.pause_counter,
             flush: self.flush.as_ref().and_then(|flush| flush.order),
-            last_counter: match self.is_flush_refused() {
-                true => last_counter.map(|_| self.durable_counter),
-                false => last_counter,
-            },
+            last_counter,
             awaited_stream: list_saved()
                 .position(|counter| counter < newest_counter)
                 .map(|index| index as u32),
         }
-    }
-
-    pub fn is_flush_refused(&self) -> bool {
-        self.reports.iter().any(|report| report.is_flush_refused)
     }
 }
 

@@ -5,39 +5,46 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::timing::CHECKPOINTS;
 
 use crate::checkpoint::Checkpointer;
-use crate::checkpoint::admission::is_flush_refused;
 use crate::context::Context;
 use crate::error::Error;
 
 impl Checkpointer {
-    /// Starts to flush the newest checkpoint, which the cluster keeps after the `finish` (R31).
-    pub fn start_finish(&mut self) {
+    /// Starts to flush the last checkpoint that the program has saved or restored, which the cluster keeps
+    /// after the `finish` (R31). The program waits for that flush, also on full disks.
+    pub fn start_finish(&mut self, context: &mut Context) {
+        if self.replayed.is_some() {
+            self.adopt_replayed(context);
+        }
+        self.expedite_fetch(context.now);
+        self.await_newest();
         self.is_finishing = true;
     }
 
-    /// Returns whether that flush has ended, or does not fit on the disks.
-    pub fn poll_finish(&self, context: &mut Context) -> bool {
-        if !self.is_finishing || !self.has_unflushed() {
-            return true;
-        }
-        let (is_ended, is_refused) = match &self.parts {
-            Some(parts) => (!self.can_flush(), parts.is_flush_refused()),
-            None => (false, is_flush_refused(context)),
-        };
-        if is_refused {
-            context.warning = Some(format!(
-                "process {:?} finishes without storing its last checkpoint, because the servers are \
-                 out of disk",
+    /// Returns whether that checkpoint is durable, or another stream has finished without its part.
+    ///
+    /// It compares counters, so the answer does not depend on where the data of the checkpoint is.
+    pub fn poll_finish(&self, context: &Context) -> Result<bool, Error> {
+        assert!(self.is_finishing && self.replayed.is_none() && self.restored.is_none());
+        if self.has_fetch_failed() {
+            return Err(Error::Refused(format!(
+                "process {:?} cannot finish: a checkpoint that was started and not saved has overwritten \
+                 its last one, of which no agent has returned a copy; exit, and its successor recovers \
+                 that state",
                 context.options.name
-            ));
+            )));
         }
-        is_ended || is_refused
+        Ok(self.is_flushed() || !self.can_parts_commit())
     }
 
     /// Returns whether this process has the data of a checkpoint that may yet become durable.
     pub fn can_flush(&self) -> bool {
+        self.has_unflushed() && self.can_parts_commit()
+    }
+
+    /// Returns whether the other streams, if there are any, permit a further commit.
+    fn can_parts_commit(&self) -> bool {
         let last_counter = self.parts.as_ref().and_then(|parts| parts.get_last_counter());
-        self.has_unflushed() && last_counter.is_none_or(|counter| counter > self.committed_counter)
+        last_counter.is_none_or(|counter| counter > self.committed_counter)
     }
 
     pub(super) fn is_flush_requested(&self) -> bool {
@@ -45,7 +52,7 @@ impl Checkpointer {
     }
 
     pub(super) fn is_flush_awaited(&self) -> bool {
-        self.is_awaited() || self.is_finishing || self.schedule.is_trim_due()
+        self.is_awaited() || self.schedule.is_trim_due()
     }
 
     /// Returns the time in which the newest checkpoint should be durable, if its flush is due.

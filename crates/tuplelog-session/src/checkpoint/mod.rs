@@ -25,7 +25,7 @@ pub(crate) mod upload;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::call::{CheckpointMark, LastCall};
+use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
 use tuplelog_protocol::parts::CommitKind;
@@ -100,10 +100,8 @@ pub(crate) struct Checkpointer {
     restored: Option<(CheckpointCopy, Usage)>,
     /// The last checkpoint of the replay, until the program saves a newer one.
     replayed: Option<ReplayedCheckpoint>,
-    /// The last call that the restored checkpoint includes.
+    /// The last call that the restored checkpoint includes, or the durable one at a promotion.
     restore_point: Sequence,
-    /// The durable checkpoint at the open.
-    opened_trim_point: CheckpointMark,
     /// Whether the program has waited for a checkpoint of the replay, whose flush is yet to be requested.
     has_replay_waited: bool,
     /// The usage after each call of a standby, any of which may become the trim point.
@@ -152,7 +150,6 @@ impl Checkpointer {
             restored: None,
             replayed: None,
             restore_point: opened_trim_point.sequence,
-            opened_trim_point,
             has_replay_waited: false,
             standby_usages: Vec::new(),
             unsynced: VecDeque::new(),
@@ -265,6 +262,10 @@ impl Checkpointer {
         }
     }
 
+    pub fn is_finishing(&self) -> bool {
+        self.is_finishing
+    }
+
     pub fn has_parts(&self) -> bool {
         self.parts.is_some()
     }
@@ -316,7 +317,6 @@ impl Checkpointer {
                 deadline,
                 is_awaited: self.is_flush_awaited(),
                 blocked_bytes: self.is_awaited().then(|| self.schedule.measure_pinned_bytes()),
-                is_optional: self.is_finishing,
             };
             self.flusher.request_flush(context, newest, goal);
         }
@@ -372,6 +372,11 @@ impl Checkpointer {
     }
 
     pub fn handle_agent_event(&mut self, context: &mut Context, event: AgentEvent) {
+        if self.is_fetching
+            && matches!(event, AgentEvent::Restored(None) | AgentEvent::Disconnected)
+        {
+            self.record_fetch_failure();
+        }
         self.is_fetching &= !matches!(event, AgentEvent::Restored(_) | AgentEvent::Disconnected);
         match event {
             AgentEvent::Held { id, .. } => self.held_counter = self.held_counter.max(id.counter),
@@ -444,7 +449,6 @@ impl Checkpointer {
         if let Some(checkpoint) = self.newest.take_if(is_overwritable) {
             self.record_release(context.now, checkpoint);
         }
-        self.replayed.take_if(|replayed| replayed.is_shareable && !self.schedule.is_trim_due());
     }
 
     fn was_released(&self) -> bool {

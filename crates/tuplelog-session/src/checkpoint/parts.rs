@@ -14,7 +14,6 @@ use tuplelog_protocol::parts::{
 use tuplelog_protocol::timing::CHECKPOINTS;
 use tuplelog_protocol::tuple::ArgumentError;
 
-use crate::checkpoint::admission::is_flush_refused;
 use crate::checkpoint::coordinator::{Coordinator, reject_unsolicited_part};
 use crate::checkpoint::upload::CheckpointUpload;
 use crate::checkpoint::{Checkpointer, Durability, SavedCheckpoint};
@@ -119,11 +118,6 @@ impl Parts {
             Some(_) => Some(self.progress.durable_counter),
             None => self.directive.last_counter,
         }
-    }
-
-    /// Returns whether this is stream 0, and some part does not fit on the disks.
-    pub fn is_flush_refused(&self) -> bool {
-        self.coordinator.as_ref().is_some_and(Coordinator::is_flush_refused)
     }
 
     /// Says once per checkpoint which stream keeps this one at its retention limit. That stream may be
@@ -326,10 +320,7 @@ impl Checkpointer {
             urgency,
             stored_bytes: upload.map_or(0, |upload| upload.reported.0),
             manifest: upload.and_then(|upload| upload.chunks.get_manifest()),
-            is_flush_refused: (upload.is_some()
-                || phase == StreamPhase::Finishing
-                || parts.directive.last_counter.is_some())
-                && is_flush_refused(context),
+            is_flush_refused: false,
         };
         if report == parts.report && report.version > 0 {
             return;

@@ -22,6 +22,8 @@ pub(super) struct ReleasedCheckpoint {
     checkpoint: SavedCheckpoint,
     fetch_at: Instant,
     has_discarded_copy: bool,
+    /// Whether a fetch has returned no copy since `expedite_fetch`.
+    has_fetch_failed: bool,
 }
 
 impl Checkpointer {
@@ -32,7 +34,23 @@ impl Checkpointer {
             checkpoint: SavedCheckpoint { data: Bytes::new().into(), ..checkpoint },
             fetch_at: now + CHECKPOINTS.released_fetch_delay + copy_time,
             has_discarded_copy: false,
+            has_fetch_failed: false,
         });
+    }
+
+    /// Makes the fetch due at `now`, because no other checkpoint can follow.
+    pub(super) fn expedite_fetch(&mut self, now: Instant) {
+        if let Some(released) = &mut self.released {
+            (released.fetch_at, released.has_fetch_failed) = (now, false);
+        }
+    }
+
+    pub(super) fn record_fetch_failure(&mut self) {
+        self.released.iter_mut().for_each(|released| released.has_fetch_failed = true);
+    }
+
+    pub(super) fn has_fetch_failed(&self) -> bool {
+        self.released.as_ref().is_some_and(|released| released.has_fetch_failed)
     }
 
     /// A worker has one request to its agent outstanding.

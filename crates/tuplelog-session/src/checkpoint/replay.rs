@@ -18,9 +18,9 @@ use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::Context;
 
 /// The state after a replayed call, which only this process has. It is stored at the frontier,
-/// unless the restored checkpoint has the same calls. See [`Checkpointer::handle_new_call`] for those.
+/// unless the restored checkpoint has the same calls. [`Checkpointer::handle_new_call`] or
+/// [`Checkpointer::start_finish`] stores such a one.
 pub(super) struct ReplayedCheckpoint {
-    pub is_shareable: bool,
     durability: Durability,
     last_call: LastCall,
     part_counts: CallPartCounts,
@@ -44,9 +44,9 @@ impl Checkpointer {
     pub fn handle_promotion(&mut self, opened: &Opened) {
         let trim_point = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
         self.restored.take_if(|(copy, _)| copy.header.label.id < opened.min_peer_checkpoint);
-        if trim_point != self.opened_trim_point {
-            self.replayed.take_if(|replayed| replayed.last_call.sequence <= trim_point.sequence);
-        }
+        // One with the same calls stays, because it may have a later state (R31).
+        self.replayed.take_if(|replayed| replayed.last_call.sequence < trim_point.sequence);
+        self.restore_point = self.restore_point.max(trim_point.sequence);
         let mut usages = std::mem::take(&mut self.standby_usages).into_iter();
         if let Some((_, usage)) = usages.rfind(|&(sequence, _)| sequence <= trim_point.sequence) {
             self.schedule.record_trim(usage);
@@ -61,38 +61,34 @@ impl Checkpointer {
             && sequence > self.restore_point
     }
 
-    /// Keeps `data`, the state after the replayed call `last_call`, without flushing it (R8).
+    /// Keeps `data`, the state after the replayed call `last_call`, without flushing it (R8). Unless
+    /// `has_reported_frontier`, no peer gets it either (R19).
     pub fn keep_replayed(
         &mut self,
         context: &mut Context,
         last_call: LastCall,
         data: CheckpointData,
         durability: Durability,
+        has_reported_frontier: bool,
     ) {
-        let is_shareable = self.is_replay_shareable(context, last_call.sequence);
+        let is_shareable =
+            has_reported_frontier && self.is_replay_shareable(context, last_call.sequence);
         if is_shareable {
             self.release_newest(context);
         }
         self.has_replay_waited |= durability != Durability::Eventual;
         let (part_counts, usage) = (self.part_counts, self.schedule.get_usage(context.now));
-        self.replayed = Some(ReplayedCheckpoint {
-            is_shareable,
-            durability,
-            last_call,
-            part_counts,
-            data,
-            usage,
-        });
+        self.replayed =
+            Some(ReplayedCheckpoint { durability, last_call, part_counts, data, usage });
         self.schedule.record_pause(context.now);
-        // A standby has no incarnation that could name the checkpoint.
-        if is_shareable && !context.is_standby() {
+        if is_shareable {
             self.adopt_replayed(context);
         }
     }
 
     /// Makes `replayed` the newest checkpoint of this incarnation.
     pub(super) fn adopt_replayed(&mut self, context: &mut Context) {
-        let ReplayedCheckpoint { durability, last_call, part_counts, data, usage, .. } =
+        let ReplayedCheckpoint { durability, last_call, part_counts, data, usage } =
             self.replayed.take().expect("the caller has seen the checkpoint");
         self.restored = None;
         self.schedule.record_adoption(usage, data.get_length());

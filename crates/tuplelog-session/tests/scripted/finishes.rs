@@ -14,12 +14,12 @@ use crate::payloads::accept_chunks;
 use crate::script::{SHORTFALL, Script, create_opened, create_options};
 use crate::worker::create_worker_options;
 
-fn save_checkpoint(script: &mut Script, data: impl Into<Bytes>, durability: Durability) {
+pub fn save_checkpoint(script: &mut Script, data: impl Into<Bytes>, durability: Durability) {
     script.session.start_checkpoint(script.now, data.into(), durability).unwrap();
 }
 
 /// Returns the length of the checkpoint.
-fn commit_flush(script: &mut Script) -> u64 {
+pub fn commit_flush(script: &mut Script) -> u64 {
     accept_chunks(script);
     let commit = script.take_request();
     script.reply(&commit, Response::Done);
@@ -30,7 +30,7 @@ fn commit_flush(script: &mut Script) -> u64 {
 }
 
 #[track_caller]
-fn assert_finishes(script: &mut Script) {
+pub fn assert_finishes(script: &mut Script) {
     let finish = script.take_request();
     assert!(matches!(finish.get_control_request(), ControlRequest::Finish { .. }), "{finish:?}");
     script.reply(&finish, Response::Done);
@@ -62,30 +62,28 @@ fn worker_and_external_process_flush_their_peer_checkpoint_before_their_finish()
 }
 
 #[test]
-fn finish_drops_its_flush_only_if_no_capacity_can_come() {
-    for (cause, is_dropped) in
-        [(BusyCause::NoCheckpointCapacity(SHORTFALL), true), (BusyCause::Full(SHORTFALL), false)]
-    {
+fn finish_waits_for_the_capacity_of_its_flush() {
+    for cause in [BusyCause::NoCheckpointCapacity(SHORTFALL), BusyCause::Full(SHORTFALL)] {
         let mut script = Script::open_with(create_worker_options(0), create_opened(1));
         save_checkpoint(&mut script, vec![0; 1 << 20], Durability::Eventual);
         script.start_call(Call::Finish);
         let admission = script.take_request();
         assert!(
-            matches!(admission.get_control_request(), ControlRequest::AdmitFlush(request) if request.is_optional)
+            matches!(admission.get_control_request(), ControlRequest::AdmitFlush(request) if !request.is_optional)
         );
 
         script.deliver(admission.id, Err(Refusal::Busy(cause)));
 
-        assert_eq!(script.session.poll_warning().is_some(), is_dropped);
-        match is_dropped {
-            true => assert_finishes(&mut script),
-            false => script.assert_no_request(),
-        }
+        script.assert_no_request();
+        script.advance_time(Duration::from_secs(1));
+        script.reply(&admission, Response::Done);
+        assert_eq!(commit_flush(&mut script), 1 << 20);
+        assert_finishes(&mut script);
     }
 }
 
 #[track_caller]
-fn take_save(script: &mut Script) -> (CheckpointCopy, OutputState) {
+pub fn take_save(script: &mut Script) -> (CheckpointCopy, OutputState) {
     let Some(AgentRequest::Save { label, data, output, .. }) = script.session.poll_agent_request()
     else {
         panic!("expected a save")

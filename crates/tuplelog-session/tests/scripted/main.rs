@@ -8,6 +8,7 @@ mod faults;
 mod finishes;
 mod flush_schedule;
 mod handovers;
+mod last_checkpoints;
 mod parts;
 mod payloads;
 mod peer_checkpoints;

@@ -301,7 +301,7 @@ fn finish_of_one_stream_makes_the_last_checkpoint_durable_while_the_others_compu
 }
 
 #[test]
-fn finish_waits_for_no_checkpoint_that_lacks_a_part_or_does_not_fit() {
+fn finish_waits_for_capacity_and_for_no_checkpoint_that_lacks_a_part() {
     for is_disk_full in [false, true] {
         let mut worker = Worker::open();
         worker.save_complete_checkpoint(LARGE_LENGTH);
@@ -315,8 +315,12 @@ fn finish_waits_for_no_checkpoint_that_lacks_a_part_or_does_not_fit() {
             worker.exchange_messages();
         }
 
+        assert!(worker.streams.iter().all(|stream| stream.session.is_finished() != is_disk_full));
+        let admission = worker.last_admission.clone().unwrap();
+        worker.streams[0].reply(&admission, Response::Done);
+        worker.exchange_messages();
         assert!(worker.streams.iter().all(|stream| stream.session.is_finished()));
-        assert_eq!(worker.list_committed_counters(), [1][usize::from(is_disk_full)..]);
+        assert_eq!(worker.list_committed_counters(), [1]);
     }
 }
 

@@ -65,7 +65,7 @@ impl Recording {
         self.pages.get(&shard).cloned().unwrap_or_default()
     }
 
-    fn recover(&self) -> Script {
+    pub fn recover(&self) -> Script {
         let mut script = Script::start(create_options(), create_opened(2));
         script.answer_fences(|shard| self.get_page(shard));
         assert_eq!(script.take_events(), [Event::Opened { restored_checkpoint: None }]);

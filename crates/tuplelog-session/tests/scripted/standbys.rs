@@ -6,15 +6,16 @@ use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{AssignmentEpoch, ShardId};
 use tuplelog_protocol::job::AssignmentId;
-use tuplelog_protocol::message::Response;
+use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::tuple;
 use tuplelog_session::{Call, Durability, Event, SessionOptions};
 
+use crate::finishes::commit_flush;
 use crate::rollback::{create_lock_take, run_take};
 use crate::script::{PROCESS, Script, Sent, create_opened, create_options};
 
 /// Opens a standby with an empty log.
-fn open_standby() -> Script {
+pub fn open_standby() -> Script {
     open_standby_with(create_opened(1), |_| Gathered::default())
 }
 
@@ -32,7 +33,7 @@ fn open_standby_with(opened: Opened, get_page: impl Fn(ShardId) -> Gathered) -> 
 }
 
 /// Opens a standby, and returns the promotion that it sends after a lease.
-fn start_promotion() -> (Script, Sent) {
+pub fn start_promotion() -> (Script, Sent) {
     let mut script = open_standby();
     script.advance_time(Duration::from_secs(9));
     script.assert_no_request();
@@ -82,7 +83,11 @@ fn retention_limit_spares_a_program_that_could_save_nothing_during_such_a_promot
         script.answer_fences(get_page);
 
         assert_eq!(script.session.failure(), None);
-        assert_eq!(script.take_request().shard, take.shard);
+        if !follows_schedule {
+            commit_flush(&mut script);
+        }
+        let calls = script.take_matching(|request| matches!(request, Request::Call(_)));
+        assert_eq!(Vec::from_iter(calls.iter().map(|call| call.shard)), [take.shard]);
     }
 }
 
@@ -94,12 +99,15 @@ fn r23_call_during_such_a_promotion_waits_for_the_fences() {
         let fences = script.take_requests();
         let id = script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual);
         assert_eq!(id, Ok(None));
-        script.start_call(call);
+        script.start_call(call.clone());
         script.assert_no_request();
         let page = Gathered { incarnation: script.session.incarnation(), ..Gathered::default() };
         fences.iter().for_each(|fence| script.reply(fence, Response::Gathered(page.clone())));
         script.assert_no_request();
         script.answer_fences(|_| Gathered::default());
+        if call == Call::Finish {
+            commit_flush(&mut script);
+        }
         let request = script.take_request();
         script.reply(&request, Response::Done);
         script.take_output();

@@ -6,7 +6,7 @@ use tuplelog_checker::history::Event as HistoryEvent;
 use tuplelog_session::{Call, Durability, Error};
 use tuplelog_transport::BufferPool;
 
-use super::Execution;
+use super::{Execution, LastCheckpoint};
 use crate::Violation;
 use crate::environment::{Environment, Node};
 use crate::history::describe_checkpoint;
@@ -100,6 +100,7 @@ impl Job {
         let checkpoint = describe_checkpoint(program.call_count, &bytes);
         self.history.record_event(*now, index, HistoryEvent::Checkpoint(checkpoint));
         execution.unsynced_checkpoints.push(checkpoint.digest);
+        execution.last_checkpoint = Some(LastCheckpoint::new(session, &bytes, false));
         session.release_checkpoint(*now);
         let bytes = copy_into_buffer(checkpoint_buffers, &bytes);
         match session.start_checkpoint(*now, bytes, durability) {
@@ -130,6 +131,10 @@ impl Job {
         let call = program.create_call(&process.script, scenario, random.i64(..));
         if call == Call::Finish && scenario.agent_count == 0 {
             process.finish.record_request(session.incarnation());
+        }
+        // The program has started another checkpoint, and failed to write it (R27).
+        if call == Call::Finish && session.options().seed.is_multiple_of(3) {
+            session.release_checkpoint(now);
         }
         tracing::trace!(process_index, index, call = program.call_count, step = ?program.get_step(&process.script), "call started");
         if let Some(invocation) = program.describe_invocation(&process.script, &call) {

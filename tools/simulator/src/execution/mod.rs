@@ -1,6 +1,7 @@
 //! One incarnation of one stream: a program on the production session.
 
 mod calls;
+mod last_checkpoint;
 mod messages;
 mod session_events;
 
@@ -14,6 +15,7 @@ use tuplelog_protocol::message::Request;
 use tuplelog_session::{PeerCheckpointConfig, Session, SessionOptions};
 use tuplelog_transport::BufferPool;
 
+pub(crate) use self::last_checkpoint::LastCheckpoint;
 use self::messages::Mailbox;
 use crate::checkpoint_store::{LOCAL_LATENCY, StoreEvent};
 use crate::client_paths::ClientPaths;
@@ -47,6 +49,7 @@ pub(crate) struct Execution {
     /// The calls that were completed when this execution started, less a `finish`, which is not logged.
     min_logged_call_count: usize,
     checkpoint_call_counts: BTreeMap<CheckpointId, usize>,
+    last_checkpoint: Option<LastCheckpoint>,
     /// The digests of the checkpoints that it has saved since it last began to sync its output.
     unsynced_checkpoints: Vec<u32>,
     /// The number of calls that it had invoked when it began its last completed sync.
@@ -132,6 +135,7 @@ impl Job {
             min_restored_call_count: process.committed_call_count,
             min_logged_call_count,
             checkpoint_call_counts: BTreeMap::new(),
+            last_checkpoint: None,
             unsynced_checkpoints: Vec::new(),
             synced_call_count: 0,
             invoked_call_count: 0,

@@ -8,7 +8,7 @@ use tuplelog_protocol::ids::{CheckpointId, Incarnation};
 use tuplelog_protocol::job::ExitCause;
 use tuplelog_session::{CallOutput, DivergenceCause, Error, Event as SessionEvent};
 
-use super::{Execution, OutputSync};
+use super::{Execution, LastCheckpoint, OutputSync};
 use crate::environment::{Environment, Event, Node};
 use crate::history::describe_checkpoint;
 use crate::program::Program;
@@ -108,6 +108,8 @@ impl Job {
         }
         if let Some(checkpoint) = &restored_checkpoint {
             environment.increment_count("checkpoint restored");
+            execution.last_checkpoint =
+                Some(LastCheckpoint::new(&execution.session, checkpoint, true));
             let version = execution.program.version;
             execution.program = Program::decode_checkpoint(checkpoint, &environment.scenario)
                 .ok_or_else(|| Violation("a checkpoint was restored with other bytes".into()))?;
@@ -205,6 +207,7 @@ impl Job {
                     execution.synced_call_count == execution.invoked_call_count,
                     "R32: process {process_index} finished before its output was synced"
                 );
+                self.finished_checkpoint = execution.last_checkpoint.take();
                 self.send_hash(environment, index);
                 self.finish_execution(environment, index)?;
             }
@@ -239,6 +242,10 @@ impl Job {
             {
                 environment.increment_count("noisy program diverged");
                 self.needs_acceptance = true;
+                self.supervision.record_program_failure(worker_id);
+            }
+            Error::Refused(cause) if cause.contains("cannot finish") => {
+                environment.increment_count("overwritten checkpoint lost before a finish");
                 self.supervision.record_program_failure(worker_id);
             }
             Error::Suspended { .. } if execution.program.must_suspend => {
