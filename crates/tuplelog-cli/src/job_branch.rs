@@ -42,7 +42,7 @@ async fn check_source(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
     let id = job.id;
     ensure!(
         !matches!(job.state, JobState::Finished | JobState::Cancelled),
-        "job {id} has ended, and its checkpoints are freed; branch a job while it is suspended"
+        "job {id} has ended, and cannot be resumed; branch a job while it is suspended"
     );
     for other in admin.list_jobs().await?.iter().filter(|other| other.space == job.space) {
         ensure!(

@@ -74,7 +74,10 @@ impl SpaceCopy<'_> {
         let processes = self.list_source_processes().await?;
         let originals = (processes.iter())
             .filter(|row| row.state != ProcessState::Finished && row.incarnation > Incarnation(0));
-        let copies = stream::iter(originals.clone()).map(|process| self.copy_process(process));
+        let finished = (processes.iter())
+            .filter(|row| row.state == ProcessState::Finished && row.checkpoint.is_some());
+        let copies = stream::iter(originals.clone().chain(finished))
+            .map(|process| self.copy_process(process));
         copies.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
         let shards = stream::iter(0..self.source.tuple_shard_count).map(ShardId::tuple);
         let copies = shards.map(|shard| self.copy_tuples(shard));
@@ -118,8 +121,14 @@ impl SpaceCopy<'_> {
         let name = &process.name;
         let original =
             self.options.clone().space(&self.source.name).name(name).stream(process.stream.index);
-        let original = original.mode(OpenMode::ReadOnlyReplay).open_async().await?;
         let last_call = get_last_call(process);
+        if process.state == ProcessState::Finished {
+            let original = original.read_only(true).open_async().await?;
+            let mut copy = self.open_copy(name, process.stream.index, last_call).await?;
+            copy.copy_restored_checkpoint(&original).await?;
+            return Ok(copy.finish().await?);
+        }
+        let original = original.mode(OpenMode::ReadOnlyReplay).open_async().await?;
         let call_count =
             original.recovery_statistics().frontier.0.saturating_sub(last_call.sequence.0);
         ensure!(

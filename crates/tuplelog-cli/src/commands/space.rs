@@ -119,7 +119,12 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         Arguments::Inspect { name } => global.print_record(&inspect_space(&admin, name).await?)?,
         Arguments::Delete { name, force } => {
             global.check_unlogged_change("space delete")?;
-            let space = admin.find_space(&name).await?.id;
+            // The lookup by name refuses an incomplete copy.
+            let mut spaces = admin.list_spaces().await?.into_iter();
+            let space = match spaces.find(|space| space.name == name) {
+                Some(space) => space.id,
+                None => admin.find_space(&name).await?.id,
+            };
             if force {
                 admin.delete_space(space).await?;
             } else {

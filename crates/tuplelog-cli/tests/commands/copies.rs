@@ -6,6 +6,7 @@ use std::path::Path;
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tuplelog::{ANY, OpenOptions, template, tuple};
+use tuplelog_admin::Admin;
 
 use crate::network::run_in_private_network;
 use crate::support::{Background, TestCluster, wait_until};
@@ -136,6 +137,37 @@ fn branch_fails_if_a_process_takes_a_tuple_during_the_copy() {
 
     branch.expect_exit(1);
     assert!(!cluster.expect_exit("space list", 0).0.contains("copy"));
+}
+
+#[test]
+fn every_reader_refuses_an_interrupted_copy_until_it_is_deleted() {
+    let cluster = TestCluster::start(0);
+    cluster.expect_exit("tuple put result 1", 0);
+    let space = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let admin = Admin::connect(&cluster.0.cluster_file()).unwrap();
+        let admin = admin.with_timeout(std::time::Duration::from_secs(120));
+        admin.reserve_space("copy", Default::default()).await.unwrap().id
+    });
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("copy").name("main");
+    let mut copy = options.clone().copy_target(space, Default::default()).open().unwrap();
+    copy.checkpoint_and_wait(vec![1]).unwrap();
+    let path = cluster.0.directory().join("export").display().to_string();
+
+    for command in [
+        &format!("tuple export --space copy {path}"),
+        &format!("process export --space copy main {path} --format raw"),
+        "tuple list --space copy",
+        "space inspect copy",
+        "space create copy",
+        "space upgrade test copy",
+        "space upgrade copy other",
+    ] {
+        assert!(cluster.expect_exit(command, 1).1.contains("incomplete copy"), "{command}");
+    }
+    assert!(options.read_only(true).open().unwrap_err().to_string().contains("incomplete copy"));
+
+    cluster.expect_exit("space delete copy", 0);
+    cluster.expect_exit("space upgrade test copy", 0);
 }
 
 #[test]

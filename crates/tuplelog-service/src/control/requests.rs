@@ -279,6 +279,7 @@ impl ControlService {
                 self.expired_processes.add_to_jobs(state, state.list_space_job_page(&space, after)),
             ),
             ControlRequest::FindSpace(name) => {
+                state.check_space_is_complete(&name)?;
                 ControlResponse::Spaces(Vec::from_iter(state.find_space(&name).cloned()))
             }
             ControlRequest::CheckScope { space, ids } => {

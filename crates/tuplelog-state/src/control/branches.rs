@@ -5,10 +5,11 @@ use std::sync::Arc;
 use tuplelog_protocol::control::{Branch, ControlResponse, Open, SuspensionRequester};
 use tuplelog_protocol::event::JobEventKind;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
-use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::job::{JobState, StreamPosition};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
+use super::feed::get_id_range;
 use super::groups::Groups;
 use super::jobs::Job;
 use super::logs::LogState;
@@ -26,6 +27,7 @@ impl ControlState {
             .is_none_or(|log| log.open_token != Some(open.token))
         {
             let name = &open.space;
+            self.tables.spaces.check_unreserved(name)?;
             return Err(Refusal::Invalid(format!("space {name:?} exists; choose another name")));
         }
         self.open_external_process(open)
@@ -56,10 +58,17 @@ impl ControlState {
         self.tables.jobs.ids_by_token.insert(token, job);
         self.record_event(job, JobEventKind::StateChanged(JobState::Suspended));
         let mut finished = Vec::new();
+        self.describe_finished_copies(source.space, space, Some((branch.source, job)));
         for original in iterate_ids(&source.process_ids, ProcessId(0)) {
             let name = self.get_process_name(original).expect("a job lists existing processes");
             let id = self.get_or_create_copy(space, &name, 0);
             let Some(worker) = self.tables.workers.get(&original).cloned() else {
+                if self.tables.finished.contains_key(&id) {
+                    let record = self.get_job_mut(job);
+                    record.process_ids.insert(get_id_range(id));
+                    record.process_count += 1;
+                    continue;
+                }
                 finished.extend((!self.tables.logs.contains_key(&original)).then_some(id));
                 self.add_to_job(job, id);
                 continue;
@@ -97,6 +106,8 @@ impl ControlState {
         {
             return Err(Refusal::Invalid("the copy lacks the first stream of a process".into()));
         }
+        self.check_finished_copies(source, target)?;
+        self.describe_finished_copies(source, target, None);
         self.copy_finished_names(source, target);
         self.copy_properties(source, target)
     }
@@ -110,12 +121,12 @@ impl ControlState {
     fn check_branch(&self, branch: &Branch) -> Result<(), Refusal> {
         let source = self.tables.jobs.get(branch.source)?;
         let copies = self.list_names(self.tables.spaces.get(branch.space)?.space.id);
-        // A finished process is the one that has put the tuples, and its name is not that of a member.
+        // A finished process is the copy of such a one, or has put the tuples under a name of its own.
         let is_in_use = |(id, name, index): &(ProcessId, Arc<str>, u32)| {
-            let has_original = self.find_log(source.space, name, *index).is_some();
+            let original = self.find_log(source.space, name, *index);
             match self.tables.logs.get(id) {
-                Some(copy) => copy.job.is_some() || (*index > 0 && !has_original),
-                None => has_original || *index > 0,
+                Some(copy) => copy.job.is_some() || (*index > 0 && original.is_none()),
+                None => original.map_or(*index > 0, |id| self.tables.logs.contains_key(&id)),
             }
         };
         let cause = if source.revision != branch.revision {
@@ -125,9 +136,53 @@ impl ControlState {
         } else if copies.iter().any(is_in_use) {
             "the new space is in use"
         } else {
-            return Ok(());
+            return self.check_finished_copies(source.space, branch.space);
         };
         Err(Refusal::Invalid(format!("cannot branch job {}: {cause}", branch.source)))
+    }
+
+    /// Refuses a `target` in which no finished process has a checkpoint that one retains in `source`.
+    fn check_finished_copies(&self, source: SpaceId, target: SpaceId) -> Result<(), Refusal> {
+        let get_digest = |id| Some(self.tables.finished.get(&id)?.get_manifest()?.digest);
+        for (id, name, index) in self.list_names(source) {
+            if let Some(digest) = get_digest(id)
+                && self.find_log(target, &name, index).and_then(get_digest) != Some(digest)
+            {
+                return Err(Refusal::Invalid(format!(
+                    "the copy lacks the last checkpoint of the finished process {name:?}; try again, \
+                     with the command of release 0.10.0 or later"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the copies that have finished as external processes the streams and the checkpoint times of their
+    /// originals. With `jobs`, those of the first job become part of the second.
+    fn describe_finished_copies(
+        &mut self,
+        source: SpaceId,
+        target: SpaceId,
+        jobs: Option<(JobId, JobId)>,
+    ) {
+        for (id, name, index) in self.list_names(source) {
+            let (Some(original), Some(copy_id)) =
+                (self.tables.finished.get(&id), self.find_log(target, &name, index))
+            else {
+                continue;
+            };
+            let Some(mut copy) = self.tables.finished.get(&copy_id).cloned() else { continue };
+            let worker = self.find_log(target, &name, 0).unwrap_or(copy_id);
+            copy.stream = (original.stream.as_deref())
+                .map(|&position| Box::new(StreamPosition { worker, ..position }));
+            copy.job = jobs.filter(|&(job, _)| original.job == Some(job)).map(|(_, job)| job);
+            if let Some((checkpoint, original)) =
+                copy.checkpoint.as_mut().zip(original.checkpoint.as_ref())
+            {
+                checkpoint.time = original.time;
+            }
+            self.tables.finished.insert(copy_id, copy);
+        }
     }
 
     /// A program may do something once by opening a name of its own, whose effects the copy has.

@@ -82,13 +82,21 @@ impl ControlState {
         self.tables.finished.insert(id, record);
     }
 
-    /// Frees the retained checkpoint of `id`, unless a job owns that.
+    /// Frees the retained checkpoint of `id`, unless a job owns that. The copy of a worker has one part for
+    /// each stream.
     pub(super) fn free_external_checkpoint(&mut self, id: ProcessId) {
-        let record = &self.tables.finished[&id];
-        if record.job.is_none() && record.checkpoint.is_some() {
-            let record = FinishedProcess { checkpoint: None, ..record.clone() };
-            self.tables.finished.insert(id, record);
-            self.tables.feed.publish_finish(id);
+        let process = &self.tables.finished[&id];
+        let streams = (0..process.get_stream(id).count)
+            .filter_map(|index| self.find_log(process.space, &process.name, index));
+        for stream in Vec::from_iter(streams.chain([id])) {
+            if let Some(record) = self.tables.finished.get(&stream)
+                && record.job.is_none()
+                && record.checkpoint.is_some()
+            {
+                let record = FinishedProcess { checkpoint: None, ..record.clone() };
+                self.tables.finished.insert(stream, record);
+                self.tables.feed.publish_finish(stream);
+            }
         }
     }
 

@@ -157,6 +157,7 @@ impl ControlState {
         name: &str,
         stream_index: u32,
     ) -> Result<Opened, Refusal> {
+        self.check_space_is_complete(space)?;
         let id = self.find_stream(space, name, stream_index).ok_or_else(|| {
             Refusal::NotFound(match self.find_stream(space, name, 0) {
                 Some(_) => format!("process {name:?} has no stream {stream_index}"),

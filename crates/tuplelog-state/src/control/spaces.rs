@@ -110,6 +110,11 @@ pub(super) fn iterate_ids(ranges: &IdRanges, after: ProcessId) -> impl Iterator<
 }
 
 impl ControlState {
+    /// Refuses the name of an incomplete copy, whose contents a reader would take for the whole space.
+    pub fn check_space_is_complete(&self, name: &str) -> Result<(), Refusal> {
+        self.tables.spaces.check_unreserved(name)
+    }
+
     pub(super) fn get_or_create_space(
         &mut self,
         name: String,
@@ -156,6 +161,7 @@ impl ControlState {
         if self.tables.spaces.may_have_deleted(&name, version) {
             return Ok(ControlResponse::SpacesChanged(self.tables.spaces.get_version()));
         }
+        self.check_space_is_complete(&name)?;
         let space = self.get_or_create_space(name, settings)?;
         Ok(ControlResponse::Spaces(vec![self.tables.spaces.records[&space].space.clone()]))
     }

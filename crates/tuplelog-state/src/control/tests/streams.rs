@@ -163,6 +163,37 @@ fn branch_has_every_stream_with_its_copied_part() {
 }
 
 #[test]
+fn copy_is_refused_until_it_has_every_part_of_a_finished_worker() {
+    let (mut state, worker) = start_one_worker(2);
+    let streams = state.start_worker(&worker);
+    state.commit_parts(&streams, 1).unwrap();
+    streams.iter().for_each(|opened| state.request_finish(opened.process, 1).unwrap());
+    state.exit_worker(&worker, ExitCause::Code(0));
+    let (source, target) = (SpaceId(1), SpaceId(2));
+    let mut guard = OpenGuard::NewSpace(state.tables.spaces.get_version());
+    for (stream_index, original) in (0..).zip(&streams) {
+        let open = Open { space: "copy".into(), stream_index, ..build_open(&worker.name, 0, 1) };
+        let copy = state.send_open(ControlCommand::Open(open, guard)).unwrap();
+        guard = OpenGuard::ReservedSpace(target);
+        let manifest = state.get_summary(original.process).checkpoint.unwrap();
+        state.commit_manifest(copy.process, manifest).unwrap();
+        let result = state.run_command(ControlCommand::CompleteSpaceCopy { source, target });
+        assert!(result.unwrap_err().to_string().contains("lacks the last checkpoint"));
+        assert!(state.describe_process("copy", &worker.name, stream_index).is_err());
+        state.request_finish(copy.process, 1).unwrap();
+    }
+
+    state.run_command(ControlCommand::CompleteSpaceCopy { source, target }).unwrap();
+
+    let [first, last] =
+        [0, 1].map(|index| state.describe_process("copy", &worker.name, index).unwrap());
+    assert_eq!(last.stream, StreamPosition { worker: first.process, index: 1, count: 2 });
+    let (process, incarnation) = (first.process, first.incarnation);
+    state.run_command(ControlCommand::ForceFinish { process, incarnation }).unwrap();
+    assert_eq!(state.describe_process("copy", &worker.name, 1), Err(Refusal::Finished));
+}
+
+#[test]
 fn spawned_worker_has_its_own_stream_count() {
     let mut state = start_stream_job(1, 2, 2);
     let parent = state.start_worker(&state.list_assignments(1)[0]).remove(1);
