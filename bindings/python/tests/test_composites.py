@@ -1,6 +1,10 @@
 """Masked arrays, NumPy times and xarray objects come back as they were put, or are refused."""
 
+import contextlib
+import copy
 import importlib
+import random
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -66,14 +70,18 @@ def describe_value(value: Any) -> Any:
     parts: Any
     if isinstance(value, xarray.Dataset):
         parts = [dict(value.data_vars.variables), value.coords, value.attrs, value.encoding]
+        parts += [list(value.variables), dict(value.sizes)]
     elif isinstance(value, xarray.DataArray):
         parts = [value.name, value.variable, value.coords]
     elif isinstance(value, xarray.Coordinates):
         parts = [dict(value.variables), {key: repr(it) for key, it in value.indexes.items()}]
     elif isinstance(value, xarray.Variable):
+        # An `IndexVariable` without an index differs only in that it refuses assignments.
+        value = value.to_base_variable()
         parts = [value.dims, value.values, value.attrs, value.encoding]
     elif isinstance(value, numpy.ma.MaskedArray):
-        parts = [value.data, value.mask, value.fill_value, value.hardmask]
+        # The property of `value` itself would store the default.
+        parts = [value.data, value.mask, copy.copy(value).fill_value, value.hardmask]
     elif isinstance(value, numpy.ndarray | numpy.generic):
         parts = [value.dtype.str, value.shape, value.flags.fnc, repr(value.tolist())]
     elif isinstance(value, dict):
@@ -97,6 +105,124 @@ def test_value_comes_back_from_a_tuple_a_replay_and_a_checkpoint(
     process.checkpoint({"value": value, "step": 1}, wait=True)
     restored = open_process("worker").restore_variables()
     assert describe_value(restored) == describe_value({"value": value, "step": 1})
+
+
+LABELS = [
+    [3, 1, 2],
+    ["a", "b", "c"],
+    pandas.Index(["a", "b", "c"]),
+    pandas.Index(["a", "b", "c"], dtype=object),
+    pandas.RangeIndex(2, 8, 2),
+    pandas.date_range("2027", periods=3, freq="MS"),
+    pandas.date_range("2027", periods=3, freq="100ms").as_unit("s"),
+    pandas.timedelta_range("0h", periods=3, freq="h") / 7,
+    [cftime.DatetimeNoLeap(1, 2, day) for day in (1, 2, 3)],
+]
+DATASET_OPERATIONS: list[Callable[[Any, str], Any]] = [
+    lambda value, name: value.assign({f"{name}0": (("z", name), numpy.ones((2, 3)))}),
+    lambda value, name: value.assign({f"{name}1": (("y", "x"), numpy.eye(3, dtype="i2"))}),
+    lambda value, name: value.assign_coords({f"{name}2": (name, numpy.arange(3.0))}),
+    lambda value, name: value.drop_indexes(name).reset_coords(name),
+    lambda value, name: value.drop_indexes(name),
+    lambda value, name: value.isel({name: slice(0, 0)}),
+    lambda value, name: value.isel({name: 1}),
+    lambda value, name: value.transpose(name, ...),
+    lambda value, name: value[f"{name}1"],
+    lambda value, name: value[name],
+]
+MASKED_OPERATIONS: list[Callable[[Any], Any]] = [
+    lambda value: value * 0.01,
+    lambda value: value + 1,
+    lambda value: value > 1,
+    lambda value: value[::-1],
+    lambda value: value.astype("f4"),
+    lambda value: numpy.ma.masked_equal(value, 1),
+    lambda value: numpy.ma.array(value, fill_value=value.fill_value),
+    lambda value: (value.fill_value, value)[1],
+]
+
+
+def generate_value(generator: random.Random) -> Any:
+    if generator.random() < 0.4:
+        dtype = generator.choice(["?", "u1", "i2", "i8", "f4", "f8"])
+        value = numpy.ma.array(GRID.astype(dtype), mask=generator.choice([GRID < 2, False]))
+        for operation in generator.choices(MASKED_OPERATIONS, k=generator.randrange(4)):
+            with contextlib.suppress(TypeError):
+                value = operation(value)
+        return value
+    value = xarray.Dataset(
+        coords={it: generator.choice(LABELS) for it in generator.sample("xy", 2)}
+    )
+    for change in generator.choices(DATASET_OPERATIONS, k=generator.randrange(6)):
+        # An operation may need what an earlier one has removed.
+        with contextlib.suppress(AttributeError, IndexError, KeyError, ValueError):
+            value = change(value, generator.choice("xy"))
+    return value
+
+
+def test_generated_values_are_unchanged_by_a_save_and_a_restore(open_process: Opener) -> None:
+    def describe_behaviour(value: Any) -> Any:
+        is_masked = isinstance(value, numpy.ma.MaskedArray)
+        return [*map(describe_value, [value, value / 2, value[1:]] if is_masked else [value])]
+
+    generator = random.Random(0)
+    values = {str(index): generate_value(generator) for index in range(400)}
+    expected = [*map(describe_behaviour, values.values())]
+    process = open_process("worker")
+    for value in values.values():
+        assert describe_value(process.record(value)) == describe_value(value)
+    process.checkpoint(values, wait=True)
+    for variables in (values, open_process("worker").restore_variables()):
+        assert variables is not None
+        assert [*map(describe_behaviour, variables.values())] == expected
+
+
+def test_checkpoint_keeps_shared_objects_and_coordinates(open_process: Opener) -> None:
+    dataset, longitudes = create_dataset(), numpy.zeros(3)
+    drifters, masked = xarray.DataArray(numpy.ones(3), dims="i"), numpy.ma.array(GRID, fill_value=7)
+    drifters.coords["longitude"] = "i", longitudes
+    variables: Any = {"sst": dataset["sst"], "dataset": dataset, "alias": dataset}
+    variables |= {"drifters": drifters, "longitudes": longitudes, "masked": masked}
+    open_process("worker").checkpoint(variables | {"row": masked[0], "same": masked}, wait=True)
+    restored: Any = open_process("worker").restore_variables()
+    restored["sst"].values = numpy.ones((3, 4))
+    restored["longitudes"] += 2
+    restored["masked"].fill_value = 8
+    assert (restored["dataset"]["sst"].sum(), restored["drifters"].longitude.sum()) == (12, 6)
+    assert restored["alias"] is restored["dataset"]
+    assert restored["same"] is restored["masked"]
+    assert restored["row"].fill_value == 8
+
+
+def test_xarray_needs_only_names_that_its_older_releases_have(
+    process: Process, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as patch:
+        patch.delattr(xarray, "Coordinates")
+        patch.delattr(xarray, "indexes")
+        result = process.record(VALUES["dataset"])
+    assert describe_value(result) == describe_value(VALUES["dataset"])
+
+
+def test_value_that_the_library_cannot_rebuild_is_refused(
+    process: Process, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    value = xarray.Dataset(attrs={"title": "never saved before"})
+    monkeypatch.delattr(xarray.Dataset, "_construct_direct")
+    with pytest.raises(TypeError, match="could not be restored"):
+        process.checkpoint({"value": value})
+
+
+def test_state_that_would_come_back_as_a_plain_value_is_refused(process: Process) -> None:
+    states: list[Any] = [
+        {"value": GRID[0].data},
+        {"value": GRID.astype("u1").data},
+        {"value": GRID.astype(numpy.dtype("f8", metadata={"units": "K"}))},
+        xarray.DataTree(xarray.Dataset({"sst": ("x", GRID[0])}, attrs={"title": "ocean"})),
+    ]
+    for state in states:
+        with pytest.raises(TypeError, match="would be"):
+            process.checkpoint(state)
 
 
 def test_template_compares_the_mask_and_the_unit(process: Process) -> None:
@@ -151,9 +277,12 @@ class Labelled(xarray.DataArray):  # type: ignore[name-defined, misc]
 
 CYCLE: list[Any] = []
 CYCLE.append(CYCLE)
+WITH_UNITS: Any = numpy.ma.array(GRID)
+WITH_UNITS.units = "K"
 REFUSED_VALUES: dict[str, tuple[Any, str]] = {
     "subclass": (Labelled(GRID), "Labelled"),
     "masked matrix": (numpy.ma.array(GRID.view(numpy.recarray)), "recarray"),
+    "attribute of a masked array": (WITH_UNITS, "units"),
     "masked strings": (numpy.ma.array(["a"]), "dtype"),
     "attribute": (xarray.DataArray(GRID, attrs={"path": Path()}), "Path"),
     "cyclic attribute": (xarray.DataArray(GRID, attrs={"cycle": CYCLE}), "themselves"),

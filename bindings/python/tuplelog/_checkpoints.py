@@ -47,7 +47,15 @@ def describe_variable(value: Any) -> _Description | None:
             "a writable memmap would be restored without its file; store numpy.asarray(value), "
             "and copy that into the reopened file after the restore"
         )
+    if isinstance(value, memoryview) and (value.format, value.ndim) != ("B", 1):
+        view_buffer(value)
+        raise TypeError(
+            f"a memoryview of format {value.format!r} and shape {value.shape} would be restored as "
+            "bytes; store numpy.asarray(value) or bytes(value)"
+        )
     if numpy and isinstance(value, numpy.ndarray):
+        if value.dtype.metadata:
+            raise TypeError("the metadata of the dtype would be lost; store value.view(dtype.str)")
         return describe_array(value)
     if numpy and isinstance(value, numpy.generic) and value.dtype.kind in "biufc":
         return describe_array(numpy.asarray(value))[0], True, ()

@@ -2,6 +2,9 @@
 
 The JSON is a stored format. A *node* is null, a bool, an int, a string, or a list whose first item
 names its type. Decoding runs no code that the data chooses, unlike pickle.
+
+A replay compares the descriptions of tuples, and an earlier release may decode them. So the node
+of a value never changes, and what it lacks is in further keys, only for the values that need them.
 """
 
 import struct
@@ -11,26 +14,90 @@ from tuplelog._imports import get_imported_module, import_module
 
 _CONTAINERS: Final[dict[str, Any]] = {"list": list, "tuple": tuple}
 _CFTIME_FIELDS: Final = ("year", "month", "day", "hour", "minute", "second", "microsecond")
+# What xarray, pandas and NumPy raise for a value or a call that their release does not support.
+_LIBRARY_ERRORS: Final = (ArithmeticError, AttributeError, LookupError, TypeError, ValueError)
+# By the hash of a description and its layouts. Most programs send the same few in every step.
+_ROUND_TRIP_RESULTS: Final[dict[int, bool]] = {}
+_MAX_ROUND_TRIP_RESULTS: Final = 4096
 
 
 class Composite:
-    """A value as a node and the plain arrays that it refers to. Those share its memory."""
+    """A value as a node and the plain arrays that it refers to. Those share its memory.
 
-    def __init__(self, value: Any) -> None:
-        self.arrays: list[Any] = []
-        # The `View` of each array, which only a checkpoint stores.
+    Raises TypeError unless it decodes to an equal value.
+    """
+
+    def __init__(self, value: Any, is_variable: bool = True) -> None:
+        self.value, self._encoder = value, _Encoder(value, is_variable)
+        if self._encoder.index_types and not self._encoder.is_exact():
+            self._encoder = _Encoder(value, is_variable, has_index_types=True)
+        if not self._encoder.is_exact():
+            raise TypeError(f"{_name_value(value)} would be different after a restore; pickle it")
+        self.arrays = self._encoder.arrays
+        # Only a checkpoint stores the `View` of each array, and the result of `assign_identities`.
         self.views: list[Any] = []
-        self.is_elementwise = _get_xarray_type(value) is None
-        try:
-            self.node = self._encode(value)
-        except RecursionError:
-            raise TypeError("the attributes of the value contain themselves") from None
+        self.identities: list[tuple[int, int]] = []
+        self.is_elementwise = _get_xarray_type(value) is None and bool(self.arrays)
         self.nbytes = sum(array.nbytes for array in self.arrays)
-        self.is_elementwise &= bool(self.arrays)
 
     def format_description(self) -> str:
-        description = {"value": self.node} | ({"views": self.views} if any(self.views) else {})
-        return str(import_module("json").dumps(description, separators=(",", ":")))
+        description = self._encoder.description | ({"views": self.views} if any(self.views) else {})
+        description |= {"identities": self.identities} if self.identities else {}
+        is_extended = len(description) > len(self._encoder.description)
+        return _format_json(description) if is_extended else self._encoder.text
+
+
+def _format_json(description: Any) -> str:
+    return str(import_module("json").dumps(description, separators=(",", ":")))
+
+
+def _name_value(value: Any) -> str:
+    release = f" of xarray {import_module('xarray').__version__}" if _get_xarray_type(value) else ""
+    return f"the {type(value).__name__}{release}"
+
+
+def _is_equal_array(first: Any, second: Any) -> bool:
+    """Only the labels of an index are copied, so no other elements are read."""
+    is_same_layout = (first.dtype, first.shape) == (second.dtype, second.shape)
+    if not is_same_layout or first.__array_interface__ == second.__array_interface__:
+        return is_same_layout
+    return bool(first.tobytes() == second.tobytes())
+
+
+class _Encoder:
+    """Describes one value, and does not modify it."""
+
+    def __init__(self, value: Any, is_variable: bool, has_index_types: bool = False) -> None:
+        self.arrays: list[Any] = []
+        # The pandas class and the dtype of each index.
+        self.index_types: list[tuple[type, str]] = []
+        self._value, self._is_variable = value, is_variable
+        self._has_index_types = has_index_types
+        try:
+            self.description = {"value": self._encode(value)}
+        except RecursionError:
+            raise TypeError("the attributes of the value contain themselves") from None
+        if _get_xarray_type(value) == "Dataset" and (order := _describe_order(value)):
+            self.description["order"] = order
+        self.text = _format_json(self.description)
+
+    def is_exact(self) -> bool:
+        """Return whether the decoded value has the same description, indexes and arrays."""
+        layouts = ((array.dtype.str, array.shape) for array in self.arrays)
+        key = hash((self.text, self._is_variable, *self.index_types, *layouts))
+        if (is_exact := _ROUND_TRIP_RESULTS.get(key)) is not None:
+            return is_exact
+        try:
+            value = decode_composite(self.text, self.arrays)
+            copy = _Encoder(value, self._is_variable, self._has_index_types)
+        except _LIBRARY_ERRORS as error:
+            message = f"{_name_value(self._value)} could not be restored: {error!r}; pickle it"
+            raise TypeError(message) from error
+        is_exact = (copy.text, copy.index_types) == (self.text, self.index_types)
+        is_exact = is_exact and all(map(_is_equal_array, copy.arrays, self.arrays))
+        if len(_ROUND_TRIP_RESULTS) >= _MAX_ROUND_TRIP_RESULTS:
+            _ROUND_TRIP_RESULTS.clear()
+        return _ROUND_TRIP_RESULTS.setdefault(key, is_exact)
 
     def _encode(self, value: Any) -> Any:
         numpy, value_type = import_module("numpy"), type(value)
@@ -82,9 +149,17 @@ class Composite:
         numpy = import_module("numpy")
         if value.dtype.kind not in "biufcmM":
             raise TypeError(f"a masked array of dtype {value.dtype} is not a field; use astype")
-        # The default does not fit a small integer type, so the constructor would refuse it.
-        fill_value, default = value.fill_value, numpy.ma.empty(0, value.dtype).fill_value
-        is_default = self._encode(fill_value) == self._encode(default)
+        plain_value = numpy.ma.empty(0, value.dtype)
+        if names := sorted(vars(value).keys() - vars(plain_value).keys()):
+            raise TypeError(f"a masked array would lose its attributes {names}; delete them")
+        # The property would store the default, which results of another dtype then inherit.
+        fill_value = None if value._fill_value is None else value.fill_value
+        # Printing an array stores its default too, which must not change a tuple of floats.
+        is_default = (
+            not self._is_variable
+            and value.dtype.kind not in "biu"
+            and self._encode(fill_value) == self._encode(plain_value.fill_value)
+        )
         mask = None if value.mask is numpy.ma.nomask else numpy.asarray(numpy.ma.getmask(value))
         parts = (value.data, mask, None if is_default else fill_value, bool(value.hardmask))
         return ["masked", *map(self._encode, parts)]
@@ -93,7 +168,7 @@ class Composite:
         if name == "Variable":
             return [name, *self._encode_variable(value)]
         coordinates = [
-            [self._encode(key), _describe_index(value, key), self._encode_variable(variable)]
+            [self._encode(key), self._describe_index(value, key), self._encode_variable(variable)]
             for key, variable in value.coords.variables.items()
         ]
         if name == "DataArray" and value.coords.variables.get(value.name) is value.variable:
@@ -101,6 +176,8 @@ class Composite:
         if name == "DataArray":
             variable = self._encode_variable(value.variable)
             return [name, coordinates, variable, self._encode(value.name)]
+        if value is not self._value and _describe_order(value):
+            raise TypeError("a Dataset within the value would lose the order of its variables")
         variables = [
             [self._encode(key), self._encode_variable(value.variables[key])]
             for key in value.data_vars
@@ -110,6 +187,48 @@ class Composite:
     def _encode_variable(self, variable: Any) -> list[Any]:
         parts = (variable.dims, variable.data, variable.attrs, variable.encoding)
         return [*map(self._encode, parts)]
+
+    def _describe_index(self, value: Any, name: Any) -> Any:
+        """Return what the labels of a coordinate omit of its index, or None if it has none."""
+        xarray = import_module("xarray")
+        if not hasattr(value, "xindexes"):
+            raise TypeError(f"xarray {xarray.__version__} is too old; use 2023.1 or later")
+        if (index := value.xindexes.get(name)) is None:
+            return None
+        if type(index) is not xarray.core.indexes.PandasIndex:
+            raise TypeError(
+                f"the {type(index).__name__} of coordinate {name!r} cannot be stored; "
+                "call reset_index or drop_indexes first"
+            )
+        labels, pandas = index.to_pandas_index(), import_module("pandas")
+        self.index_types.append((type(labels), str(labels.dtype)))
+        is_time = type(labels).__name__ in ("DatetimeIndex", "TimedeltaIndex")
+        frequency = labels.freqstr if is_time else None
+        if frequency and pandas.tseries.frequencies.to_offset(frequency) != labels.freq:
+            raise TypeError(
+                f"the frequency {labels.freq!r} of coordinate {name!r} cannot be stored"
+            )
+        description: dict[str, Any] = {"frequency": frequency}
+        if self._has_index_types and type(labels) is pandas.RangeIndex:
+            description["range"] = [labels.start, labels.stop, labels.step]
+        elif self._has_index_types:
+            description |= {"class": type(labels).__name__, "dtype": str(labels.dtype)}
+        return description
+
+
+def _describe_order(dataset: Any) -> Any:
+    """Return the order of the variables and of the dimensions, or None for the default order.
+
+    Each is a list of indexes into the default, in which data variables precede coordinates.
+    """
+    names = _enumerate_keys([*dataset.data_vars, *dataset.coords])
+    dimensions = _enumerate_keys(it for name in names for it in dataset.variables[name].dims)
+    order = [names[it] for it in dataset.variables], [dimensions.get(it) for it in dataset.sizes]
+    return None if order == ([*names.values()], [*dimensions.values()]) else order
+
+
+def _enumerate_keys(keys: Any) -> dict[Any, int]:
+    return {key: index for index, key in enumerate(dict.fromkeys(keys))}
 
 
 def is_composite(value: Any) -> bool:
@@ -149,36 +268,58 @@ def _encode_cftime(value: Any) -> Any:
     return ["cftime", name, fields, value.calendar, bool(value.has_year_zero)]
 
 
-def _describe_index(value: Any, name: Any) -> Any:
-    """Return the class and the frequency of the index of a coordinate, or None if it has none."""
-    xarray = import_module("xarray")
-    if (index := value.xindexes.get(name)) is None:
-        return None
-    if type(index) is not xarray.indexes.PandasIndex:
-        raise TypeError(
-            f"the {type(index).__name__} of coordinate {name!r} cannot be stored; "
-            "call reset_index or drop_indexes first"
-        )
-    labels = index.to_pandas_index()
-    is_time = type(labels).__name__ in ("DatetimeIndex", "TimedeltaIndex")
-    frequency = labels.freqstr if is_time else None
-    if (
-        frequency
-        and import_module("pandas").tseries.frequencies.to_offset(frequency) != labels.freq
-    ):
-        raise TypeError(f"the frequency {labels.freq!r} of coordinate {name!r} cannot be stored")
-    return {"frequency": frequency}
+def _list_objects(value: Any) -> list[Any]:
+    """Return `value` and its mutable parts, each of which another value may have too."""
+    match _get_xarray_type(value):
+        case "Dataset":
+            return [value, *value.variables.values()]
+        case "DataArray":
+            return [value, value.variable, *value.coords.variables.values()]
+    has_fill_value = _is_masked_array(value) and value._fill_value is not None
+    return [value, value._fill_value] if has_fill_value else [value]
 
 
-def parse_description(text: str) -> tuple[Any, list[Any]]:
-    """Return the node and the views of the result of `format_description`."""
+def assign_identities(composites: list[Composite]) -> None:
+    """Number each object that is in `composites` more than once, as in `ds` and `ds["u"]`."""
+    occurrences: dict[int, list[tuple[Composite, int]]] = {}
+    for composite in composites:
+        for index, item in enumerate(_list_objects(composite.value)):
+            occurrences.setdefault(id(item), []).append((composite, index))
+    for identity, items in enumerate(occurrences.values()):
+        for composite, index in items if len(items) > 1 else ():
+            composite.identities.append((index, identity))
+
+
+def parse_views(text: str) -> list[Any]:
+    """Return the views in the result of `format_description`."""
+    return list(import_module("json").loads(text).get("views", []))
+
+
+def decode_composite(text: str, arrays: list[Any], shared: dict[int, Any] | None = None) -> Any:
+    """Return the value with the description `text`. It uses `arrays` without a copy.
+
+    `shared` has the objects of the earlier variables of a checkpoint by their identity.
+    """
     description = import_module("json").loads(text)
-    return description["value"], description.get("views", [])
-
-
-def decode_composite(text: str, arrays: list[Any]) -> Any:
-    """Return the value with the description `text`. It uses `arrays` without a copy."""
-    return _decode(parse_description(text)[0], arrays)
+    value = _decode(description["value"], arrays)
+    if order := description.get("order"):
+        names, dimensions = list(value._variables.items()), list(value._dims.items())
+        value._variables = dict(names[index] for index in order[0])
+        value._dims = dict(dimensions[index] for index in order[1])
+    if shared is None or "identities" not in description:
+        return value
+    objects = _list_objects(value)
+    for index, identity in description["identities"]:
+        objects[index] = shared.setdefault(identity, objects[index])
+    match _get_xarray_type(value):
+        case "Dataset":
+            value._variables = dict(zip(value._variables, objects[1:], strict=True))
+        case "DataArray":
+            value._variable = objects[1]
+            value._coords = dict(zip(value._coords, objects[2:], strict=True))
+        case None if len(objects) > 1:
+            value._fill_value = objects[1]
+    return objects[0]
 
 
 def _decode(node: Any, arrays: list[Any]) -> Any:
@@ -216,44 +357,70 @@ def _decode(node: Any, arrays: list[Any]) -> Any:
         case ["masked", *parts]:
             data, mask, fill_value, is_hard = decode_each(parts)
             mask = numpy.ma.nomask if mask is None else mask
-            options = {
-                "fill_value": fill_value,
-                "hard_mask": is_hard,
-                "shrink": mask is numpy.ma.nomask,
-            }
-            return numpy.ma.MaskedArray(data, mask, **options)
+            value = numpy.ma.MaskedArray(
+                data, mask, hard_mask=is_hard, shrink=mask is numpy.ma.nomask
+            )
+            # The constructor would convert it to the dtype of the data, which arithmetic does not.
+            value._fill_value = None if fill_value is None else numpy.array(fill_value)
+            return value
         case ["cftime", name, fields, calendar, has_year_zero]:
             cftime = import_module("cftime")
             if issubclass(time_type := getattr(cftime, name), cftime.datetime):
                 return time_type(*fields, calendar=calendar, has_year_zero=has_year_zero)
         case ["Variable", *parts]:
-            return import_module("xarray").Variable(*decode_each(parts))
+            dimensions, data, *parts = decode_each(parts)
+            # Otherwise xarray infers another dtype from the objects.
+            is_exact = data.dtype.kind == "O"
+            return import_module("xarray").Variable(dimensions, data, *parts, fastpath=is_exact)
         case ["coordinate", coordinates, name]:
-            return _decode_coordinates(coordinates, arrays)[_decode(name, arrays)]
+            coordinates, indexes = _decode_coordinates(coordinates, arrays)
+            name = _decode(name, arrays)
+            return _create_data_array(coordinates[name], coordinates, indexes, name)
         case ["DataArray", coordinates, parts, name]:
-            dimensions, data, attributes, encoding = decode_each(parts)
-            coordinates = _decode_coordinates(coordinates, arrays)
-            value = import_module("xarray").DataArray(data, coordinates, dimensions)
-            value.name, value.attrs, value.encoding = _decode(name, arrays), attributes, encoding
-            return value
+            variable, name = decode_each([["Variable", *parts], name])
+            return _create_data_array(variable, *_decode_coordinates(coordinates, arrays), name)
         case ["Dataset", coordinates, variables, *parts]:
             variables = dict(decode_each([key, ["Variable", *it]]) for key, it in variables)
-            coordinates = _decode_coordinates(coordinates, arrays)
-            value = import_module("xarray").Dataset(variables, coordinates)
+            coordinates, indexes = _decode_coordinates(coordinates, arrays)
+            # The constructor makes a coordinate of a variable with the name of its dimension.
+            value = import_module("xarray").Dataset._construct_direct(
+                variables | coordinates, set(coordinates), indexes=indexes
+            )
             value.attrs, value.encoding = decode_each(parts)
             return value
     raise ValueError(f"the description of a composite has the unknown node {str(node)[:80]}")
 
 
-def _decode_coordinates(nodes: list[Any], arrays: list[Any]) -> Any:
-    xarray, variables, indexes = import_module("xarray"), {}, {}
+def _create_data_array(variable: Any, coordinates: Any, indexes: Any, name: Any) -> Any:
+    """Without `fastpath`, the constructor copies each coordinate."""
+    xarray = import_module("xarray")
+    return xarray.DataArray(variable, coordinates, name=name, indexes=indexes, fastpath=True)
+
+
+def _decode_coordinates(nodes: list[Any], arrays: list[Any]) -> tuple[Any, Any]:
+    """Return the variables and the indexes by name."""
+    variables, indexes = {}, {}
     for key, index, parts in nodes:
         name, variable = _decode(key, arrays), _decode(["Variable", *parts], arrays)
         variables[name] = variable
         if index is not None:
-            index_type = xarray.indexes.PandasIndex
-            indexes[name] = index_type.from_variables({name: variable}, options={})
-            if index["frequency"]:
-                indexes[name].to_pandas_index().freq = index["frequency"]
+            indexes[name] = _decode_index(index, name, variable)
             variables |= indexes[name].create_variables({name: variable})
-    return xarray.Coordinates(variables, indexes)
+    return variables, indexes
+
+
+def _decode_index(description: dict[str, Any], name: Any, variable: Any) -> Any:
+    index_type, pandas = import_module("xarray").core.indexes.PandasIndex, import_module("pandas")
+    index = index_type.from_variables({name: variable}, options={})
+    if "range" in description:
+        index.index = pandas.RangeIndex(*description["range"], name=name)
+    elif description.get("class") == "CFTimeIndex":
+        index.index = import_module("xarray").CFTimeIndex(variable.data, name=name)
+    elif "dtype" in description:
+        index.index = pandas.Index(variable.data, description["dtype"], name=name)
+    if description["frequency"]:
+        labels = index.index
+        frequency = pandas.tseries.frequencies.to_offset(description["frequency"])
+        # The setter refuses a frequency that pandas has rounded. Its field depends on the release.
+        (labels._data if hasattr(labels._data, "_freq") else labels)._freq = frequency
+    return index

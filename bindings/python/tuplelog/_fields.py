@@ -41,7 +41,7 @@ def reduce_field(value: object, limit_bytes: int) -> object:
 
     numpy = import_module("numpy")
     if is_composite(value):
-        value = Composite(value)
+        value = Composite(value, is_variable=False)
     if isinstance(value, Composite):
         check_length("the value", value.nbytes, limit_bytes)
         arrays = [reduce_field(array, limit_bytes) for array in value.arrays]

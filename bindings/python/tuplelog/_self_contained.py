@@ -47,6 +47,8 @@ def check_mapping_attributes(mapping: object) -> None:
     """Raise TypeError if `mapping` is a dict or a UserDict with attributes beside its items."""
     if (xarray := get_imported_module("xarray")) and isinstance(mapping, xarray.Dataset):
         raise TypeError('a Dataset would be restored as a dict; store {"name": dataset}')
+    if xarray and isinstance(mapping, getattr(xarray, "DataTree", ())):
+        raise TypeError("a DataTree would be restored as a dict; store the Dataset of each node")
     if type(mapping) is dict or not isinstance(mapping, dict | UserDict):
         return
     attributes = {}

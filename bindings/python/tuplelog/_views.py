@@ -8,7 +8,7 @@ import contextlib
 import mmap
 from typing import Any, Final, NamedTuple
 
-from tuplelog._composites import Composite, decode_composite, parse_description
+from tuplelog._composites import Composite, assign_identities, decode_composite, parse_views
 from tuplelog._imports import get_imported_module, import_module
 
 _ALIGNMENT: Final = 64
@@ -46,9 +46,10 @@ class _SharedMapping(mmap.mmap):
 def list_views(values: list[Any]) -> list[View | None]:
     """Return the view of each array that a new contiguous array would not replace exactly.
 
-    A `Composite` among `values` gets the views of its own arrays.
+    A `Composite` among `values` gets the views of its own arrays, and its identities.
     """
     composites = [value for value in values if isinstance(value, Composite)]
+    assign_identities(composites)
     views = _list_array_views(values + [array for it in composites for array in it.arrays])
     remaining_views = iter(views[len(values) :])
     for composite in composites:
@@ -157,12 +158,13 @@ def restore_variables(
     """Give `variables` their `views`, and replace the list of arrays of each composite by that."""
     for name, text in descriptions.items():
         variables |= {(name, index): array for index, array in enumerate(variables[name])}
-        views |= {(name, index): it for index, it in enumerate(parse_description(text)[1]) if it}
+        views |= {(name, index): it for index, it in enumerate(parse_views(text)) if it}
     if views:
         _restore_views(variables, views)
+    shared: dict[int, Any] = {}
     for name, text in descriptions.items():
         arrays = [variables.pop((name, index)) for index in range(len(variables[name]))]
-        variables[name] = decode_composite(text, arrays)
+        variables[name] = decode_composite(text, arrays, shared)
 
 
 def _restore_views(variables: dict[Any, Any], views: dict[Any, tuple[Any, ...]]) -> None:
