@@ -10,7 +10,7 @@ handle, and the error dropped them. Likewise a refused Fortran take deallocated 
 `tuplelog_finish` closed the process.
 
 **Fix.** The C library checks for an exchange before it takes the variables, for a checkpoint and for a suspension. That
-was the only refusal left at that point, since the size is checked when a variable is added. Fortran returns from both
+was taken for the only refusal left, [wrongly](refusal-changed-arguments.md). Fortran returns from both
 calls at once on an invalid argument.
 
 **Cost.** None. A program that repeats a refused checkpoint must not add its variables again.

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use tuplelog::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog::{
-    Array, ArrayLayout, ArrayView, Bytes, CheckpointBuilder, Element, Result, Tuple, Value,
+    Array, ArrayLayout, ArrayView, Bytes, CheckpointBuilder, Element, Process, Result, Tuple, Value,
 };
 
 use crate::array::Layout;
@@ -109,14 +109,21 @@ impl Handle {
         builder
     }
 
-    pub(crate) fn take_variables(&mut self) -> Result<CheckpointBuilder> {
+    /// Passes the added variables to `save`. They remain if that refuses them.
+    pub(crate) fn save_variables(
+        &mut self,
+        save: impl FnOnce(&mut Process, Bytes) -> Result<()>,
+    ) -> Result<()> {
         flush_output(&mut self.process)?;
-        // A refused checkpoint must keep the variables, and the child of a fork must not touch them.
+        // The child of a fork must not touch the variables.
         self.process.check_checkpoint_allowed()?;
-        self.next_checkpoint.take_if(|builder| !builder.is_empty()).ok_or_else(|| {
-            reject_argument(
+        if self.next_checkpoint.as_ref().is_none_or(CheckpointBuilder::is_empty) {
+            return Err(reject_argument(
                 "the checkpoint has no variable; call tuplelog_add_variable before each one",
-            )
+            ));
+        }
+        CheckpointBuilder::save_with(&mut self.next_checkpoint, |data| {
+            save(&mut self.process, data)
         })
     }
 }
@@ -128,8 +135,9 @@ pub extern "C" fn tuplelog_checkpoint_variables(
     wait: bool,
 ) -> Status {
     run_with_handle(process, |handle| {
-        let (data, process) = (handle.take_variables()?, &mut handle.process);
-        if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
+        handle.save_variables(|process, data| {
+            if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
+        })
     })
 }
 

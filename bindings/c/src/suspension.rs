@@ -44,10 +44,7 @@ pub unsafe extern "C" fn tuplelog_suspend(
 /// Like `tuplelog_suspend`, with the variables of `tuplelog_add_variable`.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_suspend_variables(process: Option<&mut Handle>) -> Status {
-    suspend_and_exit(process, |handle| {
-        let data = handle.take_variables()?;
-        handle.process.suspend(data)
-    })
+    suspend_and_exit(process, |handle| handle.save_variables(|process, data| process.suspend(data)))
 }
 
 /// Like `tuplelog_suspend`, with the contents of the file `path`, which the program has closed.

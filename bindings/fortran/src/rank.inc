@@ -15,11 +15,7 @@
     ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
     type(c_field) :: field
-    if (get_field(tuple, index, tuplelog_type_array, field, stat)) then
-      call COPY_ARRAY(field, array, stat)
-    else if (allocated(array)) then
-      deallocate (array)
-    end if
+    if (get_field(tuple, index, tuplelog_type_array, field, stat)) call COPY_ARRAY(field, array, stat)
   end subroutine
 
   subroutine PUT_ARRAY(process, key, array, stat)
@@ -38,10 +34,7 @@
     integer, intent(out), optional :: stat
     logical :: is_matched
     call MATCH_ARRAY(c_take, process, key, array, is_matched, timeout, stat)
-    if (is_matched .and. .not. allocated(array)) then
-      call report_status(tuplelog_status_failed, stat)
-      call close_after_failed_copy(process, tuplelog_status_failed, stat)
-    end if
+    if (is_matched) call close_after_failed_copy(process, tuplelog_status_failed, stat)
   end subroutine
 
   subroutine READ_ARRAY(process, key, array, timeout, stat)
@@ -70,7 +63,7 @@
     call match_fields(operation, process, [view_fields(key), any_array], matches, timeout, status)
     call report_status(status, stat)
     is_matched = matches%tuple_count > 0
-    if (status == tuplelog_status_invalid_argument) return
+    if (is_refused(stat)) return
     if (.not. is_matched .and. allocated(array)) deallocate (array)
     if (.not. is_matched) return
     fields => view_match(matches, 1)
@@ -197,20 +190,25 @@
     call c_free_matches(matches)
   end subroutine
 
-  !> As in an assignment, an `array` that has the shape of `field` keeps its bounds and its memory.
+  !> As in an assignment, an `array` that has the shape of `field` keeps its bounds and its memory. After an
+  !> error it is unchanged.
   subroutine COPY_ARRAY(field, array, stat)
     type(c_field), intent(in) :: field
     ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
+    ELEMENT, allocatable :: copy(DIMENSIONS)
     integer(int64) :: extents(RANK)
     integer :: status
     extents = get_extents(field, RANK)
     if (allocated(array)) then
-      if (any(ARRAY_SHAPE /= extents)) deallocate (array)
+      if (all(ARRAY_SHAPE == extents)) then
+        call fill_elements(field, array, extents, stat)
+        return
+      end if
     end if
-    if (.not. allocated(array)) allocate (array(EXTENTS))
-    call fill_elements(field, array, extents, status)
-    if (status /= tuplelog_status_ok) deallocate (array)
+    allocate (copy(EXTENTS))
+    call fill_elements(field, copy, extents, status)
+    if (status == tuplelog_status_ok) call move_alloc(copy, array)
     call report_status(status, stat)
   end subroutine
 #undef ARRAY_SHAPE

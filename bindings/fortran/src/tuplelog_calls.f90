@@ -13,7 +13,13 @@ module tuplelog_calls
   public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
   public :: tuplelog_start_exchange, tuplelog_wait_exchange
   public :: put_fields, match_fields, get_handle, convert_string, flush_units
-  public :: close_after_failed_copy
+  public :: close_after_failed_copy, get_identity, require_open_process
+
+  !> What is fixed at the open, and remains after the close.
+  type, public :: process_identity
+    logical :: is_known = .false., has_checkpoint = .false.
+    integer :: rank = -1, size = -1, stream_index = -1, stream_count = -1
+  end type
 
   !> One incarnation of a logical process. One thread at a time may use it.
   type, public :: tuplelog_process
@@ -21,6 +27,7 @@ module tuplelog_calls
     type(c_ptr) :: handle = c_null_ptr
     !> Whether `handle` only remains to repeat the error of `close_after_failed_copy`.
     logical :: has_failed_copy = .false.
+    type(process_identity) :: identity
   end type
 
   !> Adds a tuple, or the tuple of some fields and an array, and returns once it is durable.
@@ -61,6 +68,7 @@ contains
     integer(c_int) :: status
     type(c_string), target :: strings(3)
     type(c_options) :: options
+    integer(c_size_t) :: length
     if (present(cluster)) options%cluster = convert_string(cluster, strings(1))
     if (present(space)) options%space = convert_string(space, strings(2))
     if (present(name)) options%name = convert_string(name, strings(3))
@@ -71,6 +79,7 @@ contains
       call reject_argument("the process variable is already open; call tuplelog_close first", stat)
       return
     end if
+    process%identity = process_identity()
     is_external = .false.
     is_read_only = .false.
     stream_index = 0
@@ -90,6 +99,10 @@ contains
       status = c_open(options, process%handle)
     end if
     call report_status(status, stat)
+    if (status /= tuplelog_status_ok) return
+    process%identity = process_identity(.true., c_associated(c_restored_checkpoint(process%handle, length)), &
+                                        int(c_rank(process%handle)), int(c_size(process%handle)), &
+                                        int(c_stream_index(process%handle)), int(c_stream_count(process%handle)))
   end subroutine
 
   !> Declares that the program has accepted its restored checkpoint, or needs none. Each of several
@@ -116,31 +129,55 @@ contains
   subroutine tuplelog_close(process)
     type(tuplelog_process), intent(inout) :: process
     call c_close(process%handle)
-    process = tuplelog_process()
+    process%handle = c_null_ptr
+    process%has_failed_copy = .false.
+  end subroutine
+
+  !> A query has no `stat`, and each of its values would be a plausible answer. So an error stops the program.
+  type(process_identity) function get_identity(process, query)
+    type(tuplelog_process), intent(in) :: process
+    character(*), intent(in) :: query
+    if (.not. process%identity%is_known) call require_open_process(process, query)
+    get_identity = process%identity
+  end function
+
+  subroutine require_open_process(process, query)
+    type(tuplelog_process), intent(in) :: process
+    character(*), intent(in) :: query
+    if (.not. c_associated(process%handle)) &
+      call stop_with_error(query // " needs an open process; call it after tuplelog_open, and before tuplelog_finish")
   end subroutine
 
   !> Returns the index of the process in its group, from 0, or -1 if it has none.
   integer function tuplelog_rank(process)
     type(tuplelog_process), intent(in) :: process
-    tuplelog_rank = int(c_rank(process%handle))
+    type(process_identity) :: identity
+    identity = get_identity(process, "tuplelog_rank")
+    tuplelog_rank = identity%rank
   end function
 
   !> Returns the number of processes in the group, or -1 if it has none.
   integer function tuplelog_size(process)
     type(tuplelog_process), intent(in) :: process
-    tuplelog_size = int(c_size(process%handle))
+    type(process_identity) :: identity
+    identity = get_identity(process, "tuplelog_size")
+    tuplelog_size = identity%size
   end function
 
   !> Returns the index of the stream among those of its worker, from 0.
   integer function tuplelog_stream_index(process)
     type(tuplelog_process), intent(in) :: process
-    tuplelog_stream_index = int(c_stream_index(process%handle))
+    type(process_identity) :: identity
+    identity = get_identity(process, "tuplelog_stream_index")
+    tuplelog_stream_index = identity%stream_index
   end function
 
   !> Returns the number of streams of the worker, or 1 for an external process.
   integer function tuplelog_stream_count(process)
     type(tuplelog_process), intent(in) :: process
-    tuplelog_stream_count = int(c_stream_count(process%handle))
+    type(process_identity) :: identity
+    identity = get_identity(process, "tuplelog_stream_count")
+    tuplelog_stream_count = identity%stream_count
   end function
 
   subroutine put_tuple(process, tuple, stat)
@@ -153,30 +190,30 @@ contains
   subroutine take_tuple(process, template, tuple, timeout, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: template
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     type(c_matches) :: matches
     call match_fields(c_take, process, view_fields(template), matches, timeout, stat)
-    call copy_match(matches, tuple)
+    call copy_match(matches, tuple, stat)
   end subroutine
 
   subroutine read_tuple(process, template, tuple, timeout, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: template
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     type(c_matches) :: matches
     call match_fields(c_read, process, view_fields(template), matches, timeout, stat)
-    call copy_match(matches, tuple)
+    call copy_match(matches, tuple, stat)
   end subroutine
 
   !> Removes a match. If the space has none, `tuple` has no fields.
   subroutine tuplelog_try_take(process, template, tuple, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in) :: template
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     integer, intent(out), optional :: stat
     call take_tuple(process, template, tuple, 0.0_real64, stat)
   end subroutine
@@ -185,7 +222,7 @@ contains
   subroutine tuplelog_try_read(process, template, tuple, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in) :: template
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     integer, intent(out), optional :: stat
     call read_tuple(process, template, tuple, 0.0_real64, stat)
   end subroutine
@@ -205,21 +242,21 @@ contains
   subroutine tuplelog_take_each(process, templates, tuples, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: templates(:)
-    type(tuplelog_tuple), allocatable, intent(out) :: tuples(:)
+    type(tuplelog_tuple), allocatable, intent(inout) :: tuples(:)
     integer, intent(out), optional :: stat
     type(c_field), allocatable, target :: fields(:)
     type(c_tuple), allocatable :: views(:)
     type(c_matches) :: matches
     call view_tuples(templates, fields, views)
     call report_status(c_take_each(process%handle, views, size(views, kind=c_size_t), matches), stat)
-    call copy_matches(matches, tuples)
+    call copy_matches(matches, tuples, stat)
   end subroutine
 
   !> Puts `new_tuples`, and takes one match per template into `tuples`, in one round trip.
   subroutine tuplelog_put_and_take_each(process, new_tuples, templates, tuples, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: new_tuples(:), templates(:)
-    type(tuplelog_tuple), allocatable, intent(out) :: tuples(:)
+    type(tuplelog_tuple), allocatable, intent(inout) :: tuples(:)
     integer, intent(out), optional :: stat
     type(c_field), allocatable, target :: new_fields(:), fields(:)
     type(c_tuple), allocatable :: new_views(:), views(:)
@@ -228,7 +265,7 @@ contains
     call view_tuples(templates, fields, views)
     call report_status(c_put_and_take_each(process%handle, new_views, &
       size(new_views, kind=c_size_t), views, size(views, kind=c_size_t), matches), stat)
-    call copy_matches(matches, tuples)
+    call copy_matches(matches, tuples, stat)
   end subroutine
 
   !> Starts a `tuplelog_put_and_take_each` that continues while the program computes.
@@ -247,18 +284,18 @@ contains
   !> Waits for the end of `tuplelog_start_exchange`, and returns one match per template.
   subroutine tuplelog_wait_exchange(process, tuples, stat)
     type(tuplelog_process), intent(inout) :: process
-    type(tuplelog_tuple), allocatable, intent(out) :: tuples(:)
+    type(tuplelog_tuple), allocatable, intent(inout) :: tuples(:)
     integer, intent(out), optional :: stat
     type(c_matches) :: matches
     call report_status(c_wait_exchange(process%handle, matches), stat)
-    call copy_matches(matches, tuples)
+    call copy_matches(matches, tuples, stat)
   end subroutine
 
   !> Waits for a match, and removes up to `max_count` matches.
   subroutine tuplelog_take_many(process, template, tuples, max_count, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in) :: template
-    type(tuplelog_tuple), allocatable, intent(out) :: tuples(:)
+    type(tuplelog_tuple), allocatable, intent(inout) :: tuples(:)
     integer, intent(in) :: max_count
     integer, intent(out), optional :: stat
     call match_many(c_take_many, process, template, tuples, max_count, stat)
@@ -268,7 +305,7 @@ contains
   subroutine tuplelog_read_all(process, template, tuples, max_count, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in) :: template
-    type(tuplelog_tuple), allocatable, intent(out) :: tuples(:)
+    type(tuplelog_tuple), allocatable, intent(inout) :: tuples(:)
     integer, intent(in), optional :: max_count
     integer, intent(out), optional :: stat
     call match_many(c_read_all, process, template, tuples, max_count, stat)
@@ -388,7 +425,7 @@ contains
     procedure(c_counted_call) :: operation
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: template
-    type(tuplelog_tuple), allocatable, intent(out) :: tuples(:)
+    type(tuplelog_tuple), allocatable, intent(inout) :: tuples(:)
     integer, intent(in), optional :: max_count
     integer, intent(out), optional :: stat
     type(c_matches) :: matches
@@ -400,7 +437,7 @@ contains
     if (present(max_count)) limit = max(max_count, 0)
     status = operation(process%handle, view_fields(template), field_count, limit, matches)
     call report_status(status, stat)
-    call copy_matches(matches, tuples)
+    call copy_matches(matches, tuples, stat)
   end subroutine
 
   !> Returns `text` without its trailing blanks as a C string, which `storage` holds.

@@ -64,8 +64,9 @@ contains
   !> Returns whether the open has restored a checkpoint.
   logical function tuplelog_has_checkpoint(process)
     type(tuplelog_process), intent(in) :: process
-    integer(c_size_t) :: length
-    tuplelog_has_checkpoint = c_associated(c_restored_checkpoint(get_handle(process), length))
+    type(process_identity) :: identity
+    identity = get_identity(process, "tuplelog_has_checkpoint")
+    tuplelog_has_checkpoint = identity%has_checkpoint
   end function
 
   subroutine add_variable_value(process, name, value, stat)
@@ -178,6 +179,7 @@ contains
     integer(int8), pointer, contiguous :: checkpoint(:)
     integer(c_size_t) :: length
     type(c_ptr) :: address
+    call require_open_process(process, "tuplelog_restored_checkpoint")
     address = c_restored_checkpoint(get_handle(process), length)
     if (.not. c_associated(address)) return
     call c_f_pointer(address, checkpoint, [length])

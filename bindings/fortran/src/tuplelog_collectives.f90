@@ -50,7 +50,7 @@ contains
     type(tuplelog_tuple), target :: tuple
     type(c_field) :: field
     type(c_matches) :: matches
-    if (tuplelog_get_group_rank(process, group) == root) field = view_value(value, tuple)
+    if (find_group_rank(process, group) == root) field = view_value(value, tuple)
     call expect_result(process, describe_variable(value))
     call broadcast_field(process, field, [root], matches, group, stat)
     call receive_value(process, matches, value, stat)
@@ -113,6 +113,10 @@ contains
     type(c_tuple), pointer :: views(:)
     type(c_field) :: field
     type(c_ptr) :: group_view
+    if (get_field_type(rank) /= tuplelog_type_int .and. .not. same_type_as(rank, tuple)) then
+      call reject_argument("rank must be an integer of 32 or 64 bits, or a tuple", stat)
+      return
+    end if
     field = view_value(value, tuple)
     call expect_result(process, describe_variable(value))
     group_view = convert_group(group, storage)
@@ -126,7 +130,8 @@ contains
     call c_f_pointer(matches%tuples, views, [2])
     rank_match = c_matches(c_loc(views(2)), 1)
     call receive_value(process, rank_match, rank, stat)
-    matches%tuple_count = merge(1, 0, c_associated(get_handle(process)))
+    matches%tuple_count = 1
+    if (present(stat)) matches%tuple_count = merge(1, 0, stat == tuplelog_status_ok)
     call receive_value(process, matches, value, stat)
     call c_free_matches(matches)
   end subroutine
@@ -135,7 +140,7 @@ contains
   subroutine tuplelog_alltoall(process, values, received, group, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: values
-    type(tuplelog_tuple), intent(out) :: received
+    type(tuplelog_tuple), intent(inout) :: received
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
     type(group_storage), target :: storage
@@ -144,7 +149,7 @@ contains
     value_count = tuplelog_field_count(values)
     call report_status(c_alltoall(get_handle(process), view_fields(values), value_count, &
                                   convert_group(group, storage), matches), stat)
-    call copy_values(matches, received)
+    call copy_values(matches, received, stat)
   end subroutine
 
   !> At rank `root`, field `i + 1` of `values` becomes the value of rank `i`. At other members,
@@ -152,7 +157,7 @@ contains
   subroutine tuplelog_gather(process, value, values, root, group, stat)
     type(tuplelog_process), intent(inout) :: process
     class(*), intent(in) :: value
-    type(tuplelog_tuple), intent(out) :: values
+    type(tuplelog_tuple), intent(inout) :: values
     integer, intent(in) :: root
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
@@ -161,14 +166,14 @@ contains
     type(c_matches) :: matches
     call report_status(c_gather(get_handle(process), view_value(value, tuple), &
                                 int(root, c_int64_t), convert_group(group, storage), matches), stat)
-    call copy_values(matches, values)
+    call copy_values(matches, values, stat)
   end subroutine
 
   !> Like `tuplelog_gather`, but every member gets `values`.
   subroutine tuplelog_allgather(process, value, values, group, stat)
     type(tuplelog_process), intent(inout) :: process
     class(*), intent(in) :: value
-    type(tuplelog_tuple), intent(out) :: values
+    type(tuplelog_tuple), intent(inout) :: values
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
     type(tuplelog_tuple), target :: tuple
@@ -176,7 +181,7 @@ contains
     type(c_matches) :: matches
     call report_status(c_allgather(get_handle(process), view_value(value, tuple), &
                                    convert_group(group, storage), matches), stat)
-    call copy_values(matches, values)
+    call copy_values(matches, values, stat)
   end subroutine
 
   !> At rank `i`, `value` becomes field `i + 1` of the `values` of rank `root`.

@@ -50,31 +50,34 @@ contains
   !> from now on. A worker whose rank is not among them should finish.
   subroutine tuplelog_update_members(process, ranks, stat)
     type(tuplelog_process), intent(inout) :: process
-    integer, allocatable, intent(out) :: ranks(:)
+    integer, allocatable, intent(inout) :: ranks(:)
     integer, intent(out), optional :: stat
     type(c_matches) :: matches
     call report_status(c_update_members(get_handle(process), matches), stat)
-    call copy_ranks(matches, ranks)
+    call copy_ranks(matches, ranks, stat)
   end subroutine
 
   !> Returns the active ranks of the elastic group `group`, and waits for no member. The answer is logged.
   subroutine tuplelog_list_members(process, group, ranks, stat)
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: group
-    integer, allocatable, intent(out) :: ranks(:)
+    integer, allocatable, intent(inout) :: ranks(:)
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
     type(c_matches) :: matches
     call report_status(c_list_members(get_handle(process), convert_string(group, storage), matches), stat)
-    call copy_ranks(matches, ranks)
+    call copy_ranks(matches, ranks, stat)
   end subroutine
 
-  subroutine copy_ranks(matches, ranks)
+  subroutine copy_ranks(matches, ranks, stat)
     use tuplelog_int64_arrays, only: tuplelog_get
     type(c_matches), intent(inout) :: matches
-    integer, allocatable, intent(out) :: ranks(:)
+    integer, allocatable, intent(inout) :: ranks(:)
+    integer, intent(in), optional :: stat
     integer(c_int64_t), allocatable :: values(:)
     type(tuplelog_tuple) :: tuple
+    if (is_refused(stat)) return
+    if (allocated(ranks)) deallocate (ranks)
     call copy_match(matches, tuple)
     if (tuplelog_field_count(tuple) == 0) return
     call tuplelog_get(tuple, 1, values)
@@ -88,7 +91,7 @@ contains
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: sender
     type(tuplelog_tuple), intent(in) :: template
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     integer, intent(out), optional :: stat
     call match_from(c_take_from, process, sender, template, tuple, stat)
   end subroutine
@@ -98,7 +101,7 @@ contains
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: sender
     type(tuplelog_tuple), intent(in) :: template
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     integer, intent(out), optional :: stat
     call match_from(c_read_from, process, sender, template, tuple, stat)
   end subroutine
@@ -108,7 +111,7 @@ contains
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: sender
     type(tuplelog_tuple), intent(in), target :: template
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
     type(c_matches) :: matches
@@ -118,7 +121,7 @@ contains
     status = operation(get_handle(process), convert_string(sender, storage), view_fields(template), &
       field_count, matches)
     call report_status(status, stat)
-    call copy_match(matches, tuple)
+    call copy_match(matches, tuple, stat)
   end subroutine
 
   !> Tells `tuplelog status` that the model is at `model_time`, and ends at `end_time`, both in `unit`. It

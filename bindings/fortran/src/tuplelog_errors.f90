@@ -5,7 +5,7 @@ module tuplelog_errors
   implicit none
   private
   public :: tuplelog_last_error, report_status, reject_argument, stop_with_error
-  public :: copy_c_string, is_in_io_statement
+  public :: copy_c_string, is_in_io_statement, is_refused
 
   interface
     integer(c_intptr_t) function c_uselocale(locale) bind(c, name="uselocale")
@@ -65,6 +65,14 @@ contains
       call stop_with_error(tuplelog_last_error())
     end if
   end subroutine
+
+  !> Returns whether the call that has set `stat` had no effect, so that its arguments must keep their values.
+  logical function is_refused(stat)
+    integer, intent(in), optional :: stat
+    is_refused = present(stat)
+    if (is_refused) is_refused = stat == tuplelog_status_invalid_argument .or. &
+                                 stat == tuplelog_status_membership_changed
+  end function
 
   subroutine stop_with_error(message)
     character(*), intent(in) :: message

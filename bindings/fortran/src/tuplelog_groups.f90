@@ -4,7 +4,7 @@ module tuplelog_groups
   use tuplelog_calls
   implicit none
   private
-  public :: tuplelog_group, tuplelog_get_group_rank, group_storage, convert_group
+  public :: tuplelog_group, tuplelog_get_group_rank, find_group_rank, group_storage, convert_group
 
   !> An ordered list that each member gives. The rank of a member is its index, from 0.
   type :: tuplelog_group
@@ -60,6 +60,18 @@ contains
 
   !> Returns the index of `process` in `group`, from 0, or -1 if it is no member. It makes no call.
   integer function tuplelog_get_group_rank(process, group) result(rank)
+    type(tuplelog_process), intent(in) :: process
+    type(tuplelog_group), intent(in), optional :: group
+    if (present(group) .or. c_associated(get_handle(process))) then
+      call require_open_process(process, "tuplelog_get_group_rank")
+      rank = find_group_rank(process, group)
+    else
+      rank = tuplelog_rank(process)
+    end if
+  end function
+
+  !> Like `tuplelog_get_group_rank`, but returns -1 if `process` is closed.
+  integer function find_group_rank(process, group) result(rank)
     type(tuplelog_process), intent(in) :: process
     type(tuplelog_group), intent(in), optional :: group
     type(group_storage), target :: storage

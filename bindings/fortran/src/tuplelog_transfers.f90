@@ -66,7 +66,7 @@ contains
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in) :: template
     character(*), intent(in) :: path
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     call match_file(c_take_file, process, template, path, tuple, timeout, stat)
@@ -77,7 +77,7 @@ contains
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in) :: template
     character(*), intent(in) :: path
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     call match_file(c_read_file, process, template, path, tuple, timeout, stat)
@@ -89,7 +89,7 @@ contains
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: template
     integer, intent(in) :: lower(:), upper(:)
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     integer, intent(in), optional :: step(:)
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
@@ -108,7 +108,7 @@ contains
       ranges%step = steps
       call report_status(c_read_slice(get_handle(process), view_fields(template), count_fields(template), &
         ranges, size(ranges, kind=c_size_t), convert_timeout(timeout), matches), stat)
-      call copy_match(matches, tuple)
+      call copy_match(matches, tuple, stat)
     end if
   end subroutine
 
@@ -117,14 +117,14 @@ contains
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: template
     character(*), intent(in) :: path
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
     type(c_matches) :: matches
     call report_status(operation(get_handle(process), view_fields(template), count_fields(template), &
       convert_string(path, storage), convert_timeout(timeout), matches), stat)
-    call copy_match(matches, tuple)
+    call copy_match(matches, tuple, stat)
   end subroutine
 
   integer(c_size_t) function count_fields(tuple)

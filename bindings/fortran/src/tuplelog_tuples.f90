@@ -199,10 +199,11 @@ contains
   subroutine get_bytes(tuple, index, bytes, stat)
     type(tuplelog_tuple), intent(in), target :: tuple
     integer, intent(in) :: index
-    integer(int8), allocatable, intent(out) :: bytes(:)
+    integer(int8), allocatable, intent(inout) :: bytes(:)
     integer, intent(out), optional :: stat
     type(c_field) :: field
     if (.not. get_field(tuple, index, tuplelog_type_bytes, field, stat)) return
+    if (allocated(bytes)) deallocate (bytes)
     allocate (bytes(field%length))
     if (field%length > 0) bytes(:) = tuple%fields(index)%data
   end subroutine
@@ -252,12 +253,16 @@ contains
     end do
   end subroutine
 
-  !> Copies the tuples of `matches`, and frees them.
-  subroutine copy_matches(matches, tuples)
+  !> Copies the tuples of `matches`, and frees them. If `stat` is a refusal, `tuples` is unchanged. The same
+  !> holds for `copy_match` and `copy_values`.
+  subroutine copy_matches(matches, tuples, stat)
     type(c_matches), intent(inout) :: matches
-    type(tuplelog_tuple), allocatable, intent(out) :: tuples(:)
+    type(tuplelog_tuple), allocatable, intent(inout) :: tuples(:)
+    integer, intent(in), optional :: stat
     type(c_field), pointer :: fields(:)
     integer :: i, j
+    if (is_refused(stat)) return
+    if (allocated(tuples)) deallocate (tuples)
     allocate (tuples(matches%tuple_count))
     do i = 1, size(tuples)
       fields => view_match(matches, i)
@@ -270,10 +275,13 @@ contains
   end subroutine
 
   !> Copies the only tuple of `matches`, if there is one, and frees it.
-  subroutine copy_match(matches, tuple)
+  subroutine copy_match(matches, tuple, stat)
     type(c_matches), intent(inout) :: matches
-    type(tuplelog_tuple), intent(out) :: tuple
+    type(tuplelog_tuple), intent(inout) :: tuple
+    integer, intent(in), optional :: stat
     type(tuplelog_tuple), allocatable :: tuples(:)
+    if (is_refused(stat)) return
+    if (allocated(tuple%fields)) deallocate (tuple%fields)
     call copy_matches(matches, tuples)
     if (size(tuples) > 0) call move_alloc(tuples(1)%fields, tuple%fields)
   end subroutine
@@ -317,11 +325,14 @@ contains
   end function
 
   !> Copies the one field of each tuple of `matches` to a field of `values`, and frees `matches`.
-  subroutine copy_values(matches, values)
+  subroutine copy_values(matches, values, stat)
     type(c_matches), intent(inout) :: matches
-    type(tuplelog_tuple), intent(out) :: values
+    type(tuplelog_tuple), intent(inout) :: values
+    integer, intent(in), optional :: stat
     type(c_field), pointer :: fields(:)
     integer :: i
+    if (is_refused(stat)) return
+    if (allocated(values%fields)) deallocate (values%fields)
     allocate (values%fields(matches%tuple_count))
     do i = 1, size(values%fields)
       fields => view_match(matches, i)

@@ -337,6 +337,171 @@ contains
     call tuplelog_wait_exchange(process, tuples)
   end subroutine
 
+  !> The state of `process` refuses each call that its arguments do not.
+  subroutine expect_refusals_without_effects()
+    type(tuplelog_tuple) :: key, keys(1), tuple, fields
+    type(tuplelog_tuple), allocatable :: tuples(:)
+    type(tuplelog_group) :: group
+    real(real64), allocatable :: halo(:)
+    integer(int8), allocatable :: bytes(:)
+    integer, allocatable :: ranks(:)
+    integer :: i, number, stat
+    character(16) :: name
+    key = tuplelog_fields("key")
+    keys(1) = key
+    fields = key
+    call tuplelog_add(fields, [1.0_real32, 2.0_real32])
+    call tuplelog_add(fields, reshape([1.0_real64], [1, 1]))
+    tuple = tuplelog_fields(7)
+    group = create_single_group()
+    number = 7
+    allocate (tuples(2), ranks(2), bytes(2))
+    allocate (halo(0:1), source=7.0_real64)
+    call tuplelog_add_variable(process, "step", number)
+    do i = 1, huge(i) - 1
+      select case (i)
+      case (1); call tuplelog_put(process, key, stat=stat)
+      case (2); call tuplelog_put(process, key, halo, stat=stat)
+      case (3); call tuplelog_put_many(process, keys, stat=stat)
+      case (4); call tuplelog_take(process, key, tuple, stat=stat)
+      case (5); call tuplelog_take(process, key, halo, stat=stat)
+      case (6); call tuplelog_read(process, key, tuple, stat=stat)
+      case (7); call tuplelog_read(process, key, halo, stat=stat)
+      case (8); call tuplelog_try_take(process, key, tuple, stat=stat)
+      case (9); call tuplelog_try_read(process, key, tuple, stat=stat)
+      case (10); call tuplelog_take_each(process, keys, tuples, stat=stat)
+      case (11); call tuplelog_put_and_take_each(process, keys, keys, tuples, stat=stat)
+      case (12); call tuplelog_start_exchange(process, keys, keys, stat=stat)
+      case (13); call tuplelog_take_many(process, key, tuples, 2, stat=stat)
+      case (14); call tuplelog_read_all(process, key, tuples, stat=stat)
+      case (15); call tuplelog_record(process, number, stat=stat)
+      case (16); call tuplelog_spawn(process, "child", ["true"], stat=stat)
+      case (17); call tuplelog_barrier(process, group, stat=stat)
+      case (18); call tuplelog_broadcast(process, number, 0, group, stat=stat)
+      case (19); call tuplelog_broadcast(process, halo, 0, group, stat=stat)
+      case (20); call tuplelog_allreduce(process, number, tuplelog_operation_sum, group, stat=stat)
+      case (21); call tuplelog_allreduce(process, halo, tuplelog_operation_sum, group, stat=stat)
+      case (22); call tuplelog_reduce(process, halo, tuplelog_operation_sum, 0, group, stat=stat)
+      case (23); call tuplelog_minloc(process, tuple, number, group, stat=stat)
+      case (24); call tuplelog_maxloc(process, tuple, number, group, stat=stat)
+      case (25); call tuplelog_gather(process, number, tuple, 0, group, stat=stat)
+      case (26); call tuplelog_allgather(process, number, tuple, group, stat=stat)
+      case (27); call tuplelog_scatter(process, key, number, 0, group, stat=stat)
+      case (28); call tuplelog_alltoall(process, key, tuple, group, stat=stat)
+      case (29); call tuplelog_put_file(process, key, "/proc/self/exe", stat=stat)
+      case (30); call tuplelog_take_file(process, key, "never-written", tuple, stat=stat)
+      case (31); call tuplelog_read_file(process, key, "never-written", tuple, stat=stat)
+      case (32); call tuplelog_read_slice(process, key, [1], [1], tuple, stat=stat)
+      case (33); call tuplelog_read_slice(process, key, [0], [1], tuple, stat=stat)
+      case (34); call tuplelog_update_members(process, ranks, stat=stat)
+      case (35); call tuplelog_list_members(process, "member", ranks, stat=stat)
+      case (36); call tuplelog_take_from(process, "member-0", key, tuple, stat=stat)
+      case (37); call tuplelog_read_from(process, "member-0", key, tuple, stat=stat)
+      case (38); call tuplelog_checkpoint_variables(process, stat=stat)
+      case (39); call tuplelog_checkpoint_variables(process, wait=.true., stat=stat)
+      case (40); call tuplelog_suspend_variables(process, stat=stat)
+      case (41); call tuplelog_checkpoint(process, bytes, stat=stat)
+      case (42); call tuplelog_suspend(process, bytes, stat=stat)
+      case (43); call tuplelog_add_variable(process, "", number, stat=stat)
+      case (44); call tuplelog_restore_variable(process, "missing", number, stat=stat)
+      case (45); call tuplelog_restore_variable(process, "missing", halo, stat=stat)
+      case (46); call tuplelog_restore_allocatable(process, "missing", halo, stat=stat)
+      case (47); call tuplelog_open(process, stat=stat)
+      case (48); call tuplelog_get(fields, 1, number, stat=stat)
+      case (49); call tuplelog_get(fields, 1, bytes, stat=stat)
+      case (50); call tuplelog_get(fields, 1, halo, stat=stat)
+      case (51); call tuplelog_get(fields, 2, halo, stat=stat)
+      case (52); call tuplelog_get(fields, 3, halo, stat=stat)
+      case (53); call tuplelog_get(fields, 4, halo, stat=stat)
+      case (54); call tuplelog_copy_array(fields, 2, halo, stat=stat)
+      case default; exit
+      end select
+      write (name, '(a, i0)') "call ", i
+      call expect_true(stat == tuplelog_status_invalid_argument, name // "is refused")
+      call expect_true(allocated(tuples) .and. allocated(ranks) .and. allocated(bytes) .and. allocated(halo), &
+                       name // "frees no argument")
+      call expect_true(all([size(tuples), size(ranks), size(bytes)] == 2) .and. lbound(halo, 1) == 0 .and. &
+                       all(halo == 7) .and. number == 7 .and. tuplelog_field_count(tuple) == 1, &
+                       name // "changes no argument")
+      call tuplelog_add_variable(process, "step", number, stat)
+      call expect_true(stat == tuplelog_status_invalid_argument, name // "keeps the variable")
+    end do
+  end subroutine
+
+  subroutine test_refusal_table()
+    type(tuplelog_tuple) :: halos(1)
+    halos(1) = tuplelog_fields("halo")
+    call tuplelog_start_exchange(process, halos, halos)
+    call expect_refusals_without_effects()
+    call tuplelog_close(process)
+    call tuplelog_open(process, read_only=.true.)
+    call expect_refusals_without_effects()
+  end subroutine
+
+  subroutine test_extremum_status()
+    type(tuplelog_tuple) :: values
+    real(real64) :: value, real_rank
+    integer :: rank, stat
+    value = 1
+    call tuplelog_minloc(process, value, real_rank, create_single_group(), stat)
+    call expect_true(stat == tuplelog_status_invalid_argument, "a real rank is refused")
+    call tuplelog_add(values, [value])
+    call tuplelog_maxloc(process, values, rank, create_single_group(), stat)
+    call expect_true(stat == tuplelog_status_collective, "the ranks of an array do not fit a scalar")
+  end subroutine
+
+  subroutine test_mistyped_read()
+    real(real64), allocatable :: halo(:)
+    integer :: stat
+    allocate (halo(0:3))
+    call tuplelog_put(process, tuplelog_fields("halo"), [1.0_real32])
+    call tuplelog_read(process, tuplelog_fields("halo"), halo, stat=stat)
+    call expect_true(stat == tuplelog_status_invalid_argument .and. allocated(halo), "the array remains")
+    call expect_true(lbound(halo, 1) == 0, "its bounds remain")
+  end subroutine
+
+  subroutine test_queries_after_finish()
+    call tuplelog_add_variable(process, "step", 1)
+    call checkpoint_and_reopen()
+    call tuplelog_finish(process)
+    call tuplelog_close(process)
+    call expect_true(all([tuplelog_rank(process), tuplelog_size(process), tuplelog_get_group_rank(process), &
+                          tuplelog_stream_index(process), tuplelog_stream_count(process)] == [0, 2, 0, 0, 1]), &
+                     "the identity remains")
+    call expect_true(tuplelog_has_checkpoint(process), "the checkpoint remains")
+  end subroutine
+
+  !> Each `real32` keeps its bits in any mode, and a `real64` is rounded as by the default mode.
+  subroutine test_real32_bits()
+    use, intrinsic :: ieee_arithmetic
+    real(real32) :: number, copy
+    real(real64) :: wide_number
+    real(real32), volatile :: expected
+    integer(int64) :: bits
+    integer :: i, stat
+    bits = 1
+    do i = 1, 20000
+      bits = ieor(bits, shiftl(bits, 13))
+      bits = ieor(bits, shiftr(bits, 7))
+      bits = ieor(bits, shiftl(bits, 17))
+      ! The exponents span those of `real32`, and a third of the numbers are ties or exact.
+      wide_number = transfer(ior(iand(bits, ibset(shiftl(maskr(52 - 28 * mod(i, 3) / 2, int64), &
+        28 * mod(i, 3) / 2), 63)), shiftl(860_int64 + mod(i, 290), 52)), wide_number)
+      expected = real(wide_number, real32)
+      number = transfer(shiftr(int(shifta(bits, 32), int32), mod(i, 2) * mod(i, 31)), number)
+      call ieee_set_underflow_mode(.false.)
+      call ieee_set_rounding_mode(ieee_up)
+      call tuplelog_get(tuplelog_fields(number), 1, copy)
+      call expect_true(transfer(copy, 0) == transfer(number, 0), "the bits of a real32")
+      call tuplelog_get(tuplelog_fields(wide_number), 1, copy, stat)
+      call expect_true(stat == 0 .and. transfer(copy, 0) == transfer(expected, 0), "the rounding of a real64")
+      call ieee_set_rounding_mode(ieee_nearest)
+      call ieee_set_underflow_mode(.true.)
+      call tuplelog_get(tuplelog_fields(number), 1, wide_number)
+      if (.not. ieee_is_nan(number)) call expect_true(wide_number == number, "the value of a real32")
+    end do
+  end subroutine
+
   subroutine test_scalar_status()
     type(tuplelog_tuple) :: tuple
     integer(int32) :: number
@@ -417,6 +582,19 @@ program arguments
     call test_empty_ranges(7 + command_argument_count(), 3)
   case ("refused-calls")
     call test_refused_calls()
+  case ("refusal-table")
+    call test_refusal_table()
+  case ("extremum-status")
+    call test_extremum_status()
+  case ("mistyped-read")
+    call test_mistyped_read()
+  case ("queries-after-finish")
+    call test_queries_after_finish()
+  case ("query-before-open")
+    process = tuplelog_process()
+    print *, tuplelog_has_checkpoint(process)
+  case ("real32-bits")
+    call test_real32_bits()
   case ("mistyped-take")
     call test_mistyped_take()
   case ("scalar-status")

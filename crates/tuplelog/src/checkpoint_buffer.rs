@@ -164,10 +164,7 @@ impl CheckpointBuffer {
         fill: impl FnOnce(&mut [u8]) -> Result<()>,
     ) -> Result<()> {
         let (start, end) = (self.length, self.length.saturating_add(length));
-        if end as u64 > MAX_CHECKPOINT_BYTES {
-            let (length, limit) = (end as u64, MAX_CHECKPOINT_BYTES);
-            return Err(ArgumentError::TooLarge { subject: "checkpoint", length, limit }.into());
-        }
+        check_checkpoint_length(end)?;
         let (pool, storage) = self.memory.get_mut()?;
         let prefix = storage.get_prefix_mut(pool, start, end).map_err(|cause| {
             ArgumentError::Other(format!("cannot allocate a checkpoint of {end} bytes: {cause}"))
@@ -229,6 +226,14 @@ impl From<CheckpointBuffer> for Bytes {
             Storage::Shared(shared) => pool.freeze_buffer(shared, buffer.length).into(),
         }
     }
+}
+
+pub(crate) fn check_checkpoint_length(length: usize) -> Result<()> {
+    let (length, limit) = (length as u64, MAX_CHECKPOINT_BYTES);
+    if length > limit {
+        return Err(ArgumentError::TooLarge { subject: "checkpoint", length, limit }.into());
+    }
+    Ok(())
 }
 
 #[cfg(test)]

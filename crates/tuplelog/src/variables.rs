@@ -14,8 +14,10 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::limits::MAX_ARRAY_RANK;
 use tuplelog_protocol::tuple::validate_name;
 
+use crate::checkpoint_buffer::check_checkpoint_length;
 use crate::{
-    ArgumentError, Array, CheckpointBuffer, Composite, Element, ElementType, Order, Result, Value,
+    ArgumentError, Array, CheckpointBuffer, Composite, Element, ElementType, Error, Order, Result,
+    Value,
 };
 
 /// The last byte is the version of the format.
@@ -136,12 +138,33 @@ impl CheckpointBuilder {
         self.replaceable_length = self.buffer.len();
     }
 
-    fn remove_replaced_variable(&mut self, name: &str) -> Result<()> {
-        let Some(removed) = self.ranges.get(name).cloned() else { return Ok(()) };
-        if removed.end > self.replaceable_length {
+    /// Passes the variables to `save`, and leaves `builder` empty unless that refuses them.
+    #[doc(hidden)]
+    pub fn save_with(
+        builder: &mut Option<Self>,
+        save: impl FnOnce(Bytes) -> Result<()>,
+    ) -> Result<()> {
+        let Self { buffer, ranges, replaceable_length } = builder.take().unwrap_or_default();
+        let data = Bytes::from(buffer);
+        let result = save(data.clone());
+        if let Err(Error::InvalidArgument(_)) = result {
+            let mut buffer = CheckpointBuffer::default();
+            buffer.append_bytes(&data)?;
+            *builder = Some(Self { buffer, ranges, replaceable_length });
+        }
+        result
+    }
+
+    fn check_replacement(&self, name: &str) -> Result<()> {
+        if self.ranges.get(name).is_some_and(|range| range.end > self.replaceable_length) {
             let message = format!("the checkpoint already has a variable {name:?}; add it once");
             return Err(ArgumentError::Other(message).into());
         }
+        Ok(())
+    }
+
+    fn remove_replaced_variable(&mut self, name: &str) -> Result<()> {
+        let Some(removed) = self.ranges.get(name).cloned() else { return Ok(()) };
         self.buffer.remove_range(removed.clone())?;
         self.ranges.remove(name);
         self.replaceable_length -= removed.len();
@@ -194,6 +217,10 @@ impl CheckpointBuilder {
             let (ArrayLayout { shape, element_type, .. }, data_length) = (layout, data.len());
             return Err(ArgumentError::ArrayShape { shape, element_type, data_length }.into());
         }
+        // A later refusal would have discarded the value that this one replaces.
+        if self.ranges.contains_key(name) {
+            check_bools(name, layout.element_type, data)?;
+        }
         self.add_array_with(name, layout, copy_from(data))
     }
 
@@ -219,11 +246,7 @@ impl CheckpointBuilder {
         };
         self.append_variable(name, layout, length, |data| {
             fill(data)?;
-            if element_type == ElementType::Bool && data.iter().any(|&byte| byte > 1) {
-                let message = format!("an element of the bool array {name:?} is neither 0 nor 1");
-                return Err(ArgumentError::Other(message).into());
-            }
-            Ok(())
+            check_bools(name, element_type, data)
         })
     }
 
@@ -235,17 +258,29 @@ impl CheckpointBuilder {
         fill: impl FnOnce(&mut [u8]) -> Result<()>,
     ) -> Result<()> {
         validate_name(name)?;
-        self.remove_replaced_variable(name)?;
-        let start = self.buffer.len();
+        self.check_replacement(name)?;
         let header = codec::encode(&(name, layout, data_length));
         let prefix = [&(header.len() as u64).to_le_bytes(), &*header].concat();
-        self.buffer.append_with(prefix.len().saturating_add(data_length), |destination| {
+        let length = prefix.len().saturating_add(data_length);
+        let kept_length = self.buffer.len() - self.ranges.get(name).map_or(0, Range::len);
+        check_checkpoint_length(kept_length.saturating_add(length))?;
+        self.remove_replaced_variable(name)?;
+        let start = self.buffer.len();
+        self.buffer.append_with(length, |destination| {
             destination[..prefix.len()].copy_from_slice(&prefix);
             fill(&mut destination[prefix.len()..])
         })?;
         self.ranges.insert(name.to_owned(), start..self.buffer.len());
         Ok(())
     }
+}
+
+fn check_bools(name: &str, element_type: ElementType, data: &[u8]) -> Result<()> {
+    if element_type == ElementType::Bool && data.iter().any(|&byte| byte > 1) {
+        let message = format!("an element of the bool array {name:?} is neither 0 nor 1");
+        return Err(ArgumentError::Other(message).into());
+    }
+    Ok(())
 }
 
 /// A restore multiplies the extents, also those of an empty array.
@@ -389,6 +424,21 @@ mod tests {
         builder.add_array("u", Order::ColumnMajor, &[3], &[3_i16, 4]).unwrap_err();
         builder.add_array("u", Order::ColumnMajor, &[1, 2], &[3_i16, 4]).unwrap();
         assert_eq!(Bytes::from(builder), VERSION_1);
+    }
+
+    #[test]
+    fn refused_replacement_keeps_the_variable() {
+        let mut builder = CheckpointBuilder::new();
+        builder.add_value("n", 7).unwrap();
+        builder.allow_replacement();
+        let (element_type, order) = (ElementType::Bool, Order::RowMajor);
+        let create_layout =
+            |length| ArrayLayout { element_type, order, shape: vec![length], view: None };
+        builder.add_array_bytes("n", create_layout(1), &[2]).unwrap_err();
+        builder
+            .add_array_with("n", create_layout(crate::limits::MAX_CHECKPOINT_BYTES), |_| Ok(()))
+            .unwrap_err();
+        assert_eq!(Variables::decode(&builder.into()).unwrap().get_int("n"), Ok(7));
     }
 
     #[test]

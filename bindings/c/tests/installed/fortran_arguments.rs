@@ -127,6 +127,45 @@ fn error_in_a_write_statement_stops_the_program() {
     assert!(output.status.code() == Some(1) && stderr.contains("tuplelog: "), "{stderr}");
 }
 
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn no_refusal_changes_an_argument_or_drops_a_variable() {
+    TestCluster::start().run_case("arguments-fortran", "refusal-table");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn extremum_reports_a_rank_that_does_not_fit() {
+    TestCluster::start().run_case("arguments-fortran", "extremum-status");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn mistyped_read_keeps_its_array() {
+    TestCluster::start().run_case("arguments-fortran", "mistyped-read");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn queries_keep_their_answers_after_a_finish() {
+    TestCluster::start().run_case("arguments-fortran", "queries-after-finish");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn real32_keeps_its_bits_in_any_mode() {
+    TestCluster::start().run_case("arguments-fortran", "real32-bits");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn query_before_the_open_stops_the_program() {
+    let cluster = TestCluster::start();
+    let mut command = cluster.create_case_command("arguments-fortran", "worker");
+    let stderr = command.arg("query-before-open").output().unwrap().stderr;
+    assert!(String::from_utf8(stderr).unwrap().contains("needs an open process"));
+}
+
 /// gfortran names the static variable for the length of a result `slen`.
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
