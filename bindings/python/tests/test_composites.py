@@ -1,7 +1,6 @@
 """Masked arrays, NumPy times and xarray objects come back as they were put, or are refused."""
 
 import contextlib
-import copy
 import importlib
 import random
 from collections.abc import Callable
@@ -81,7 +80,8 @@ def describe_value(value: Any) -> Any:
         parts = [value.dims, value.values, value.attrs, value.encoding]
     elif isinstance(value, numpy.ma.MaskedArray):
         # The property of `value` itself would store the default.
-        parts = [value.data, value.mask, copy.copy(value).fill_value, value.hardmask]
+        owner = numpy.ma.empty(0, value.dtype) if vars(value)["_fill_value"] is None else value
+        parts = [value.data, value.mask, owner.fill_value, value.hardmask]
     elif isinstance(value, numpy.ndarray | numpy.generic):
         parts = [value.dtype.str, value.shape, value.flags.fnc, repr(value.tolist())]
     elif isinstance(value, dict):
@@ -145,7 +145,7 @@ MASKED_OPERATIONS: list[Callable[[Any], Any]] = [
 def generate_value(generator: random.Random) -> Any:
     if generator.random() < 0.4:
         dtype = generator.choice(["?", "u1", "i2", "i8", "f4", "f8"])
-        value = numpy.ma.array(GRID.astype(dtype), mask=generator.choice([GRID < 2, False]))
+        value: Any = numpy.ma.array(GRID.astype(dtype), mask=generator.choice([0, 2]) > GRID)
         for operation in generator.choices(MASKED_OPERATIONS, k=generator.randrange(4)):
             with contextlib.suppress(TypeError):
                 value = operation(value)
