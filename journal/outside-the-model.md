@@ -4,6 +4,8 @@
 [assumptions](../docs/concepts/guarantees.md#assumptions). A model that had not written those arguments attacked each in two ways: with a
 design that detects or refuses the case, and with an execution that needs only crashes, pauses and partitions.
 
+Release 0.10.0 has ended most of the two cases of signals: see [the fence](stop-signals.md#the-fence) and [exceptions of handlers](bugs/checkpoint-after-signal.md).
+
 | Case | Verdict |
 |---|---|
 | A checkpoint omits state, or has addresses | Holds. |

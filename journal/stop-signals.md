@@ -10,6 +10,8 @@ A worker finishes by `finish` and exit code 0. Three plain programs gave both wi
 
 ## Signals
 
+This section is the design of release 0.7.0. [The fence](#the-fence) has replaced its scans as the main way, and its leave to checkpoint.
+
 The client replaces each handler of a stop signal by a wrapper. The designs that were rejected are in [outside the model](outside-the-model.md#a-stop-signal-that-no-wrapper-sees).
 
 | Question | Choice | Rejected |
@@ -40,8 +42,7 @@ The load hides any difference. By construction, a poll costs one more read of th
 | The shim opens a pidfd at each `finish`, and reads the exit status from it. | Built first, and exact. But it needs Linux 6.15, which few clusters have. |
 | Each program reports its exit, and one without a report has failed (chosen). | It works on every kernel, and also covers a program that still runs when its command exits. `_exit` or `exec` after `finish`, below a wrapper, now fails the job. |
 
-The report comes from an `on_exit` handler that is registered when the library is loaded, so that it follows the handlers of the program. Only the last flush of `stdio` and, in a static
-link, the destructors of other libraries follow it, so a kill during those is missed. Children of `multiprocessing` end with `os._exit`, which the Python client replaces at `finish`. A finalizer of
+The report comes from an `on_exit` handler that a destructor of the library registers, so that it [follows every other destructor and the last flush](bugs/kill-during-last-flush.md). Children of `multiprocessing` end with `os._exit`, which the Python client replaces at `finish`. A finalizer of
 `multiprocessing` would not get the exit code.
 
 `with multiprocessing.Pool()` ends with SIGTERM to children whose work is complete, so such a worker would never finish. At its `finish`, a child without a handler gets one that reports a regular
@@ -54,3 +55,27 @@ handler. A watchdog thread also stops its program that way.
 
 The client reports a `Configuration` or `AlreadyFinished` error of the open of a stream to the shim, and exit code 0 is then a failure. It cannot know whether the program has handled the
 error, so a caught one counts too. A deadline or an interrupt does not, because a retry may succeed. Failing the worker at once would lose the message of the program, and gain nothing.
+
+## The fence
+
+Release 0.9.0 refused only `finish` after a stop signal. Testers then showed a checkpoint of half-updated state, a put of a forecast that had ended early, and a
+signal that no wrapper saw. One rule replaces those cases: **every stream of a worker is fenced before any part of it handles a stop signal.**
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| What is refused? | Every call, checkpoint and `finish`, in `check_incarnation`, which precedes each. | Only checkpoints in a handler or after its exception. A flag can also end an inner loop, and the put of its result looks like any other. |
+| When do other OS processes learn of it? | The wrapper blocks until the shim has fenced all streams, on every machine. | The report without a reply. The handler's flag can reach rank 0 through MPI before the shim has read it. |
+| When is a handler wrapped? | When it is installed. The client exports `signal`, `sigaction` and the `sigwait` family, and replaces those of Python's `_signal`. The scans stay for native code in Python. | Refusing an open that finds an unseen handler. That refuses every program that imports a library with handlers before `tuplelog`. |
+| Which processes without a stream count? | The command, the ancestors of programs, and MPI ranks, which the shim recognizes by `PMI_RANK` or `PMIX_RANK`. | All. A script that ends its own monitor with SIGTERM would never finish. |
+| A signal that `sigwait` takes from the program itself | It does not count. | That is the usual way to end the waiting thread. |
+| A fenced worker that does not exit | It is killed after 5 s, as when its agent stops. | Waiting for its next call. It may be blocked in MPI, and its work is lost anyway. |
+| The kill of a further machine of a gang | It waits up to 0.5 s for the fence. | Waiting for the fence itself, which a lost machine never answers. |
+
+The price is that a handler which only sets a flag can no longer save a last checkpoint, so the successor replays from the previous one.
+
+## What remains
+
+Linux keeps no trace of a delivered signal, so one that is handled where the client is not loaded [stays invisible](outside-the-model.md#a-stop-signal-that-no-wrapper-sees).
+The main case is a `kill` of a model under `exec` that then exits with 0. A stop by tuplelog, Slurm or a shutdown also reaches the shim or `exec`, and is seen.
+Preloading a small library with the same exports into every process of a script could cover models that are linked dynamically. That has not been tried. It needs a library
+beside the command, and a rule that tells a stopped model from a helper that the script ends itself.

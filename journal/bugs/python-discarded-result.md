@@ -25,7 +25,7 @@ call was made by the main thread refuses all checkpoints once the count has chan
 It costs one `sigaction` query for each call of the main thread (not measured), and an interactive user must open the process again to checkpoint after a Ctrl-C.
 The expected-failure test called `default_int_handler` as a function, which is an ordinary `raise`. It now sends the signal.
 
-**What remains.** The exception of the program's own handler looks like any that the program raises. Seeing it would mean replacing that handler, so the manual says that
+**What remained until [release 0.10.0](checkpoint-after-signal.md).** The exception of the program's own handler looks like any that the program raises. Seeing it would mean replacing that handler, so the manual says that
 a handler should set a flag. `test_checkpoint_after_a_suppressed_exception_of_a_handler_is_refused` is expected to fail.
 
 A model that tested the counter, and did not write it, found a second gap. `signal.signal` removes the counter even if it restores the default handler, as

@@ -571,6 +571,9 @@ tuplelog_status tuplelog_complete_restore(tuplelog_process *process);
 // with 0. It fails while a C++ exception unwinds the stack. `tuplelog_close` must still follow.
 tuplelog_status tuplelog_finish(tuplelog_process *process);
 
+// Fails `process` as `tuplelog_finish` does during an exception. This header calls it for C++.
+tuplelog_status tuplelog_refuse_finish(tuplelog_process *process);
+
 // Makes the last error of this thread the fatal error of `process`, with the status `COLLECTIVE` or
 // else `FAILED`. It is for a binding that cannot deliver the result of a logged call.
 void tuplelog_fail_process(tuplelog_process *process, bool is_collective);
@@ -684,3 +687,20 @@ tuplelog_status tuplelog_read_slice(tuplelog_process *process,
 #endif  // __cplusplus
 
 #endif  /* TUPLELOG_H */
+
+
+// The library cannot find a C++ runtime that is linked statically or loaded locally, so the caller asks it.
+#if defined(__cplusplus) && defined(__cpp_exceptions) && !defined(tuplelog_finish)
+extern "C++" {
+#include <exception>
+}
+extern "C" inline tuplelog_status tuplelog_finish_unless_unwinding(tuplelog_process *process) {
+#ifdef __cpp_lib_uncaught_exceptions
+  if (std::uncaught_exceptions() > 0) return tuplelog_refuse_finish(process);
+#else
+  if (std::uncaught_exception()) return tuplelog_refuse_finish(process);
+#endif
+  return tuplelog_finish(process);
+}
+#define tuplelog_finish tuplelog_finish_unless_unwinding
+#endif

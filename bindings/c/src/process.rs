@@ -210,6 +210,12 @@ pub extern "C" fn tuplelog_finish(process: Option<&mut Handle>) -> Status {
     })
 }
 
+/// Fails `process` as `tuplelog_finish` does during an exception. This header calls it for C++.
+#[unsafe(no_mangle)]
+pub extern "C" fn tuplelog_refuse_finish(process: Option<&mut Handle>) -> Status {
+    run_call(process, Process::refuse_finish)
+}
+
 /// Makes the last error of this thread the fatal error of `process`, with the status `COLLECTIVE` or
 /// else `FAILED`. It is for a binding that cannot deliver the result of a logged call.
 #[unsafe(no_mangle)]

@@ -1,101 +1,89 @@
-//! Detects a `KeyboardInterrupt` between two calls, of which Python keeps no trace once it is suppressed.
+//! Detects a `KeyboardInterrupt` or another exception of a signal handler between two calls, of which Python keeps
+//! no trace once it is suppressed.
 //!
-//! A native handler counts each SIGINT, and calls that of the interpreter. `signal.getsignal` still
-//! returns `default_int_handler`, which `asyncio` requires, and any `signal.signal` removes the counter.
+//! Each handler is called through an object that counts its exceptions. `signal.getsignal` still
+//! returns the handler itself, which `asyncio` requires.
 
-use std::ffi::c_int;
-use std::ptr;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 
-use crate::modules::get_module;
+use crate::signal_hooks::monitor_existing_handlers;
 
 /// It starts at 1, because 0 stands for no count in an [`InterruptMonitor`].
-static SIGNAL_COUNT: AtomicU64 = AtomicU64::new(1);
-/// No other handler is ever wrapped, because one that a library installs later may call `count_signal`.
-static INTERPRETER_HANDLER: OnceLock<libc::sighandler_t> = OnceLock::new();
+static EXCEPTION_COUNT: AtomicU64 = AtomicU64::new(1);
 
-thread_local! {
-    static IS_MAIN_THREAD: bool = {
-        // SAFETY: neither system call has arguments.
-        unsafe { libc::syscall(libc::SYS_gettid) == libc::c_long::from(libc::getpid()) }
-    };
+/// Returns whether signal handlers run on this thread.
+pub fn is_main_thread() -> bool {
+    thread_local! {
+        static IS_MAIN_THREAD: bool = {
+            // SAFETY: neither system call has arguments.
+            unsafe { libc::syscall(libc::SYS_gettid) == libc::c_long::from(libc::getpid()) }
+        };
+    }
+    IS_MAIN_THREAD.with(|is_main| *is_main)
+}
+
+fn read_count() -> u64 {
+    if is_main_thread() { EXCEPTION_COUNT.load(Ordering::Relaxed) } else { 0 }
 }
 
 /// The interrupts that concern one handle. Only the holder of that handle uses it.
-#[derive(Default)]
 pub struct InterruptMonitor {
-    /// `SIGNAL_COUNT` at the end of the last call, or 0 unless the main thread made that.
+    /// `EXCEPTION_COUNT` at the end of the open or the last call, or 0 unless the main thread made that.
     count_after_call: AtomicU64,
     has_interrupt: AtomicBool,
+}
+
+impl Default for InterruptMonitor {
+    fn default() -> Self {
+        Self { count_after_call: read_count().into(), has_interrupt: false.into() }
+    }
 }
 
 impl InterruptMonitor {
     /// Must precede the last check for signals of a completed call.
     pub fn record_call(&self, py: Python<'_>) -> PyResult<()> {
         self.has_interrupt.store(self.has_interrupt(), Ordering::Relaxed);
-        let count = if IS_MAIN_THREAD.with(|is_main| *is_main) {
-            install_counter(py)?;
-            SIGNAL_COUNT.load(Ordering::Relaxed)
-        } else {
-            0
-        };
-        self.count_after_call.store(count, Ordering::Relaxed);
-        Ok(())
+        self.count_after_call.store(read_count(), Ordering::Relaxed);
+        monitor_existing_handlers(py)
     }
 
-    /// Returns whether a `KeyboardInterrupt` was raised in a thread that had made the last call.
+    /// Returns whether a signal handler has raised an exception in a thread that had made the last call.
     pub fn has_interrupt(&self) -> bool {
         let count = self.count_after_call.load(Ordering::Relaxed);
         self.has_interrupt.load(Ordering::Relaxed)
-            || (count != 0 && count != SIGNAL_COUNT.load(Ordering::Relaxed))
+            || (count != 0 && count != EXCEPTION_COUNT.load(Ordering::Relaxed))
     }
 }
 
-/// Does nothing unless SIGINT raises `KeyboardInterrupt`.
-fn install_counter(py: Python<'_>) -> PyResult<()> {
-    let counter = count_signal as extern "C" fn(c_int) as libc::sighandler_t;
-    if get_signal_action().sa_sigaction == counter {
-        return Ok(());
-    }
-    // These functions are native, so no Python handler can replace itself before the `sigaction` below.
-    let module = get_module(py, "_signal");
-    if !module
-        .call_method1("getsignal", (libc::SIGINT,))?
-        .is(module.getattr("default_int_handler")?)
-    {
-        return Ok(());
-    }
-    let mut action = get_signal_action();
-    if ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction)
-        && action.sa_flags & libc::SA_SIGINFO == 0
-        && *INTERPRETER_HANDLER.get_or_init(|| action.sa_sigaction) == action.sa_sigaction
-    {
-        action.sa_sigaction = counter;
-        // SAFETY: `action` is valid, and `count_signal` is async-signal-safe.
-        unsafe { libc::sigaction(libc::SIGINT, &raw const action, ptr::null_mut()) };
-        tuplelog::wrap_signal_handlers();
-    }
-    Ok(())
-}
+/// It is native, so the handler still has the interrupted frame as its caller.
+#[pyclass(frozen, module = "tuplelog")]
+struct MonitoredHandler(Py<PyAny>);
 
-/// Returns the action of SIGINT, without the wrapper that a worker has for its stop signals.
-fn get_signal_action() -> libc::sigaction {
-    // SAFETY: zeros are a valid `sigaction`, and the call only writes to it.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(libc::SIGINT, ptr::null(), &raw mut action);
-        action.sa_sigaction = tuplelog::unwrap_signal_handler(action.sa_sigaction);
-        action
+#[pymethods]
+impl MonitoredHandler {
+    #[pyo3(signature = (*arguments))]
+    fn __call__(&self, arguments: &Bound<'_, PyTuple>) -> PyResult<Py<PyAny>> {
+        let result = self.0.call1(arguments.py(), arguments);
+        EXCEPTION_COUNT.fetch_add(result.is_err().into(), Ordering::Relaxed);
+        result
     }
 }
 
-extern "C" fn count_signal(signal: c_int) {
-    SIGNAL_COUNT.fetch_add(1, Ordering::Relaxed);
-    if let Some(&handler) = INTERPRETER_HANDLER.get() {
-        // SAFETY: it was installed as a handler without `SA_SIGINFO`.
-        unsafe { std::mem::transmute::<libc::sighandler_t, extern "C" fn(c_int)>(handler)(signal) };
+/// Returns what the interpreter calls instead of `handler`.
+pub fn monitor_handler(handler: Bound<'_, PyAny>) -> PyResult<Bound<'_, PyAny>> {
+    match handler.is_callable() {
+        true => Ok(Bound::new(handler.py(), MonitoredHandler(handler.unbind()))?.into_any()),
+        false => Ok(handler),
+    }
+}
+
+/// Reverses [`monitor_handler`].
+pub fn unwrap_handler(handler: Bound<'_, PyAny>) -> Bound<'_, PyAny> {
+    match handler.cast::<MonitoredHandler>() {
+        Ok(monitored) => monitored.get().0.bind(handler.py()).clone(),
+        Err(_) => handler,
     }
 }

@@ -14,6 +14,7 @@ mod group;
 mod keyboard_interrupts;
 mod modules;
 mod process;
+mod signal_hooks;
 mod slices;
 mod stdio;
 mod warnings;
@@ -27,6 +28,7 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     let _ = tuplelog::get_start_time();
     stdio::register_fork_handler(module)?;
     warnings::install_subscriber();
+    signal_hooks::install_signal_hooks(module.py())?;
     // PyO3 would create it at the first exception, in a `PyOnceLock` that a fork could interrupt.
     module.py().get_type::<pyo3::panic::PanicException>();
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;

@@ -227,6 +227,22 @@ def test_checkpoint_after_a_suppressed_keyboard_interrupt_is_refused(
     successor.checkpoint(b"one task")
 
 
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGVTALRM])
+@pytest.mark.parametrize("handler", [raise_timeout, signal.default_int_handler])
+@pytest.mark.parametrize("has_call", [False, True])
+def test_checkpoint_after_a_suppressed_exception_of_any_handler_is_refused(
+    process: Process, number: int, handler: Callable[..., object], has_call: bool
+) -> None:
+    if has_call:
+        process.put(("task",))
+    previous_handler = signal.signal(number, handler)
+    with contextlib.suppress(TimeoutError, KeyboardInterrupt):
+        signal.raise_signal(number)
+    assert signal.signal(number, previous_handler) is handler
+    with pytest.raises(RuntimeError, match="signal handler"):
+        process.checkpoint(b"half updated")
+
+
 def test_checkpoint_after_a_sigint_that_only_sets_a_flag_is_accepted(
     process: Process, default_sigint_handler: None
 ) -> None:

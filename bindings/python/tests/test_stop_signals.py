@@ -65,7 +65,60 @@ def test_worker_that_leaves_its_loop_after_a_signal_is_restarted_without_a_failu
     assert "has received signal" in output
 
 
-def test_handler_of_a_program_that_makes_no_call_is_observed(job_cluster: Path, space: str) -> None:
+@pytest.mark.parametrize(
+    "start",
+    [
+        "install_handler(); send_signal(); process = tuplelog.open()",
+        "process = tuplelog.open(); time.sleep(0.3); install_handler(); send_signal()",
+        "signal.pthread_sigmask(signal.SIG_BLOCK, [15]); process = tuplelog.open()\n"
+        "is_first_start and os.system('kill $PPID') == 0 and signal.sigwait([15]) and flag.set()",
+    ],
+)
+@pytest.mark.parametrize(
+    "effect",
+    [
+        "process.put(('result', 0))",
+        "process.checkpoint(b'0', wait=True)",
+        "process.suspend(b'0')",
+        "process.finish()",
+    ],
+)
+def test_nothing_counts_after_a_stop_signal(
+    job_cluster: Path, space: str, start: str, effect: str
+) -> None:
+    program = f"""
+{start}
+if flag.is_set():
+    {effect}
+    sys.exit(0)
+process.put(("result", int(process.restored_checkpoint or 1)))
+process.finish()
+"""
+    run_job(job_cluster, space, "--max-failures=1", "--", sys.executable, "-c", PROLOGUE + program)
+    assert list_tuples(job_cluster, space, "result", int) == [("result", 1)]
+
+
+def test_signal_to_the_parent_of_a_program_fences_it(job_cluster: Path, space: str) -> None:
+    program = """
+context = multiprocessing.get_context("fork")
+barrier, is_stopping = context.Barrier(2), context.Event()
+def run_stream():
+    with tuplelog.open() as process:
+        barrier.wait(), barrier.wait()
+        process.put(("result", int(not is_stopping.is_set())))
+child = context.Process(target=run_stream)
+child.start(), install_handler(), barrier.wait(), send_signal()
+is_first_start and flag.wait() and is_stopping.set()
+barrier.wait(), child.join()
+"""
+    command = ["sh", "-c", '"$0" -c "$1" | cat', sys.executable, PROLOGUE + program]
+    run_job(job_cluster, space, "--max-failures=1", "--", *command)
+    assert list_tuples(job_cluster, space, "result", int) == [("result", 1)]
+
+
+def test_native_handler_of_a_program_that_makes_no_call_is_observed(
+    job_cluster: Path, space: str
+) -> None:
     program = """
 import ctypes
 def get_native_handler():
@@ -74,8 +127,9 @@ def get_native_handler():
     return action[0]
 with tuplelog.open() as process:
     if is_first_start:
-        install_handler()
-        handler = get_native_handler()
+        callback = ctypes.CFUNCTYPE(None, ctypes.c_int)(lambda _: flag.set())
+        ctypes.CDLL(None).signal(15, callback)
+        handler = ctypes.cast(callback, ctypes.c_void_p).value
         deadline = time.monotonic() + 30
         while get_native_handler() == handler and time.monotonic() < deadline:
             time.sleep(0.01)
@@ -113,6 +167,26 @@ def test_pipeline_does_not_hide_a_failure_after_finish(
     assert Path("result").exists()
 
 
+@pytest.mark.parametrize("stream_count", [1, 2])
+def test_signal_from_outside_the_pool_restarts_a_child_after_its_finish(
+    job_cluster: Path, space: str, stream_count: int
+) -> None:
+    program = f"""
+install_handler()
+def run_stream(index):
+    with tuplelog.open(stream=index) as process:
+        process.complete_restore()
+    is_first_start and os.system("kill $PPID") == 0 and flag.wait()
+    flag.is_set() or open("result", "w").close()
+context = multiprocessing.get_context("fork")
+children = [context.Process(target=run_stream, args=[index]) for index in range({stream_count})]
+[child.start() for child in children], [child.join() for child in children]
+"""
+    options = ["--max-failures=1", f"--stream-count={stream_count}"]
+    run_job(job_cluster, space, *options, "--", sys.executable, "-c", PROLOGUE + program)
+    assert Path("result").exists()
+
+
 @pytest.mark.parametrize("failure", ["send_signal(9)", "send_signal()", "1 / (not is_first_start)"])
 def test_parent_does_not_hide_a_failure_of_its_child_after_finish(
     job_cluster: Path, space: str, failure: str
@@ -142,10 +216,8 @@ open("result", "w").close()
     assert Path("result").exists()
 
 
-@pytest.mark.parametrize(
-    ("handler", "count"),
-    [("signal.SIG_DFL", 1), ("signal.SIG_DFL", 2), ("lambda *_: os._exit(0)", 2)],
-)
+@pytest.mark.parametrize("handler", ["signal.SIG_DFL", "lambda *_: os._exit(0)"])
+@pytest.mark.parametrize("count", [1, 2])
 def test_pool_may_terminate_the_children_whose_streams_have_finished(
     job_cluster: Path, space: str, handler: str, count: int
 ) -> None:

@@ -350,10 +350,12 @@ def test_worker_that_leaves_its_loop_when_its_agent_stops_is_continued(space: st
         signal.signal(signal.SIGTERM, lambda *_: is_stopping.set())
         with tuplelog.open() as process:
             if process.restored_checkpoint is None:
+                process.checkpoint(b"state", wait=True)
                 process.put(("started",))
                 is_stopping.wait()
-                process.checkpoint(b"state", wait=True)
+                process.checkpoint(b"partial state", wait=True)
             else:
+                process.put(("started",))
                 process.put(("restored", process.restored_checkpoint))
     """
     with start_cluster(1, agent_count=1) as cluster:

@@ -100,6 +100,15 @@ pub fn has_variables(pid: Pid, variables: &[(&str, &str)]) -> bool {
     })
 }
 
+/// Returns whether the process `pid` was started with one of `names`, and has not inherited it from this one.
+pub fn has_other_variable(pid: RawPid, names: &[&str]) -> bool {
+    let environment = Process::new(pid).and_then(|process| process.environ()).unwrap_or_default();
+    names.iter().any(|name| {
+        let value = environment.get(OsStr::new(name));
+        value.is_some() && value != std::env::var_os(name).as_ref()
+    })
+}
+
 /// Returns whether the standard input of the process `pid` is a pipe.
 pub fn is_reading_pipe(pid: u32) -> bool {
     let input = Process::new(pid as RawPid).and_then(|process| process.fd_from_fd(0));

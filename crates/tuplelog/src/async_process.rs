@@ -19,15 +19,14 @@ use crate::agent_directory::get_agent_directory;
 use crate::collectives::{ElasticAttempt, GroupCache};
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
-use crate::host_program::run_blocking;
+use crate::host_program::{is_in_signal_handler, run_blocking};
 use crate::options::{GroupPosition, WorkerEnvironment};
 use crate::publish::StagedFiles;
 use crate::restart_file::{
     PredecessorWait, RestartFileReader, RestartFiles, SHARED_LIST_DIRECTORY,
 };
 use crate::session_driver::{Progress, SessionDriver};
-use crate::shim_connection::ShimConnection;
-use crate::stop_signals::{find_stop_signal, wrap_signal_handlers};
+use crate::shim_connection::{ShimConnection, flush_output};
 use crate::{ArgumentError, CheckpointBuffer, Error, Result, restart_directory};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
@@ -216,7 +215,6 @@ impl AsyncProcess {
         if std::thread::panicking() {
             return self.refuse_finish();
         }
-        self.check_not_stopped()?;
         if self.identity.stream_count > 1 && self.is_read_only {
             return self.finish_replayed_stream().await;
         }
@@ -224,23 +222,6 @@ impl AsyncProcess {
         self.run_call(Call::Finish, crate::calls::expect_done).await?;
         self.delete_recreation_markers()?;
         self.confirm_restores()
-    }
-
-    /// A worker that has been asked to stop may have left its loop early.
-    fn check_not_stopped(&self) -> Result<()> {
-        let driver = self.driver.get()?;
-        if !driver.lock().has_shim() {
-            return Ok(());
-        }
-        // No scan follows, and a later signal may cut the output of the program short.
-        wrap_signal_handlers();
-        let Some(signal) = find_stop_signal() else { return Ok(()) };
-        driver.fail_session(Error::Configuration(format!(
-            "`finish` of process {:?} is refused, because this worker has received signal {signal} \
-             and its work may be incomplete; exit, and it is restarted from its checkpoint",
-            self.identity.name
-        )));
-        driver.lock().session().failure().cloned().map_or(Ok(()), Err)
     }
 
     /// The logged calls of the other streams may depend on what this one does after its `finish`.
@@ -406,7 +387,18 @@ impl AsyncProcess {
         durability: Durability,
     ) -> Result<()> {
         self.check_no_exchange()?;
+        if is_in_signal_handler() {
+            self.fail_session(Error::Configuration(format!(
+                "a checkpoint of process {:?} was called in a signal handler, which may have \
+                 interrupted an update of its state; let the handler only set a flag",
+                self.identity.name
+            )));
+            return self.check_failure();
+        }
         self.check_no_staged_file("checkpoint")?;
+        if self.driver.get()?.lock().has_shim() {
+            flush_output().await;
+        }
         if durability == Durability::Final {
             self.skip_aborted_attempts().await?;
         }

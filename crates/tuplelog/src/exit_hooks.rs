@@ -2,40 +2,52 @@
 
 use std::ffi::{c_int, c_void};
 use std::ptr;
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::atomic::Ordering;
 
-use crate::stop_signals::{report_exit, swap_action};
+use crate::stop_signals::{
+    POOL_OWNER_PID, has_opened_stream, is_from_pool, observe_stop_signals, report_exit,
+    swap_action, wrap_signal_handlers,
+};
 
 unsafe extern "C" {
     fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    fn fcloseall() -> c_int;
 }
 
-/// Exit handlers run in the reverse order of their registration, so those of the program precede this one.
 #[used]
 #[unsafe(link_section = ".init_array")]
-static CONSTRUCTOR: extern "C" fn() = register_exit_handler;
+static CONSTRUCTOR: extern "C" fn() = observe_stop_signals;
 
-static POOL_OWNER_PID: AtomicI32 = AtomicI32::new(0);
+/// One exit handler runs the destructors of all libraries, such as the one that flushes the units of Fortran. A
+/// handler that is registered meanwhile follows it.
+#[used]
+#[unsafe(link_section = ".fini_array")]
+static DESTRUCTOR: extern "C" fn() = register_exit_handler;
 
 extern "C" fn register_exit_handler() {
     extern "C" fn handle_exit(status: c_int, _: *mut c_void) {
+        // SAFETY: in glibc this is the flush with which `exit` ends. The streams stay usable, without buffers.
+        unsafe { fcloseall() };
         report_exit(status);
     }
-    // SAFETY: the handler does not unwind, and the library is never unloaded.
-    unsafe { on_exit(handle_exit, ptr::null_mut()) };
+    if has_opened_stream() {
+        // SAFETY: the handler does not unwind, and the library is never unloaded.
+        unsafe { on_exit(handle_exit, ptr::null_mut()) };
+    }
 }
 
-/// Keeps `CONSTRUCTOR` in a program that links the client statically.
+/// Keeps `CONSTRUCTOR` and `DESTRUCTOR` in a program that links the client statically.
 pub(crate) fn link_exit_handler() {
-    std::hint::black_box(&CONSTRUCTOR);
+    std::hint::black_box((&CONSTRUCTOR, &DESTRUCTOR));
 }
 
-/// Makes a fatal SIGTERM from `owner_pid` a regular end, because a pool ends its idle children that way.
+/// Makes a SIGTERM from `owner_pid` no stop, and a fatal one a regular end, because a pool ends its idle children
+/// that way.
 pub fn accept_termination(owner_pid: i32) {
     extern "C" fn handle_signal(signal: c_int, information: *mut libc::siginfo_t, _: *mut c_void) {
         // SAFETY: it is installed with `SA_SIGINFO`, and `SA_RESETHAND` makes the raised signal fatal.
         unsafe {
-            if (*information).si_pid() == POOL_OWNER_PID.load(Ordering::Relaxed) {
+            if is_from_pool(signal, (*information).si_pid()) {
                 report_exit(0);
             }
             libc::raise(signal);
@@ -48,4 +60,5 @@ pub fn accept_termination(owner_pid: i32) {
         action.sa_flags = libc::SA_SIGINFO | libc::SA_RESETHAND;
         swap_action(libc::SIGTERM, Some(&action));
     }
+    wrap_signal_handlers();
 }

@@ -118,6 +118,32 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     spawn_work(work).expect("the OS starts a thread for a file operation").await
 }
 
+/// Returns whether the stack of this thread has the frame of a signal, as far as it has unwind tables.
+pub(crate) fn is_in_signal_handler() -> bool {
+    const NO_REASON: c_int = 0;
+    const END_OF_STACK: c_int = 5;
+    unsafe extern "C" {
+        fn _Unwind_Backtrace(
+            visit: unsafe extern "C" fn(*mut c_void, *mut c_int) -> c_int,
+            argument: *mut c_int,
+        ) -> c_int;
+        fn _Unwind_GetIPInfo(context: *mut c_void, is_interrupted: *mut c_int) -> usize;
+    }
+    unsafe extern "C" fn visit_frame(context: *mut c_void, is_interrupted: *mut c_int) -> c_int {
+        // SAFETY: `context` is that of the unwinder, and `is_interrupted` is the variable below.
+        unsafe {
+            _Unwind_GetIPInfo(context, is_interrupted);
+            if *is_interrupted == 0 { NO_REASON } else { END_OF_STACK }
+        }
+    }
+    let mut is_interrupted = 0;
+    // The child of a fork would inherit the lock of the list of modules.
+    let _guard = crate::defer_fork();
+    // SAFETY: the callback does not unwind, and `is_interrupted` outlives the call.
+    unsafe { _Unwind_Backtrace(visit_frame, &raw mut is_interrupted) };
+    is_interrupted != 0
+}
+
 /// Blocks the asynchronous signals in this thread, and returns its previous mask.
 fn block_signals() -> libc::sigset_t {
     // SAFETY: a set of zero bytes is valid, and so are the pointers and the signal numbers.

@@ -60,6 +60,7 @@ pub mod restart_directory;
 pub mod restart_file;
 mod session_driver;
 mod shim_connection;
+mod signal_exports;
 mod stop_signals;
 mod streaming_copy;
 mod transfers;
@@ -86,7 +87,10 @@ pub use process::Process;
 #[doc(hidden)]
 pub use program::{Script, get_start_time};
 #[doc(hidden)]
-pub use stop_signals::{report_exit, unwrap_signal_handler, wrap_signal_handlers};
+pub use stop_signals::{
+    is_observing_stop_signals, prepare_signal_report, record_accepted_signal, report_exit,
+    wrap_signal_handlers,
+};
 #[doc(hidden)]
 pub use streaming_copy::copy_streaming;
 pub use transfers::Selection;

@@ -19,7 +19,7 @@ use tuplelog_transport::ShimSocket;
 
 use crate::agent_directory::{BIND_ADVICE, is_trusted_user};
 use crate::session_driver::print_warning;
-use crate::stop_signals::SignalObserver;
+use crate::stop_signals::{SignalObserver, find_stop_signal, wrap_signal_handlers};
 use crate::{Error, Result};
 
 /// What the shim has been told about the stream.
@@ -52,8 +52,8 @@ impl ShimConnection {
         let (socket, reply) = send_first_request(path.as_ref(), &request).map_err(describe)?;
         match reply {
             ShimReply::Done => {
-                let connect = || ShimSocket::connect(path.as_ref());
-                let signals = SignalObserver::start(connect).map_err(describe)?;
+                let signals = SignalObserver::start().map_err(describe)?;
+                check_not_stopped(name)?;
                 Ok(Some(Self { socket, state: StreamState::Opening, signals }))
             }
             ShimReply::AlreadyOpened { pid } => Err(Error::Configuration(format!(
@@ -63,15 +63,21 @@ impl ShimConnection {
             ))),
             ShimReply::Finished => Err(Error::AlreadyFinished { process: name.into() }),
             ShimReply::Fenced | ShimReply::Started(_) | ShimReply::GangError(_) => {
+                check_not_stopped(name)?;
                 Err(Error::Fenced { process: name.into(), current: Default::default() })
             }
         }
     }
 
-    /// Fails `session` if another stream has ended its incarnation. Must precede each call.
+    /// Fails `session` if a stop or another stream has ended its incarnation. Must precede each call, checkpoint
+    /// and `finish`, and follow the copy of its arguments.
     pub fn check_incarnation(&self, session: &mut Session) {
-        if session.stream_count() > 1 && self.state == StreamState::Open && self.socket.is_closed()
-        {
+        if self.state != StreamState::Open {
+            return;
+        }
+        if let Err(error) = check_not_stopped(&session.options().name) {
+            session.fail(error);
+        } else if self.socket.is_closed() {
             let process = session.options().name.clone();
             session.fail(Error::Fenced { process, current: session.incarnation().next() });
         }
@@ -95,7 +101,11 @@ impl ShimConnection {
             return;
         }
         let request = match session.failure() {
-            _ if session.is_finished() => ShimRequest::Finish,
+            _ if session.is_finished() => {
+                // No scan follows, and a later signal may cut the output of the program short.
+                wrap_signal_handlers();
+                ShimRequest::Finish
+            }
             Some(Error::Suspended { .. }) => ShimRequest::Suspend,
             // A program interrupts its own calls, and publishes no file after its model has failed.
             Some(error @ (Error::Interrupted | Error::Fenced { .. } | Error::Configuration(_))) => {
@@ -129,6 +139,15 @@ impl Drop for ShimConnection {
     }
 }
 
+/// A worker that has been asked to stop may have left any loop early, or be in the middle of an update.
+fn check_not_stopped(process: &str) -> Result<()> {
+    let Some(signal) = find_stop_signal() else { return Ok(()) };
+    Err(Error::Configuration(format!(
+        "process {process:?} makes no further call or checkpoint, because this worker has received \
+         signal {signal} and its work may be incomplete; exit, and it is restarted from its checkpoint"
+    )))
+}
+
 fn describe_unreachable_shim(path: &Path, cause: &io::Error) -> Error {
     Error::Configuration(format!(
         "cannot reach the shim of this worker at {path:?}: {cause}; {BIND_ADVICE}"
@@ -139,12 +158,7 @@ fn describe_unreachable_shim(path: &Path, cause: &io::Error) -> Error {
 pub(crate) async fn await_start() -> Result<WorkerIdentity> {
     let path = env::var_os(environment::SHIM_SOCKET).unwrap_or_default();
     let request_identity = async {
-        let socket = connect_to_shim(path.as_ref())?;
-        socket.send(&ShimRequest::AwaitStart)?;
-        // SAFETY: the borrow keeps the descriptor open.
-        let readiness =
-            unsafe { AsyncFd::register_with_interest(socket.as_fd(), Interest::READABLE) }?;
-        readiness.readable().await?.retain_ready();
+        let socket = await_reply(path.as_ref(), &ShimRequest::AwaitStart).await?;
         let Ok(ShimReply::Started(identity)) = socket.receive() else {
             // The shim has discarded the worker, or has died. An error would run code that follows the open.
             let _ = kill_process(getpid(), Signal::KILL);
@@ -154,6 +168,24 @@ pub(crate) async fn await_start() -> Result<WorkerIdentity> {
         io::Result::Ok(identity)
     };
     request_identity.await.map_err(|cause| describe_unreachable_shim(path.as_ref(), &cause))
+}
+
+/// Waits until the shim has written what the worker has printed so far, which no replay after a checkpoint repeats.
+/// A shim of release 0.9.0 closes the connection instead, and without a shim the checkpoint is fenced.
+pub(crate) async fn flush_output() {
+    let path = env::var_os(environment::SHIM_SOCKET).unwrap_or_default();
+    let _ = await_reply(path.as_ref(), &ShimRequest::FlushOutput).await;
+}
+
+/// Sends `request` on a new connection, and returns that once it is readable.
+async fn await_reply(path: &Path, request: &ShimRequest) -> io::Result<ShimSocket> {
+    let socket = connect_to_shim(path)?;
+    socket.send(request)?;
+    // SAFETY: the borrow keeps the descriptor open.
+    let readiness = unsafe { AsyncFd::register_with_interest(socket.as_fd(), Interest::READABLE) }?;
+    readiness.readable().await?.retain_ready();
+    drop(readiness);
+    Ok(socket)
 }
 
 fn format_reason(error: &impl ToString) -> String {
@@ -183,7 +215,7 @@ pub(crate) fn sync_gang() -> std::result::Result<(), String> {
     .map_err(|cause| format!("cannot sync the machines of the gang: {cause}"))
 }
 
-fn connect_to_shim(path: &Path) -> io::Result<ShimSocket> {
+pub(crate) fn connect_to_shim(path: &Path) -> io::Result<ShimSocket> {
     let socket = ShimSocket::connect(path)?;
     let user_id = socket.read_peer_credentials()?.uid();
     if !is_trusted_user(user_id) {

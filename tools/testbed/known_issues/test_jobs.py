@@ -85,3 +85,14 @@ def test_closed_restart_file_is_accepted_beside_a_forked_pool(
     space.submit_job(*create_command(program, is_control))
     wait_until(lambda: space.get_job_state() == "finished", 120)
     assert space.control_job("logs").count("open for writing") == 0
+
+
+def test_model_under_exec_that_handles_a_stop_signal_puts_no_partial_result(
+    space: Space, is_control: bool
+) -> None:
+    """The model does not load the client, and the signal reaches nothing else."""
+    model = 'trap "echo 0; exit" TERM; mkdir started && kill -$0 $$; echo 1'
+    script = 'tuplelog tuple put result "$(sh -c "$0" "$1")"'
+    command = ["sh", "-c", script, model, "0" if is_control else "TERM"]
+    space.run_job("--", "tuplelog", "exec", "--state-dir", "RESTART", "--", *command)
+    assert space.read_all(("result", int)) == [("result", 1)]

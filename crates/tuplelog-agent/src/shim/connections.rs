@@ -1,7 +1,7 @@
 //! Serves the requests of the programs of a worker. The socket belongs to the shim, so the connections
 //! outlast the agent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -56,6 +56,10 @@ pub(super) struct StreamServer {
     waiting_connections: Vec<ConnectionId>,
     /// Whether the worker has been killed, because its program has changed while it waited.
     pub is_outdated: bool,
+    /// Whether the worker has been asked to stop, by its agent or by a signal.
+    is_stopped: bool,
+    /// The connections whose `FlushOutput` has no reply yet, oldest first.
+    flushing_connections: VecDeque<ConnectionId>,
     streams: StreamTable,
     pub programs: ProgramMonitor,
     /// The first program that has suspended the worker, and now takes the role of its killed ancestors.
@@ -84,6 +88,8 @@ impl StreamServer {
             standby_mode: metadata.standby_mode,
             waiting_connections: Vec::new(),
             is_outdated: false,
+            is_stopped: false,
+            flushing_connections: VecDeque::new(),
             streams: StreamTable::new(metadata.stream_count),
             programs: ProgramMonitor::new(metadata.stream_count),
             suspended_program: None,
@@ -130,6 +136,34 @@ impl StreamServer {
         self.streams.get_library_error()
     }
 
+    /// Ends the incarnation. No part of the worker may learn of the stop until [`Self::is_fence_spreading`] is false.
+    pub fn stop_worker(&mut self) {
+        self.is_stopped = true;
+        self.streams.stop_streams();
+        self.fence_streams(false);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped
+    }
+
+    /// Returns whether the streams here are fenced, and those on another machine of the gang may not be.
+    pub fn is_fence_spreading(&self) -> bool {
+        matches!(self.gang, Some(Gang { fence: GangFence::Spreading(_), .. }))
+    }
+
+    /// Returns the number of `FlushOutput` requests that await [`Self::complete_flush`].
+    pub fn count_flushes(&self) -> usize {
+        self.flushing_connections.len()
+    }
+
+    pub fn complete_flush(&mut self) {
+        let connection = self.flushing_connections.pop_front();
+        if let Some((socket, _)) = connection.and_then(|id| self.connections.get(&id)) {
+            let _ = socket.send(&ShimReply::Done);
+        }
+    }
+
     /// Handles what has arrived, without waiting for more.
     pub fn serve_requests(&mut self) {
         let mut buffer = [MaybeUninit::uninit(); MAX_EVENT_COUNT];
@@ -170,6 +204,10 @@ impl StreamServer {
                 self.connections.insert(connection, (socket, pid));
                 self.waiting_connections.push(connection);
                 self.answer_waiting_connections();
+            }
+            Ok(ShimRequest::FlushOutput) => {
+                self.connections.insert(connection, (socket, pid));
+                self.flushing_connections.push_back(connection);
             }
             Ok(request @ (ShimRequest::Suspend | ShimRequest::SyncGang)) if self.gang.is_some() => {
                 if let Err(error) = self.start_gang_exchange(&socket, &request) {
@@ -239,10 +277,15 @@ impl StreamServer {
                         .get(&connection)
                         .map(|entry| entry.0.send(&ShimReply::Fenced));
                 }
-                if let ExitCause::StreamFailed { stream_index, reason } = cause
-                    && !is_from_gang
-                {
-                    let _ = peers.start_fence(*stream_index, reason.clone());
+                // The exit of this machine overrides the failure that a stop causes on the others.
+                let (stream_index, reason) = match cause {
+                    ExitCause::StreamFailed { stream_index, reason } => {
+                        (*stream_index, reason.clone())
+                    }
+                    _ => (0, "a machine of its gang was stopped".into()),
+                };
+                if !is_from_gang {
+                    let _ = peers.start_fence(stream_index, reason);
                 }
             }
             Some(Gang { fence: GangFence::Complete, .. }) | None => {
@@ -275,6 +318,15 @@ impl StreamServer {
         }
     }
 
+    fn handle_stop_signal(&mut self, pid: RawPid, is_from_pool: bool) {
+        let client_pids = self.connections.values().map(|(_, pid)| *pid).collect();
+        if self.streams.iter_unfinished_pids().any(|other| other == pid)
+            || !is_from_pool && self.programs.is_participant(pid, &client_pids)
+        {
+            self.stop_worker();
+        }
+    }
+
     fn handle_request(
         &mut self,
         connection: ConnectionId,
@@ -282,7 +334,9 @@ impl StreamServer {
         request: ShimRequest,
     ) -> ShimReply {
         match request {
-            ShimRequest::AwaitStart => unreachable!("`serve_connection` defers its reply"),
+            ShimRequest::AwaitStart | ShimRequest::FlushOutput => {
+                unreachable!("`serve_connection` defers its reply")
+            }
             ShimRequest::Open { assignment, .. }
             | ShimRequest::RefusedOpen { assignment: Some(assignment), .. }
                 if self
@@ -297,7 +351,11 @@ impl StreamServer {
                 if let Some(holder) = self.streams.get_holder(stream_index) {
                     self.serve_connection(holder);
                 }
-                return self.streams.open_stream(connection, pid, stream_index);
+                let reply = self.streams.open_stream(connection, pid, stream_index);
+                if reply == ShimReply::Done {
+                    self.programs.record_open(pid);
+                }
+                return reply;
             }
             ShimRequest::RefusedOpen { stream_index, reason, .. } => {
                 self.programs.record_refused_open(stream_index, &reason);
@@ -309,9 +367,9 @@ impl StreamServer {
             }
             ShimRequest::Exit(code) => self.programs.record_exit(pid, code.into()),
             ShimRequest::Signal(signal) => {
-                let has_open_stream = self.streams.iter_unfinished_pids().any(|other| other == pid);
-                self.programs.record_signal(pid, signal, has_open_stream);
+                self.handle_stop_signal(pid, self.programs.may_be_end_of_pool(pid, signal));
             }
+            ShimRequest::Stop { is_from_pool } => self.handle_stop_signal(pid, is_from_pool),
             ShimRequest::Fail(reason) => self.streams.fail_stream(connection, reason),
             ShimRequest::Suspend => self.suspend_worker(Some(pid)),
             ShimRequest::SuspendMachine => {

@@ -23,6 +23,8 @@ use super::relay::{OutputLocation, Relay, RelayEnd};
 use crate::directory::WorkerMetadata;
 use crate::process::convert_wait_status;
 
+const MAX_FLUSH_COUNT: usize = 16;
+
 pub(super) enum Event {
     /// The descriptor of the stream server is readable.
     Request,
@@ -32,6 +34,12 @@ pub(super) enum Event {
     Orphaned,
     /// The descriptor of the agent monitor is readable.
     Monitor,
+    /// The shim has received one of the [`STOP_SIGNALS`].
+    StopSignal,
+    /// The oldest flush of the output is complete.
+    Flushed,
+    /// A write of the output has failed, and `output_error` says why.
+    OutputBlocked,
     /// No descendant is left, and the output is written.
     Drained,
 }
@@ -54,10 +62,16 @@ pub(super) struct EventSource {
     /// Present until [`Event::Orphaned`]. The parent death signal must be `SIGCHLD`.
     pub agent_pid: Option<Pid>,
     output: PipeReader,
-    /// The thread of the relay writes its [`RelayEnd`] to the socket, and stops at its end of file.
+    /// The thread of the relay writes its [`RelayEnd`] to the socket. It flushes for each byte that it reads there,
+    /// and stops at its end of file.
     relay: Arc<Mutex<(Relay, UnixStream)>>,
     relay_socket: UnixStream,
     relay_state: RelayState,
+    /// The flushes that the relay has been asked for, and has not completed.
+    flush_count: usize,
+    /// Since when each write of the output has failed, and the last error.
+    pub output_error: Option<(Instant, String)>,
+    has_stop_signal: bool,
     /// Shared with the relay.
     output_location: Arc<OnceLock<OutputLocation>>,
     /// Whether that has been set since the last thread of the relay started.
@@ -79,6 +93,9 @@ impl EventSource {
             agent_pid: None,
             output: relay.pipe.try_clone()?,
             relay_state: RelayState::Idle,
+            flush_count: 0,
+            output_error: None,
+            has_stop_signal: false,
             output_location,
             is_release_due: false,
             early_signals: VecDeque::new(),
@@ -104,9 +121,21 @@ impl EventSource {
         });
     }
 
-    /// Returns whether the shim has received one of the [`STOP_SIGNALS`], and consumes it.
-    pub fn take_stop_signal(&self) -> bool {
-        matches!(self.stop_signals.read_signal(), Ok(Some(_)))
+    /// Asks the relay for the next flush, if `count` of them are due. [`Event::Flushed`] follows.
+    pub fn request_flush(&mut self, count: usize) {
+        // A full socket would block the main thread.
+        while self.flush_count < count.min(MAX_FLUSH_COUNT) {
+            self.flush_count += 1;
+            let _ = self.relay_socket.write_all(&[0]);
+        }
+    }
+
+    /// Returns whether the shim has ever received one of the [`STOP_SIGNALS`].
+    pub fn has_stop_signal(&mut self) -> bool {
+        while let Ok(Some(_)) = self.stop_signals.read_signal() {
+            self.has_stop_signal = true;
+        }
+        self.has_stop_signal
     }
 
     /// Returns `None` once `timeout` has passed.
@@ -136,13 +165,14 @@ impl EventSource {
                 RelayState::Due | RelayState::Running => self.relay_socket.as_fd(),
             };
             let sigchld = self.sigchld.as_fd();
-            let [has_signal, has_relay_event, has_request, has_monitor_event, _] =
+            let [has_signal, has_relay_event, has_request, has_monitor_event, has_stop, _] =
                 wait_until_readable(
                     [
                         fifo.as_fd(),
                         relay_descriptor,
                         server.unwrap_or(sigchld),
                         monitor.unwrap_or(sigchld),
+                        self.stop_signals.as_fd(),
                         sigchld,
                     ],
                     remaining,
@@ -150,13 +180,26 @@ impl EventSource {
             if has_signal {
                 return Some(Event::Signal(ShimSignal::receive()));
             }
+            if has_stop && self.has_stop_signal() {
+                return Some(Event::StopSignal);
+            }
             let mut byte = [0];
             if has_relay_event && self.relay_state == RelayState::Idle {
                 self.relay_state = RelayState::Due;
             } else if has_relay_event && self.relay_socket.read_exact(&mut byte).is_ok() {
                 self.relay_state = RelayState::Idle;
+                let error_time = self.output_error.take().map(|(time, _)| time);
                 if byte == [RelayEnd::Stopped as u8] {
                     return Some(Event::Drained);
+                } else if byte == [RelayEnd::Flushed as u8] {
+                    // The next thread starts the writeback.
+                    (self.flush_count, self.relay_state) = (self.flush_count - 1, RelayState::Due);
+                    return Some(Event::Flushed);
+                } else if byte == [RelayEnd::Blocked as u8] {
+                    let message = self.relay.lock().0.describe_error().unwrap_or_default();
+                    self.output_error = Some((error_time.unwrap_or_else(Instant::now), message));
+                    self.relay_state = RelayState::Due;
+                    return Some(Event::OutputBlocked);
                 }
             }
             if has_monitor_event && monitor.is_some() {
@@ -171,7 +214,9 @@ impl EventSource {
     /// Returns false if that has to be tried again.
     fn start_relay_if_due(&mut self) -> bool {
         if self.relay_state == RelayState::Idle
-            && (std::mem::take(&mut self.is_release_due) || !self.has_descendants)
+            && (std::mem::take(&mut self.is_release_due)
+                || self.flush_count > 0
+                || !self.has_descendants)
         {
             self.relay_state = RelayState::Due;
         }
@@ -179,7 +224,7 @@ impl EventSource {
             let relay = self.relay.clone();
             let copy_output = move || {
                 let (relay, socket) = &mut *relay.lock();
-                let end = relay.copy_output(&*socket).unwrap_or(RelayEnd::Idle);
+                let end = relay.copy_output(socket).unwrap_or(RelayEnd::Idle);
                 socket.write_all(&[end as u8])
             };
             if thread::Builder::new().spawn(copy_output).is_ok() {

@@ -2,8 +2,10 @@
 //!
 //! It is a child subreaper, so every descendant of the worker stays below it, in whatever session,
 //! and it kills them when the worker ends. It copies the output to its file, so that a full disk
-//! does not fail the writes of the worker. It appends the exit status to the record of the worker,
+//! only delays the writes of the worker. It appends the exit status to the record of the worker,
 //! where this agent or a later one reads it. Each stream of the worker holds a [connection](connections) to it.
+//!
+//! It fences every stream of the worker, on each machine of a gang, before any part of it handles a stop signal.
 //!
 //! Its standard input is a FIFO, of which it is the only reader. An agent writes a [`ShimSignal`]
 //! there, and gets `POLLERR` when the shim has exited. Its standard output is the record.
@@ -38,7 +40,7 @@ use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use nix::sys::signal::SigSet;
-use rustix::process::{getpid, getppid};
+use rustix::process::{RawPid, getpid, getppid};
 use tuplelog_protocol::job::{ExitCause, StandbyMode, environment};
 use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 use tuplelog_transport::{OutputMonitor, OutputScope};
@@ -52,11 +54,11 @@ use self::relay::OutputTail;
 use self::renewals::AgentMonitor;
 pub(crate) use self::signals::ShimSignal;
 use self::streams::IncarnationEnd;
-use crate::core::StopSignal;
+use crate::core::{AgentConfig, StopSignal};
 use crate::directory::WorkerMetadata;
 use crate::priority::RecoveryPriority;
 use crate::process::{ProcessHandle, ProcessRecord, Signal};
-use crate::procfs::is_reading_pipe;
+use crate::procfs::{ProcessStat, is_reading_pipe};
 
 /// The hidden subcommand under which the executable of an agent must call [`run_shim`].
 pub const SHIM_SUBCOMMAND: &str = "shim";
@@ -121,7 +123,8 @@ pub fn run_shim() -> io::Result<()> {
             // What the worker has left behind loses its streams. A later open blocks until the kill,
             // because an error would run the code that follows it.
             let listener = server.into_listener();
-            kill_descendants(&mut events);
+            let is_success = cause == ExitCause::Code(0) && !metadata.is_further_machine();
+            let cause = kill_descendants(&mut events, is_success).unwrap_or(cause);
             drop(listener);
             // This exit may finish the worker, and then nothing writes its files again (R32).
             // Declared directories may be those of a container, or deleted by now.
@@ -132,7 +135,7 @@ pub fn run_shim() -> io::Result<()> {
             };
             // Whoever signals every process may have reached the worker before the shim.
             match cause {
-                ExitCause::Code(0) if events.take_stop_signal() => ExitCause::Stopped,
+                ExitCause::Code(0) if events.has_stop_signal() => ExitCause::Stopped,
                 ExitCause::Code(0) if metadata.is_further_machine() => ExitCause::EndedWithGang,
                 cause => cause,
             }
@@ -228,10 +231,26 @@ fn wait_for_worker(
     record: &File,
     metadata: &mut WorkerMetadata,
 ) -> ExitCause {
-    let (mut is_stopped, mut kill_at) = (false, None::<Instant>);
+    let (mut due_signal, mut kill_at) = (None, None::<Instant>);
     let cause = loop {
         if server.is_active() {
             events.release_output(metadata);
+            monitor.record_activation();
+        }
+        events.request_flush(server.count_flushes());
+        // The calls of the worker are fenced meanwhile, but it may be blocked in one, or in MPI.
+        if server.is_stopped() {
+            kill_at
+                .get_or_insert_with(|| Instant::now() + AgentConfig::default().termination_timeout);
+        } else if let Some(IncarnationEnd::Failed(_)) = server.get_incarnation_end() {
+            kill_at.get_or_insert_with(|| Instant::now() + SUPERVISION.exit_timeout);
+        }
+        match due_signal.take_if(|_| !server.is_fence_spreading()) {
+            Some(StopSignal::Kill) => worker.send_signal(Signal::KILL),
+            Some(StopSignal::Terminate) => {
+                list_descendants().for_each(|process| process.send_signal(Signal::TERM));
+            }
+            None => {}
         }
         priority.handle_timeout(worker.0.pid);
         let monitor_retry_at = monitor.get_retry_time();
@@ -253,16 +272,20 @@ fn wait_for_worker(
                     (events.worker_pid, kill_at) = (Some(program.0.pid), None);
                     worker = program;
                 }
-                is_stopped |= events.take_stop_signal();
-                // An agent that stops the worker has its own timeout.
-                if let Some(IncarnationEnd::Failed(_)) = server.get_incarnation_end()
-                    && !is_stopped
-                {
-                    // The calls of the worker are fenced meanwhile, but it may be blocked in one, or
-                    // in MPI.
-                    kill_at.get_or_insert_with(|| Instant::now() + SUPERVISION.exit_timeout);
-                }
             }
+            Some(Event::StopSignal) => server.stop_worker(),
+            Some(Event::Flushed) => server.complete_flush(),
+            // The exit report tells the operator why the checkpoint waits.
+            Some(Event::OutputBlocked) => match &events.output_error {
+                Some((time, message))
+                    if server.count_flushes() > 0
+                        && time.elapsed() >= SUPERVISION.output_timeout =>
+                {
+                    kill_all_at_once();
+                    break Some(ExitCause::MachineFault(message.clone()));
+                }
+                _ => {}
+            },
             Some(Event::Signal(ShimSignal::Activate)) => {
                 priority.raise(Some(worker.0.pid));
                 server.activate_standby();
@@ -279,13 +302,19 @@ fn wait_for_worker(
             Some(Event::Orphaned) if metadata.is_spare() => kill_all_at_once(),
             // A handler, a script or a filter that saw the end of a waiting program would have effects.
             Some(Event::Signal(ShimSignal::Stop(_))) if !server.is_active() => kill_all_at_once(),
+            Some(Event::Signal(ShimSignal::Stop(StopSignal::Kill)))
+                if !metadata.is_further_machine() =>
+            {
+                server.stop_worker();
+                worker.send_signal(Signal::KILL);
+            }
             Some(Event::Signal(ShimSignal::Stop(signal))) => {
-                is_stopped = true;
-                match signal {
-                    StopSignal::Kill => worker.send_signal(Signal::KILL),
-                    StopSignal::Terminate => {
-                        list_descendants().for_each(|process| process.send_signal(Signal::TERM));
-                    }
+                server.stop_worker();
+                due_signal = due_signal.max(Some(signal));
+                // A successor waits for this kill, and the fence may wait for a lost machine.
+                if signal == StopSignal::Kill {
+                    let deadline = Instant::now() + SUPERVISION.pipeline_exit_timeout;
+                    kill_at = Some(kill_at.map_or(deadline, |time| time.min(deadline)));
                 }
             }
             // An agent that has adopted the shim repeats this.
@@ -325,10 +354,9 @@ fn wait_for_worker(
     match (cause, server.get_incarnation_end()) {
         _ if server.is_outdated => ExitCause::ProgramOutdated,
         // The exit code of a signal handler must neither finish nor fail the process.
-        (Some(ExitCause::Code(_)), _) if is_stopped || events.take_stop_signal() => {
+        (None | Some(ExitCause::Code(_)), _) if server.is_stopped() || events.has_stop_signal() => {
             ExitCause::Stopped
         }
-        (None | Some(ExitCause::Code(_)), _) if server.programs.is_stopped() => ExitCause::Stopped,
         _ if let Some(cause) = server.get_library_error() => cause.clone(),
         (Some(ExitCause::Code(code)), _) if server.programs.is_reported_kill(code) => {
             ExitCause::Signal(code)
@@ -345,22 +373,51 @@ fn wait_for_worker(
     }
 }
 
-/// Kills what is left of the worker, and waits until its output is written.
-fn kill_descendants(events: &mut EventSource) {
+/// Kills what is left of the worker, and waits until its output is written. After a success no successor repeats
+/// that output, so it also waits for filters and for a full disk. Returns the failure if it has given up on those.
+fn kill_descendants(events: &mut EventSource, is_success: bool) -> Option<ExitCause> {
     let start_time = Instant::now();
-    while !matches!(events.wait_for_event(POLLING.local_interval, None, None), Some(Event::Drained))
-    {
-        let elapsed = start_time.elapsed();
-        // A scan reads every process of the machine, and mostly only the output is left.
-        if events.has_descendants {
-            list_descendants()
-                .filter(|process| {
-                    elapsed >= SUPERVISION.pipeline_exit_timeout || !is_reading_pipe(process.pid())
-                })
-                .for_each(|process| process.send_signal(Signal::KILL));
+    let (timeout, filter_timeout) = match is_success {
+        true => (SUPERVISION.output_timeout, SUPERVISION.cleanup_timeout),
+        false => (SUPERVISION.cleanup_timeout, SUPERVISION.pipeline_exit_timeout),
+    };
+    let (mut deadline, mut kill_filters_at) = (start_time + timeout, start_time + filter_timeout);
+    let mut filter_seen_at = start_time;
+    while Instant::now() < deadline {
+        let interval =
+            (start_time.elapsed() / 10).clamp(POLLING.local_interval, POLLING.interrupt_interval);
+        match events.wait_for_event(interval, None, None) {
+            Some(Event::Drained) => return None,
+            Some(Event::OutputBlocked) if !is_success && !events.has_descendants => return None,
+            Some(Event::Signal(ShimSignal::Stop(_))) if is_success => {
+                deadline = deadline.min(Instant::now() + SUPERVISION.exit_timeout);
+            }
+            _ => {}
         }
-        if elapsed >= SUPERVISION.cleanup_timeout {
-            break;
+        // A scan reads every process of the machine, and mostly only the output is left.
+        if !events.has_descendants {
+            continue;
+        }
+        let (now, is_blocked) = (Instant::now(), events.output_error.is_some());
+        for process in list_descendants() {
+            if now >= kill_filters_at || !is_reading_pipe(process.pid()) {
+                process.send_signal(Signal::KILL);
+                continue;
+            }
+            filter_seen_at = now;
+            let stat = ProcessStat::read(process.pid() as RawPid).ok().flatten();
+            if is_success && (is_blocked || stat.is_some_and(|stat| stat.is_runnable)) {
+                kill_filters_at = kill_filters_at.max(now + SUPERVISION.exit_timeout);
+            }
+        }
+        // What has been killed is stuck on a file system.
+        if !is_blocked && now - filter_seen_at >= SUPERVISION.cleanup_timeout {
+            return None;
         }
     }
+    kill_all_at_once();
+    let message = events.output_error.take().map(|(_, message)| message).unwrap_or_else(|| {
+        format!("its output was still being written {:.0?} after its exit", start_time.elapsed())
+    });
+    is_success.then_some(ExitCause::MachineFault(message))
 }

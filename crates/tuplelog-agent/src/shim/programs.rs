@@ -6,16 +6,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustix::process::RawPid;
 use tuplelog_protocol::job::ExitCause;
 
+use crate::procfs::{ProcessStat, has_other_variable};
+
+/// MPICH sets the first for each rank, and Open MPI the second.
+const RANK_VARIABLES: [&str; 2] = ["PMI_RANK", "PMIX_RANK"];
+
 pub(super) struct ProgramMonitor {
     stream_count: u32,
     /// The process that the shim has started.
     pub worker_pid: RawPid,
+    opener_pids: BTreeSet<RawPid>,
     /// A stream that each program has finished.
     finished_streams: BTreeMap<RawPid, u32>,
     exit_codes: BTreeMap<RawPid, i32>,
     /// The programs whose connection has closed while they held a stream.
     disconnected_pids: BTreeSet<RawPid>,
-    is_stopped: bool,
     first_refusal: Option<ExitCause>,
 }
 
@@ -24,12 +29,16 @@ impl ProgramMonitor {
         Self {
             stream_count,
             worker_pid: 0,
+            opener_pids: BTreeSet::new(),
             finished_streams: BTreeMap::new(),
             exit_codes: BTreeMap::new(),
             disconnected_pids: BTreeSet::new(),
-            is_stopped: false,
             first_refusal: None,
         }
+    }
+
+    pub fn record_open(&mut self, pid: RawPid) {
+        self.opener_pids.insert(pid);
     }
 
     pub fn record_finish(&mut self, pid: RawPid, stream_index: u32) {
@@ -53,19 +62,22 @@ impl ProgramMonitor {
                 .any(|pid| *pid != self.worker_pid && !self.exit_codes.contains_key(pid))
     }
 
-    /// Records that a handler of the program `pid` has received `signal`.
-    pub fn record_signal(&mut self, pid: RawPid, signal: i32, has_open_stream: bool) {
-        self.is_stopped |= has_open_stream || !self.may_be_end_of_pool(pid, signal);
+    /// Returns whether a stop of the OS process `pid` can cut the work short: it is the command, a program, an
+    /// ancestor of one, or an MPI rank. Any other is a helper, which the worker itself may stop. `client_pids` have
+    /// loaded the client, and their descendants inherit the variables of a rank.
+    pub fn is_participant(&self, pid: RawPid, client_pids: &BTreeSet<RawPid>) -> bool {
+        pid == self.worker_pid
+            || self.opener_pids.contains(&pid)
+            || self.opener_pids.iter().flat_map(iterate_ancestors).any(|other| other == pid)
+            || has_other_variable(pid, &RANK_VARIABLES)
+                && iterate_ancestors(&pid).all(|other| {
+                    !client_pids.contains(&other) || !has_other_variable(other, &RANK_VARIABLES)
+                })
     }
 
     pub fn record_refused_open(&mut self, stream_index: u32, reason: &str) {
         let reason = format!("an open was refused: {reason}");
         self.first_refusal.get_or_insert(ExitCause::StreamFailed { stream_index, reason });
-    }
-
-    /// Returns whether a program has handled a signal that asks it to stop.
-    pub fn is_stopped(&self) -> bool {
-        self.is_stopped
     }
 
     /// Returns the failure of a program that was refused an open, or has not exited with 0 after its `finish`.
@@ -90,9 +102,15 @@ impl ProgramMonitor {
     }
 
     /// A pool, such as that of Python's `multiprocessing`, sends SIGTERM to children whose work is complete.
-    fn may_be_end_of_pool(&self, pid: RawPid, signal: i32) -> bool {
+    /// A client of release 0.9.0 does not report the sender.
+    pub fn may_be_end_of_pool(&self, pid: RawPid, signal: i32) -> bool {
         signal == libc::SIGTERM && self.stream_count > 1 && pid != self.worker_pid
     }
+}
+
+fn iterate_ancestors(pid: &RawPid) -> impl Iterator<Item = RawPid> + use<> {
+    let read_parent = |&pid: &RawPid| Some(ProcessStat::read(pid).ok()??.parent);
+    std::iter::successors(read_parent(pid), read_parent)
 }
 
 #[cfg(test)]

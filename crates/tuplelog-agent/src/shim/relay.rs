@@ -1,16 +1,18 @@
-//! Copies the output of a worker from a pipe to its file, and drops what cannot be written.
+//! Copies the output of a worker from a pipe to its file, and keeps what cannot be written yet.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustix::fs::Advice;
 use tuplelog_protocol::job::environment;
-use tuplelog_protocol::timing::SUPERVISION;
+use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 use tuplelog_transport::create_directory_for_user;
 
 use super::events::wait_until_readable;
@@ -20,6 +22,8 @@ use crate::output::{TAIL_BYTES, decode_tail, find_moved_default_directory, open_
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
+/// Beyond this, the pipe is not read, so the worker waits for the file as it would without the relay.
+const MAX_UNWRITTEN_BYTES: usize = 4 << 20;
 
 /// The end of the output, which is kept in memory for the exit report.
 #[derive(Clone, Default)]
@@ -86,6 +90,10 @@ impl OutputLocation {
 pub(super) enum RelayEnd {
     Idle,
     Stopped,
+    /// The output from before the oldest request for a flush is in the file.
+    Flushed,
+    /// The last write has failed, and has to be repeated.
+    Blocked,
 }
 
 /// The way from the pipe of a worker to its file.
@@ -96,15 +104,18 @@ pub(super) struct Relay {
     pub writer: PipeWriter,
     output: OutputFile,
     tail: OutputTail,
+    /// During a flush, the bytes of `pipe` that precede it.
+    unflushed_bytes: Option<usize>,
 }
 
 impl Relay {
     /// Opens the output file, and creates the pipe that leads to it. A full disk is no error: every
-    /// machine may share it, and the job must continue. Without a `location`, the output is
+    /// machine may share it, and it may be freed. Without a `location`, the output is
     /// withheld until that has been set.
     pub fn open(location: Arc<OnceLock<OutputLocation>>, tail: OutputTail) -> io::Result<Self> {
         let withheld = location.get().is_none().then(WithheldOutput::default);
-        let mut output = OutputFile { location, file: None, loss: None, withheld };
+        let mut output =
+            OutputFile { location, file: None, unwritten: Vec::new(), error: None, withheld };
         if output.withheld.is_none()
             && let Err(error) = output.open_file()
             && !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
@@ -112,7 +123,7 @@ impl Relay {
             return Err(error);
         }
         let (pipe, writer) = io::pipe()?;
-        Ok(Self { pipe, writer, output, tail })
+        Ok(Self { pipe, writer, output, tail, unflushed_bytes: None })
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) {
@@ -120,40 +131,68 @@ impl Relay {
         self.output.append_bytes(bytes);
     }
 
-    /// Returns once `stop` is readable and the pipe is empty, or when the output so far has reached
-    /// the file system.
-    pub fn copy_output(&mut self, stop: impl AsFd) -> io::Result<RelayEnd> {
+    /// Returns why the last write has failed, if it has.
+    pub fn describe_error(&self) -> Option<String> {
+        let (error, location) = self.output.error.as_ref().zip(self.output.location.get())?;
+        Some(format!("cannot write the output file {:?}: {error}", location.path))
+    }
+
+    /// Each byte of `control` asks for a flush. Returns after a flush, once `control` has ended and the pipe is
+    /// empty, or when the output so far has reached the file system.
+    pub fn copy_output(&mut self, mut control: &UnixStream) -> io::Result<RelayEnd> {
         let mut buffer = vec![0; BUFFER_BYTES];
         let start_time = Instant::now();
         loop {
             self.output.release_withheld_bytes();
+            self.output.write_unwritten_bytes();
+            let is_blocked = self.output.error.is_some();
+            if self.unflushed_bytes.take_if(|bytes| *bytes == 0 && !is_blocked).is_some() {
+                return Ok(RelayEnd::Flushed);
+            }
             let Some(timeout) =
                 SUPERVISION.output_writeback_delay.checked_sub(start_time.elapsed())
             else {
                 self.output.start_writeback();
-                return Ok(RelayEnd::Idle);
+                return Ok(if is_blocked { RelayEnd::Blocked } else { RelayEnd::Idle });
             };
+            if self.output.unwritten.len() >= MAX_UNWRITTEN_BYTES {
+                break;
+            }
+            let is_flushing = self.unflushed_bytes.is_some();
+            let request = if is_flushing { self.pipe.as_fd() } else { control.as_fd() };
             // In this order, it cannot miss output that precedes the stop.
-            let [is_stopped, has_output] =
-                wait_until_readable([stop.as_fd(), self.pipe.as_fd()], timeout);
+            let [has_request, has_output] =
+                wait_until_readable([request, self.pipe.as_fd()], timeout);
             if has_output {
                 let length = self.pipe.read(&mut buffer)?;
                 self.append_bytes(&buffer[..length]);
+                self.unflushed_bytes =
+                    self.unflushed_bytes.map(|bytes| bytes.saturating_sub(length));
             }
-            if is_stopped && !has_output {
+            if !has_request || is_flushing {
+                continue;
+            }
+            if control.read(&mut [0])? > 0 {
+                self.unflushed_bytes = Some(rustix::io::ioctl_fionread(&self.pipe)? as usize);
+            } else if !has_output {
                 self.output.release_withheld_bytes();
-                let _ = self.output.report_loss();
-                return Ok(RelayEnd::Stopped);
+                if self.output.error.is_none() {
+                    return Ok(RelayEnd::Stopped);
+                }
+                break;
             }
         }
+        thread::sleep(POLLING.retry_interval);
+        Ok(RelayEnd::Blocked)
     }
 }
 
 struct OutputFile {
     location: Arc<OnceLock<OutputLocation>>,
     file: Option<File>,
-    /// The number of bytes that were dropped since the last successful write, and the cause.
-    loss: Option<(usize, io::Error)>,
+    unwritten: Vec<u8>,
+    /// Present while `unwritten` is not empty.
+    error: Option<io::Error>,
     withheld: Option<WithheldOutput>,
 }
 
@@ -174,30 +213,24 @@ impl OutputFile {
         }
     }
 
-    fn append_bytes(&mut self, mut bytes: &[u8]) {
+    fn append_bytes(&mut self, bytes: &[u8]) {
         if let Some(withheld) = &mut self.withheld {
             return withheld.append_bytes(bytes);
         }
-        while !bytes.is_empty() {
-            match self.report_loss().and_then(|()| self.open_file()?.write(bytes)) {
-                Ok(length) => bytes = &bytes[length..],
-                Err(error) => {
-                    let dropped_bytes = self.loss.take().map_or(0, |(count, _)| count);
-                    self.loss = Some((dropped_bytes + bytes.len(), error));
-                    return;
-                }
-            }
-        }
+        self.unwritten.extend_from_slice(bytes);
+        self.write_unwritten_bytes();
     }
 
-    /// Marks the gap that dropped output has left.
-    fn report_loss(&mut self) -> io::Result<()> {
-        if let Some((dropped_bytes, error)) = &self.loss {
-            let line = format!("\ntuplelog: dropped {dropped_bytes} bytes of output: {error}\n");
-            self.open_file()?.write_all(line.as_bytes())?;
-            self.loss = None;
+    fn write_unwritten_bytes(&mut self) {
+        let mut bytes = std::mem::take(&mut self.unwritten);
+        self.error = None;
+        while !bytes.is_empty() && self.error.is_none() {
+            match self.open_file().and_then(|mut file| file.write(&bytes)) {
+                Ok(length) => drop(bytes.drain(..length)),
+                Err(error) => self.error = Some(error),
+            }
         }
-        Ok(())
+        self.unwritten = bytes;
     }
 
     /// `POSIX_FADV_DONTNEED` starts to write the dirty pages, and does not wait for them.

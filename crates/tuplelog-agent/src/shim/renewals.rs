@@ -1,12 +1,15 @@
 //! Sends heartbeats for a worker while its agent is dead, stopped or hung.
 //!
 //! Without them, a dead agent would look like a dead machine. A worker sends none, and renews its lease
-//! only while it has an open handle.
+//! only while it has an open handle. No agent kills the worker at the end of its assignment either, so the shim
+//! asks the control shard.
 
 use std::future::poll_fn;
 use std::io::{self, PipeReader};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
@@ -14,13 +17,18 @@ use std::time::Instant;
 use rustix::process::getpid;
 use tokio::time::timeout_at;
 use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::job::environment;
+use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::job::{AssignmentId, environment};
+use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::peer::WorkerMessage;
-use tuplelog_protocol::timing::SUPERVISION;
+use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 use tuplelog_router::{Endpoint, Router};
 use tuplelog_transport::{ClusterFile, Dialer, Driver, LocalSocket};
 
+use super::ShimSignal;
 use super::election::Election;
+use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
 use crate::procfs::has_stopped_descendant;
 use crate::watchdog::{AgentState, Watchdog};
@@ -36,11 +44,22 @@ pub(super) struct AgentMonitor {
     substitute: Option<(JoinHandle<Watchdog>, PipeReader)>,
     /// When to look at the expired watchdog again, while another shim is elected.
     retry_at: Option<Instant>,
+    /// Whether the worker is no standby, and so has had an assignment.
+    is_active: Arc<AtomicBool>,
 }
 
 impl AgentMonitor {
     pub fn new(watchdog: Watchdog) -> Self {
-        Self { watchdog: Some(watchdog), substitute: None, retry_at: None }
+        Self {
+            watchdog: Some(watchdog),
+            substitute: None,
+            retry_at: None,
+            is_active: Arc::default(),
+        }
+    }
+
+    pub fn record_activation(&self) {
+        self.is_active.store(true, Ordering::Relaxed);
     }
 
     /// Returns the time before which the descriptor must not be polled, if that is still to come.
@@ -66,7 +85,9 @@ impl AgentMonitor {
             self.retry_at = Some(Instant::now() + SUPERVISION.heartbeat_interval);
             return;
         }
-        match start_substitute(watchdog, election, metadata.clone()) {
+        let (assignment, is_active) = (metadata.get_assignment_id(), self.is_active.clone());
+        let check = AssignmentCheck { assignment, is_active, send_at: Some(Instant::now()) };
+        match start_substitute(watchdog, election, check, metadata.clone()) {
             Ok(substitute) => (self.watchdog, self.substitute) = (None, Some(substitute)),
             Err(_) => thread::sleep(SUPERVISION.heartbeat_interval),
         }
@@ -84,17 +105,46 @@ impl AsFd for AgentMonitor {
     }
 }
 
+/// Kills the worker once its assignment has ended.
+struct AssignmentCheck {
+    assignment: AssignmentId,
+    is_active: Arc<AtomicBool>,
+    /// `None` while a request is in flight.
+    send_at: Option<Instant>,
+}
+
+impl AssignmentCheck {
+    fn handle_tick(&mut self, now: Instant, router: &mut Router) {
+        while let Some(completion) = router.poll_completion() {
+            self.send_at = Some(now + POLLING.background_interval);
+            if let Err(Refusal::Fenced { .. } | Refusal::Finished) = completion.result {
+                // The standard input is also open for writing.
+                let _ =
+                    rustix::io::write(io::stdin(), &ShimSignal::Stop(StopSignal::Kill).encode());
+            }
+        }
+        if self.is_active.load(Ordering::Relaxed)
+            && self.send_at.take_if(|time| *time <= now).is_some()
+        {
+            // The leader confirms its answer, which is `Promoted` for any current assignment.
+            let request = ControlRequest::DescribeStandby(self.assignment);
+            router.send(now, ShardId::CONTROL, request.into());
+        }
+    }
+}
+
 /// It needs a thread, because the cluster file may be on a file system that hangs.
 fn start_substitute(
     watchdog: &Watchdog,
     election: Election,
+    check: AssignmentCheck,
     metadata: WorkerMetadata,
 ) -> io::Result<(JoinHandle<Watchdog>, PipeReader)> {
     let watchdog = Watchdog(watchdog.0.try_clone()?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (reader, writer) = io::pipe()?;
     let thread = thread::Builder::new().spawn(move || {
-        let watchdog = runtime.block_on(substitute_agent(watchdog, election, &metadata));
+        let watchdog = runtime.block_on(substitute_agent(watchdog, election, check, &metadata));
         runtime.shutdown_background();
         drop(writer);
         watchdog
@@ -106,6 +156,7 @@ fn start_substitute(
 async fn substitute_agent(
     mut watchdog: Watchdog,
     mut election: Election,
+    mut check: AssignmentCheck,
     metadata: &WorkerMetadata,
 ) -> Watchdog {
     let sender = match metadata.gang.as_ref().and(metadata.agent) {
@@ -128,6 +179,11 @@ async fn substitute_agent(
         let is_sent = (driver.as_mut().filter(|_| !has_stopped_descendant(shim_pid)))
             .map(|driver| driver.endpoint_mut().send_heartbeat(tick_time, tick_time, sender, None))
             .is_some();
+        if let Some(driver) =
+            driver.as_mut().filter(|_| watchdog.read_state() == AgentState::Overdue)
+        {
+            check.handle_tick(tick_time, driver.endpoint_mut());
+        }
         if !is_sent && watchdog.read_state() == AgentState::Late {
             // The other shims must not rely on this one.
             watchdog.expire();

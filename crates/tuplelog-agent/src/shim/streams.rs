@@ -113,6 +113,11 @@ impl StreamTable {
         self.end = Some(IncarnationEnd::Suspended);
     }
 
+    /// A worker that is asked to stop may leave any loop early, so nothing that it does afterwards may count.
+    pub fn stop_streams(&mut self) {
+        self.end.get_or_insert(IncarnationEnd::Failed(ExitCause::Stopped));
+    }
+
     pub fn record_failure(&mut self, stream_index: u32, reason: String) {
         let cause = ExitCause::StreamFailed { stream_index, reason };
         self.end.get_or_insert(IncarnationEnd::Failed(cause));

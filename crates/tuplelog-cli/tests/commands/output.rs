@@ -77,28 +77,33 @@ fn job_finishes_while_the_streams_of_the_agent_and_of_run_are_on_a_full_disk() {
 
 /// A limit on the file size of the shim stands in for a disk that fills up and is freed again.
 #[test]
-fn worker_continues_while_its_output_file_cannot_grow_and_the_gap_is_marked() {
-    let cluster = TestCluster::start(1);
-    let mut command = cluster.build_command("run --stream-count 0 --space test -- sh -ec");
-    command.current_dir(cluster.0.directory()).arg(
-        "wait_for_file() { until test -e $1; do sleep 0.05; done; }
-        echo $PPID; wait_for_file full; seq 100000; touch printed; wait_for_file freed; echo end",
-    );
-    let mut job = Background::spawn(&mut command);
-    let shim = Pid::from_raw(job.read_line()["[worker-0] ".len()..].trim().parse().unwrap());
-    let set_limit = |current, file_name| {
-        prlimit(shim, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
-        fs::write(cluster.0.directory().join(file_name), "").unwrap();
-    };
+fn output_that_its_file_cannot_take_is_written_later() {
+    // The second worker exits before the disk is freed, and the third has to wait for it.
+    for (line_count, end) in [(100_000, "wait_for_file freed"), (100_000, ":"), (1_000_000, ":")] {
+        let cluster = TestCluster::start(1);
+        let mut command = cluster.build_command("run --stream-count 0 --space test -- sh -ec");
+        command.current_dir(cluster.0.directory()).arg(format!(
+            "wait_for_file() {{ until test -e $1; do sleep 0.05; done; }}
+            echo $PPID; wait_for_file full; seq 100000; touch printed
+            seq 100001 {line_count}; {end}"
+        ));
+        let mut job = Background::spawn(&mut command);
+        let shim = Pid::from_raw(job.read_line()["[worker-0] ".len()..].trim().parse().unwrap());
+        let set_limit = |current, file_name| {
+            prlimit(shim, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+            fs::write(cluster.0.directory().join(file_name), "").unwrap();
+        };
 
-    set_limit(Some(0), "full");
-    wait_until("the worker has printed", || cluster.0.directory().join("printed").metadata().ok());
-    set_limit(None, "freed");
+        set_limit(Some(0), "full");
+        let printed_path = cluster.0.directory().join("printed");
+        wait_until("the worker has printed", || printed_path.metadata().ok());
+        set_limit(None, "freed");
 
-    let lines = std::iter::repeat_with(|| job.read_line()).take_while(|line| !line.is_empty());
-    let stdout: String = lines.collect();
-    assert!(stdout.contains("bytes of output: File too large") && stdout.ends_with("] end\n"));
-    assert!(job.expect_exit(0).1.contains("restart count 0"));
+        for number in 1..=line_count {
+            assert_eq!(job.read_line(), format!("[worker-0] {number}\n"));
+        }
+        assert!(job.expect_exit(0).1.contains("restart count 0"));
+    }
 }
 
 #[test]

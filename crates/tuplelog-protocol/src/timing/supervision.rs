@@ -87,6 +87,8 @@ define_timing! {
         /// How long the exit report waits for descendants and output that are stuck on a file
         /// system.
         cleanup_timeout = 20 * SECOND;
+        /// How long the output of a worker may be unwritable, or its filter may work after its exit.
+        output_timeout = 5 * MINUTE;
         /// How long output stays in the page cache, where no other client of a shared file system
         /// sees it.
         output_writeback_delay = SECOND;

@@ -33,7 +33,7 @@ pub enum ShimRequest {
     /// Kills the whole worker, unless it has been promoted.
     EndStandby,
     /// The program has received this stop signal, so no exit finishes the worker. It is sent from a signal
-    /// handler, on a connection that holds no stream, and has no reply.
+    /// handler, on a connection that holds no stream, and has no reply. Since release 0.10.0, [`Self::Stop`] follows.
     Signal(i32),
     /// The program is exiting with this code. It is sent as [`Self::Signal`] is.
     Exit(u8),
@@ -61,6 +61,14 @@ pub enum ShimRequest {
     ReleaseFence,
     /// From a launch server: a stream of the gang has sent `Suspend`.
     SuspendMachine,
+    /// The program is about to handle a stop signal. If it takes part in the work, the reply follows the fence of
+    /// every stream. It is sent on a connection that holds no stream, which a shim of release 0.9.0 closes.
+    Stop {
+        /// Whether it is the SIGTERM with which a pool ends a child that has called `finish`.
+        is_from_pool: bool,
+    },
+    /// The reply follows once the output of the worker so far is in its file. It is sent as [`Self::Stop`] is.
+    FlushOutput,
 }
 
 /// Which worker a program is.

@@ -16,6 +16,7 @@ use super::cover::Machine;
 use super::machines::MachineTable;
 use super::{HealthConfig, SilenceTable};
 use crate::control::clock::Uptime;
+use crate::control::leases::get_lease;
 
 /// What one server has last reported.
 #[derive(Default)]
@@ -42,6 +43,10 @@ pub(in crate::control) struct Evidence {
     pub workers: SilenceTable<ProcessId>,
     /// The heartbeats of the shims of gangs, by assignment and machine.
     pub gang_shims: SilenceTable<(AssignmentId, AgentId)>,
+    /// The heartbeats of shims, by process, also after the end of their assignment.
+    shims: SilenceTable<ProcessId>,
+    /// Those of them that precede that end.
+    assigned_shims: SilenceTable<ProcessId>,
     pub(super) machines: MachineTable,
     /// The last report of any home server. The silence of agents and workers is known only up to then.
     pub(super) machines_observed_at: Option<Uptime>,
@@ -126,7 +131,45 @@ impl Evidence {
         self.stalls.get(&worker).map_or(Duration::ZERO, |(stall, _)| *stall)
     }
 
+    /// A standby has a later epoch than its worker.
+    fn record_shim(
+        &mut self,
+        state: &ControlState,
+        sender: LeaseHolder,
+        age: Duration,
+        now: Uptime,
+    ) {
+        if let LeaseHolder::Shim(id, epoch) | LeaseHolder::GangShim(id, epoch, _) = sender
+            && state.get_process(id).is_some_and(|row| epoch <= row.epoch())
+        {
+            self.shims.record_message(id, age, now);
+            if state.get_assigned_agent(id, epoch).is_some() {
+                self.assigned_shims.record_message(id, age, now);
+            }
+        }
+    }
+
+    /// Returns whether a worker of process `id` runs on a machine whose agent cannot kill it, so that a successor
+    /// would run beside it. Its shim kills it after the end of its assignment, and has one lease for that.
+    pub fn has_unsupervised_worker(
+        &self,
+        state: &ControlState,
+        id: ProcessId,
+        now: Uptime,
+    ) -> bool {
+        let (timeout, lease) =
+            (SUPERVISION.heartbeat_timeout, get_lease(state).unwrap_or_default());
+        let is_silent = |agent: &AgentId| !self.agents.is_heard_within(*agent, timeout, now);
+        self.shims.is_heard_within(id, timeout, self.machines_observed_at.unwrap_or(now))
+            && self.assigned_shims.is_heard_within(id, lease, now)
+            && match &state.list_agents(id)[..] {
+                [] => true,
+                agents => agents.iter().any(is_silent),
+            }
+    }
+
     pub fn record_renewal(&mut self, state: &ControlState, holder: LeaseHolder, now: Uptime) {
+        self.record_shim(state, holder, Duration::ZERO, now);
         match holder {
             LeaseHolder::Agent(agent) => self.agents.record_message(agent, Duration::ZERO, now),
             LeaseHolder::Process(id, incarnation) => {
@@ -162,6 +205,7 @@ impl Evidence {
     pub fn record_liveness(&mut self, state: &ControlState, report: &LivenessReport, now: Uptime) {
         for &(sender, age) in &report.0 {
             let is_recent = age < SUPERVISION.heartbeat_timeout;
+            self.record_shim(state, sender, age, now);
             match sender {
                 LeaseHolder::Agent(agent) => {
                     self.machines.record_report(agent, age, now);
@@ -288,7 +332,9 @@ impl Evidence {
     ) {
         let is_registered = |agent| state.agents().contains_key(&agent);
         self.agents.drop_silent_senders(lease, is_registered, now);
-        self.workers.drop_silent_senders(lease, |_| false, now);
+        for table in [&mut self.workers, &mut self.shims, &mut self.assigned_shims] {
+            table.drop_silent_senders(lease, |_| false, now);
+        }
         // While servers are silent, a process expires only after a silence of three leases.
         self.processes.drop_silent_senders(3 * lease, |_| false, now);
         self.gang_shims.drop_silent_senders(3 * lease, |_| false, now);

@@ -92,7 +92,7 @@ impl<'a> Planner<'a> {
         let processes: BTreeSet<_> = (state.agents().values())
             .filter(|agent| agent.is_draining)
             .flat_map(|agent| agent.processes())
-            .filter(|&id| !is_finishing(id))
+            .filter(|&id| !is_finishing(id) && !self.has_unsupervised_worker(id))
             .chain(health.list_stalled_processes(state, now))
             .filter(|&id| self.service.expired_processes.get_expired_epoch(state, id).is_none())
             .collect();
@@ -105,6 +105,11 @@ impl<'a> Planner<'a> {
         }
         self.place_slow_processes(&processes);
         self.placements
+    }
+
+    fn has_unsupervised_worker(&self, id: ProcessId) -> bool {
+        let ControlService { health, clock, .. } = self.service;
+        health.evidence.has_unsupervised_worker(self.state, id, clock.now())
     }
 
     /// Gives the worker `id` the slot of its waiting standby, and returns whether it has one.
@@ -461,11 +466,12 @@ impl<'a> Planner<'a> {
         slot.is_some_and(|slot| self.add_placement(id, &[slot.agent]))
     }
 
-    /// Returns `false` if the plan is full.
+    /// Returns `false` if the plan is full, or the last worker of a waiting process still runs.
     fn add_placement(&mut self, id: ProcessId, agents: &[AgentId]) -> bool {
         let (state, config) = (self.state, &self.service.scheduler.config);
         if self.placements.len() >= config.max_plan_length
             || self.gang_count >= config.max_plan_gang_count
+            || self.has_unsupervised_worker(id) && state.list_agents(id).is_empty()
         {
             return false;
         }

@@ -420,6 +420,39 @@ fn draining_agent_keeps_the_processes_that_have_no_other_slot() {
 }
 
 #[test]
+fn successor_waits_for_the_worker_of_a_dead_agent_until_its_shim_is_silent_or_for_one_lease() {
+    for (is_drain, is_killed) in [(true, true), (false, true), (false, false)] {
+        let mut harness = start_job(2, 1);
+        let (agent, Assignment { process, epoch, .. }) = harness.list_workers().remove(0);
+        harness.live_holders.remove(&LeaseHolder::Agent(AgentId(agent)));
+        let run_with_shim = |harness: &mut Harness, seconds: u32| {
+            for _ in 0..seconds * 5 {
+                harness.send_heartbeats(vec![LeaseHolder::Shim(process, epoch)]);
+                harness.run_for_seconds(0.2);
+            }
+        };
+        let has_successor =
+            |harness: &Harness| harness.list_workers().iter().any(|(_, row)| row.epoch > epoch);
+        run_with_shim(&mut harness, 12);
+
+        if is_drain {
+            let (agent, change) = (AgentId(agent), AgentChange::Drain);
+            harness.call(ControlRequest::ChangeAgent { agent, change }).unwrap();
+        } else {
+            harness.stop_and_resume_job();
+        }
+        run_with_shim(&mut harness, if is_drain { 60 } else { 8 });
+        assert!(!has_successor(&harness));
+
+        match is_killed {
+            true => harness.run_for_seconds(1.4),
+            false => run_with_shim(&mut harness, 3),
+        }
+        assert!(has_successor(&harness), "is_drain: {is_drain}, is_killed: {is_killed}");
+    }
+}
+
+#[test]
 fn process_leaves_a_blamed_agent_even_for_one_on_which_it_has_failed() {
     let mut harness = Harness::start_with_network(3, 2, 1);
     let (first_agent, worker) = harness.list_workers().remove(0);
