@@ -1,6 +1,6 @@
 //! What the replicas of one host share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tuplelog_protocol::admission::{Available, Budgets};
 use tuplelog_protocol::cluster::{ClusterHistory, Member, Pressure};
@@ -19,6 +19,9 @@ use crate::transfer::{ImportSlots, TransferSource};
 /// The parts of the memory limit that the three priorities of puts may use. The limit is half of what
 /// the machine has by default, and takes may exceed it.
 const MEMORY_PERCENTAGES: [i64; 3] = [85, 100, 125];
+
+/// A blocked shard is overloaded above `uncommitted_limit_bytes` divided by this.
+const BLOCKED_LIMIT_DIVISOR: u64 = 4;
 
 /// The sender of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +48,10 @@ pub(crate) struct Resources {
     /// Whether at most one, or a third, of the stores that follow this host lack old entries. Otherwise
     /// its own link is the likelier cause, or all are overloaded, and priority would not help.
     pub has_few_late_followers: bool,
+    /// Whether a store that follows this host lacks no old entry.
+    pub has_punctual_follower: bool,
+    /// The shards that could not commit at the last tick, with the length of their unapplied proposals.
+    pub blocked_shards: BTreeMap<ShardId, u64>,
     pub transfer_source: TransferSource,
     pub import_slots: ImportSlots,
     /// The number of snapshots that the host holds for sending.
@@ -109,6 +116,11 @@ impl Resources {
             .map(|percentage| limit_bytes / 100 * percentage - self.memory_bytes as i64);
         let memory = Budgets([backlog, share, drain, Budgets::UNLIMITED_BYTES]);
         Available { disk: self.store.get_budgets(), memory }
+    }
+
+    pub fn is_shard_overloaded(&self, shard: ShardId) -> bool {
+        let limit_bytes = self.config.uncommitted_limit_bytes / BLOCKED_LIMIT_DIVISOR;
+        self.blocked_shards.get(&shard).is_some_and(|length| *length > limit_bytes)
     }
 
     /// Frees `value` in the background, because that takes time in proportion to its size.

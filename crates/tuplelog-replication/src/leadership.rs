@@ -59,7 +59,7 @@ pub(crate) struct Follower {
     pub lag_limit: LagLimit,
     pub export: Option<Export>,
     pub next_invitation_tick: u64,
-    /// Whether it has asked for a snapshot since the replica last advanced.
+    /// Whether it has asked for a snapshot since the last invitation.
     pub is_snapshot_requested: bool,
     /// For how many consecutive ticks it has been current.
     pub current_tick_count: u64,

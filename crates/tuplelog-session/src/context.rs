@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::health::Reporter;
-use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId};
+use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, ShardKind, SpaceId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{
     ForwardableRequest, Refusal, Request, RequestId, Response, ServerRequest,
@@ -162,6 +162,14 @@ struct PendingRequest {
     unanswered_since: Option<Instant>,
     /// Present if the request leaves a call in the row of its shard.
     sequence: Option<Sequence>,
+}
+
+impl PendingRequest {
+    /// Nothing waits for the fence of a checkpoint shard, and its answer is dropped. Its row has no call (R4),
+    /// and it only frees chunks of earlier incarnations (R5), whenever it arrives.
+    fn is_background_fence(&self) -> bool {
+        matches!(self.purpose, Purpose::Gather) && self.shard.kind == ShardKind::Checkpoint
+    }
 }
 
 impl Context {
@@ -379,7 +387,8 @@ impl Context {
     /// Iterates over the unanswered shard requests, each with the time since which its shard has
     /// not been seen healthy and, unless it may block, the time since which its answer is due.
     pub fn list_stalls(&self) -> impl Iterator<Item = (&Purpose, Stall, Option<Instant>)> {
-        self.pending.iter().filter_map(|(id, request)| {
+        let requests = self.pending.iter().filter(|(_, request)| !request.is_background_fence());
+        requests.filter_map(|(id, request)| {
             let postponed_at = self.router.get_postponement_time(*id);
             let progress_at = postponed_at.into_iter().fold(self.last_progress_at, Instant::max);
             let due_since = request.unanswered_since.map(|since| since.max(progress_at));
@@ -395,9 +404,14 @@ impl Context {
     /// Returns the next response. The router has retried the transient refusals, so any that
     /// remains is fatal (I1).
     pub fn poll_reply(&mut self) -> Result<Option<Reply>, Error> {
-        let Some(completion) = self.router.poll_completion() else { return Ok(None) };
-        let PendingRequest { shard, purpose, sequence, .. } =
-            self.pending.remove(&completion.id).expect("a cancelled request does not complete");
+        let (completion, PendingRequest { shard, purpose, sequence, .. }) = loop {
+            let Some(completion) = self.router.poll_completion() else { return Ok(None) };
+            let request =
+                self.pending.remove(&completion.id).expect("a cancelled request does not complete");
+            if !request.is_background_fence() {
+                break (completion, request);
+            }
+        };
         if let (Some(sequence), Ok(response)) = (sequence, &completion.result) {
             self.record_acknowledged_call(shard, sequence, response);
         }

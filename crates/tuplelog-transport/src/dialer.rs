@@ -23,6 +23,7 @@ use crate::cluster_file::ClusterFile;
 use crate::connection::Connection;
 use crate::error::{ConnectError, ConnectionError};
 use crate::handshake::{self, AddressList, Hello, HelloReply, NodeId, Purpose};
+use crate::socket::SynRepetition;
 use crate::tls::Tls;
 use crate::versions::Versions;
 use crate::{credentials, rendezvous, socket};
@@ -159,6 +160,15 @@ impl Dialer {
         store: StoreId,
         purpose: Purpose,
     ) -> Result<Connection, ConnectError> {
+        self.connect_with_repetition(store, purpose, SynRepetition::Frequent).await
+    }
+
+    pub(crate) async fn connect_with_repetition(
+        &self,
+        store: StoreId,
+        purpose: Purpose,
+        repetition: SynRepetition,
+    ) -> Result<Connection, ConnectError> {
         if self.book().needs_resolution(store) {
             let resolution = self.resolve_addresses(match self.book().has_leader() {
                 true => NETWORK.address_refresh_interval,
@@ -168,8 +178,8 @@ impl Dialer {
             timeout(NETWORK.connect_timeout, resolution).await.unwrap_or(Ok(()))?;
         }
         let address = self.get_address(store).ok_or(ConnectError::UnknownAddress(store))?;
-        let result =
-            self.exchange_hello(address, &Hello::Open { node: store.into(), purpose }).await;
+        let hello = Hello::Open { node: store.into(), purpose };
+        let result = self.exchange_hello(address, &hello, repetition).await;
         match result {
             Err(ConnectError::OwnDescriptorLimit { .. }) => {}
             Ok(_) | Err(ConnectError::TooManyConnections { .. }) => {
@@ -203,7 +213,7 @@ impl Dialer {
         address: SocketAddr,
     ) -> Result<Connection, ConnectError> {
         let hello = Hello::Open { node: agent.into(), purpose: Purpose::PeerCheckpoints };
-        Ok(self.exchange_hello(address, &hello).await?.0)
+        Ok(self.exchange_hello(address, &hello, SynRepetition::Frequent).await?.0)
     }
 
     /// Makes one attempt to connect to the launch server of a gang, with timeouts.
@@ -212,7 +222,7 @@ impl Dialer {
         address: SocketAddr,
     ) -> Result<Connection, ConnectError> {
         let hello = Hello::Open { node: NodeId::LAUNCH_SERVER, purpose: Purpose::Launch };
-        Ok(self.exchange_hello(address, &hello).await?.0)
+        Ok(self.exchange_hello(address, &hello, SynRepetition::Frequent).await?.0)
     }
 
     pub(crate) fn book(&self) -> &AddressBook {
@@ -228,7 +238,8 @@ impl Dialer {
     ) -> Result<bool, ConnectError> {
         let mut result = Err(ConnectError::Timeout);
         for address in self.look_up_host(host_and_port).await? {
-            result = self.exchange_hello(address, &Hello::Discover { announcement }).await;
+            let hello = Hello::Discover { announcement };
+            result = self.exchange_hello(address, &hello, SynRepetition::Frequent).await;
             if !matches!(result, Err(ConnectError::Connection(_) | ConnectError::Timeout)) {
                 break;
             }
@@ -371,6 +382,7 @@ impl Dialer {
         &self,
         address: SocketAddr,
         hello: &Hello,
+        repetition: SynRepetition,
     ) -> Result<(Connection, AddressList), ConnectError> {
         let user_timeout = match hello {
             Hello::Open {
@@ -380,7 +392,7 @@ impl Dialer {
             Hello::Open { purpose: Purpose::Launch, .. } => NETWORK.launch_user_timeout,
             _ => NETWORK.dialer_user_timeout,
         };
-        let connect = socket::connect(address, self.0.source_ip, user_timeout);
+        let connect = socket::connect(address, self.0.source_ip, user_timeout, repetition);
         let socket = timeout(NETWORK.connect_timeout, connect).await??;
         let credentials = &self.cluster().credentials;
         let (config, role) = match hello {

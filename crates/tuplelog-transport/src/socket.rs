@@ -65,12 +65,23 @@ pub fn bind_launch_socket(ip: IpAddr) -> io::Result<std::net::TcpListener> {
     socket.listen(LISTEN_BACKLOG)?.into_std()
 }
 
-/// The first attempt lasts, for a network that is slow. Beside it, a second one starts over every
-/// `NETWORK.syn_interval`, for a network that returns from an outage.
+/// How many sockets a connection attempt uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum SynRepetition {
+    /// Beside the first socket, a second one starts over every `NETWORK.syn_interval`, for a network that
+    /// returns from an outage.
+    #[default]
+    Frequent,
+    /// Only the kernel repeats the SYN, because more would add to an overload.
+    Kernel,
+}
+
+/// The first socket lasts, for a network that is slow.
 pub(crate) async fn connect(
     address: SocketAddr,
     source: Option<IpAddr>,
     user_timeout: Duration,
+    repetition: SynRepetition,
 ) -> io::Result<TcpStream> {
     let start_attempt = || connect_once(address, source, user_timeout);
     let repeat_attempts = async {
@@ -83,7 +94,7 @@ pub(crate) async fn connect(
     };
     tokio::select! {
         result = start_attempt() => result,
-        result = repeat_attempts => result,
+        result = repeat_attempts, if repetition == SynRepetition::Frequent => result,
     }
 }
 

@@ -1,9 +1,7 @@
 //! One session on its connections, polled by the caller during a call and by a task between calls.
 
-use std::fs::File;
 use std::future::poll_fn;
-use std::io::{self, Write};
-use std::os::fd::AsFd;
+use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
@@ -184,9 +182,10 @@ pub(crate) fn report_warning(warning: &str) {
 }
 
 pub(crate) fn print_warning(warning: &str) {
-    // The lock of `io::stderr` may belong to a thread that a fork has left behind.
-    let stderr = io::stderr().as_fd().try_clone_to_owned().map(File::from);
-    let _ = stderr.and_then(|mut file| file.write_all(format!("tuplelog: {warning}\n").as_bytes()));
+    // The lock of `io::stderr` may belong to a thread that a fork has left behind, and a duplicate of
+    // the descriptor fails at `ulimit -n`.
+    let line = format!("tuplelog: {warning}\n");
+    let _ = rustix::io::retry_on_intr(|| rustix::io::write(io::stderr(), line.as_bytes()));
 }
 
 pub(crate) struct SessionDriver {

@@ -6,6 +6,7 @@ import os
 import re
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -182,3 +183,55 @@ def test_shard_leaves_a_leader_whose_large_packets_are_lost(
     with space.open(deadline=60) as process, drop_packets(*selectors):
         process.put_many(tuples)
     assert space.read_all(("field", int, bytes)) == sorted(tuples)
+
+
+def test_worker_at_its_descriptor_limit_names_it_and_blames_nobody(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    space = start_cluster(cluster, monkeypatch, "--agents", "2")
+    program = """
+    import contextlib, os, resource, threading, time, tuplelog
+
+    def close_files():
+        while not os.path.exists("start"):
+            time.sleep(0.05)
+        list(map(os.close, descriptors))
+
+    with tuplelog.open() as process:
+        print("opened", flush=True)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
+        descriptors = []
+        with contextlib.suppress(OSError):
+            while True:
+                descriptors.append(os.dup(0))
+        threading.Thread(target=close_files).start()
+        process.put_many([("field", key, bytes(100_000)) for key in range(32)])
+    """
+    space.submit_job(*create_command(program))
+    space.wait_for_output("has waited", 1)
+    assert "limit of 256 open files" in space.control_job("logs")
+    assert "cannot reach" not in cluster.run("status").stdout
+    assert_no_worker_restarts(space, 1)
+
+
+def test_connection_attempts_back_off_while_other_servers_answer(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A saturated machine has only timeouts, and further SYNs would keep it saturated."""
+    start_cluster(cluster, monkeypatch, "--agents", "1")
+    agent, server = cluster.get_nodes("agent")[0], cluster.get_nodes("server")[1]
+    link = f"ip saddr {agent.ip} ip daddr {server.ip}"
+
+    def count_syns() -> int:
+        listing = subprocess.check_output(["nft", "list table ip faults"], text=True)
+        return int(re.findall(r"packets (\d+)", listing)[0])
+
+    def has_backed_off() -> bool:
+        """An attempt lasts 2 s. It has 7 SYNs at first, and later 2."""
+        first_count = count_syns()
+        time.sleep(6)
+        return count_syns() - first_count <= 8
+
+    with drop_packets(f"{link} tcp flags syn counter", link):
+        wait_until(lambda: count_syns() >= 10)
+        wait_until(has_backed_off, 30)

@@ -169,6 +169,16 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         }
         let late_count = stores.values().filter(|is_late| **is_late).count();
         resources.has_few_late_followers = late_count <= (stores.len() / 3).max(1);
+        resources.has_punctual_follower = late_count < stores.len();
+    }
+
+    fn find_blocked_shards(&mut self) {
+        let resources = &mut self.context.resources;
+        resources.blocked_shards = (self.replicas.iter())
+            .filter_map(|(shard, replica)| {
+                Some((*shard, replica.measure_blocked_bytes(resources)?))
+            })
+            .collect();
     }
 
     pub(super) fn dispatch_tick(&mut self, now: Instant) {
@@ -184,6 +194,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         self.exchange_contacts(now);
         self.count_late_followers();
         self.update_all_replicas(Replica::handle_tick);
+        self.find_blocked_shards();
         self.reload_stopped_replicas();
         // Without a map, an old disk could lack a replica that it once had.
         if self.context.resources.trust == Trust::RollbackMarkerMissing

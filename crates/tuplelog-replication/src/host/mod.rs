@@ -88,6 +88,8 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             export_count: 0,
             priority_tick: None,
             has_few_late_followers: false,
+            has_punctual_follower: false,
+            blocked_shards: BTreeMap::new(),
             copied_bytes: 0,
             trust: recovered.trust,
             opening_trust: recovered.trust,

@@ -51,10 +51,23 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     }
 
     /// Returns whether the caller should hold back requests until more entries are written and applied.
+    /// The proposals of blocked shards do not count.
     pub fn is_saturated(&self) -> bool {
         let resources = &self.context.resources;
-        self.context.unapplied_bytes.max(resources.unwritten.get_total_bytes())
+        let blocked_bytes = resources.blocked_shards.values().sum();
+        let unapplied_bytes = self.context.unapplied_bytes.saturating_sub(blocked_bytes);
+        unapplied_bytes.max(resources.unwritten.get_total_bytes())
             > resources.config.uncommitted_limit_bytes
+    }
+
+    /// Returns whether the host leads `shard`, which cannot commit until a follower has caught up.
+    pub fn is_shard_blocked(&self, shard: ShardId) -> bool {
+        self.context.resources.blocked_shards.contains_key(&shard)
+    }
+
+    /// Returns whether `shard` is blocked, and has so many proposals that the caller must refuse further ones.
+    pub fn is_shard_overloaded(&self, shard: ShardId) -> bool {
+        self.context.resources.is_shard_overloaded(shard)
     }
 
     /// Returns the pressure on the disk and the memory of this host.

@@ -25,9 +25,11 @@ impl<M: StateMachine, T> Replica<M, T> {
         if !self.is_following(from, invitation.leader_term)
             || self.import.as_ref().is_some_and(|import| import.is_suspended(tick))
             || self.lacks_space_for_import(resources)
-            || !(resources.import_slots.claim_slot(address.shard, tick) || self.has_priority(tick))
         {
             return;
+        }
+        if !resources.import_slots.claim_slot(address.shard, tick) && !self.has_priority(tick) {
+            return self.import.iter_mut().for_each(|import| import.postpone_expiry(tick));
         }
         invitation.sources.retain(|source| {
             let peer = self.peers.get_peer(source.replica);
@@ -48,6 +50,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             return self.node.acknowledge_commit_index();
         }
         if self.import.as_mut().is_some_and(|import| import.handle_offer(tick, from, offer)) {
+            resources.import_slots.claim_slot(self.address.shard, tick);
             resources.send_message(self.address, from, Body::OfferAccepted { index });
         }
     }

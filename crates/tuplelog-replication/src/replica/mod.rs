@@ -2,6 +2,7 @@
 
 mod admission;
 mod apply;
+mod blocking;
 mod catch_up;
 mod check;
 mod elect;

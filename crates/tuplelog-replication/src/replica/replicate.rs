@@ -11,7 +11,7 @@ use crate::context::Resources;
 use crate::job::{ReplicaFault, catch_panic};
 use crate::membership::Health;
 use crate::message::Body;
-use crate::transfer::{Export, Invitation, REPEAT_INTERVAL_TICKS};
+use crate::transfer::{Export, Invitation, REPEAT_INTERVAL_TICKS, WAITING_INTERVAL_TICKS};
 
 /// The most serialized states that a host holds in memory for sending.
 const MAX_EXPORT_COUNT: usize = 4;
@@ -66,18 +66,22 @@ impl<M: StateMachine, T> Replica<M, T> {
             !is_alive || (export.is_installed() && (needs_snapshot || health == Health::Current))
         }) {
             export.end(resources);
+            follower.next_invitation_tick = resources.tick;
         }
-        let is_snapshot_requested = std::mem::take(&mut follower.is_snapshot_requested);
+        follower.is_snapshot_requested &= needs_snapshot && follower.export.is_none();
         match needs_snapshot {
             _ if health == Health::Silent => self.node.set_window_full(member.replica, true),
             false if is_yielding => self.node.set_window_full(member.replica, true),
             false => self.stream_entries(resources, member),
-            true if follower.export.is_some() => {}
-            true if is_snapshot_requested && resources.export_count < MAX_EXPORT_COUNT => {
+            true if follower.export.as_ref().is_some_and(|export| !export.is_serializing()) => {}
+            true if follower.is_snapshot_requested && resources.export_count < MAX_EXPORT_COUNT => {
                 self.begin_export(resources, member)?;
             }
             true if resources.tick >= follower.next_invitation_tick => {
-                follower.next_invitation_tick = resources.tick + REPEAT_INTERVAL_TICKS;
+                let is_waiting = std::mem::take(&mut follower.is_snapshot_requested)
+                    || follower.export.is_some();
+                follower.next_invitation_tick = resources.tick
+                    + if is_waiting { WAITING_INTERVAL_TICKS } else { REPEAT_INTERVAL_TICKS };
                 self.send_invitation(resources, member);
             }
             true => {}
@@ -192,6 +196,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let follower = leadership.followers.entry(member.replica).or_default();
         follower.export = Some(Export::begin(resources, self.address, member, header, snapshot));
         follower.unreadable_index = None;
+        follower.next_invitation_tick = resources.tick + WAITING_INTERVAL_TICKS;
         Ok(())
     }
 

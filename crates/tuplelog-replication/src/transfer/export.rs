@@ -85,6 +85,10 @@ impl Export {
         self.header.index
     }
 
+    pub fn is_serializing(&self) -> bool {
+        matches!(self.phase, Phase::Serializing)
+    }
+
     pub fn is_installed(&self) -> bool {
         matches!(self.phase, Phase::Following { .. })
     }

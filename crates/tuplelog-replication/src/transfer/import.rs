@@ -81,6 +81,8 @@ pub(crate) struct Import<M> {
     pub is_paused: bool,
     /// The tick of the last invitation or offer.
     heard_tick: u64,
+    /// The tick of the last invitation for which the host had no slot.
+    queued_tick: u64,
     /// After a failure, invitations and offers are ignored until this tick.
     retry_tick: u64,
     /// Present after the rounds.
@@ -105,6 +107,7 @@ impl<M: StateMachine> Import<M> {
             leader_memory_bytes: u64::MAX,
             is_paused: false,
             heard_tick: tick,
+            queued_tick: tick,
             retry_tick: tick,
             offer: None,
             phase: Phase::Waiting,
@@ -132,7 +135,12 @@ impl<M: StateMachine> Import<M> {
         tick < self.retry_tick
     }
 
-    /// Starts a round unless one is running. A leader invites only while it has no export, so an
+    /// Keeps what the import has copied while it waits for a slot.
+    pub fn postpone_expiry(&mut self, tick: u64) {
+        self.queued_tick = tick;
+    }
+
+    /// Starts a round unless one is running. A leader invites only while it offers nothing, so an
     /// invitation soon after an offer is a delayed one.
     pub fn handle_invitation(&mut self, tick: u64, leader: Member, invitation: Invitation) {
         let is_delayed = self.offer.is_some() && tick - self.heard_tick < 2 * REPEAT_INTERVAL_TICKS;
@@ -243,7 +251,7 @@ impl<M: StateMachine> Import<M> {
         is_refusing_data: bool,
     ) -> ImportStatus<M> {
         let silent_ticks = resources.tick - self.heard_tick;
-        if silent_ticks > EXPIRY_TICKS {
+        if silent_ticks.min(resources.tick - self.queued_tick) > EXPIRY_TICKS {
             return ImportStatus::Expired;
         }
         self.discard_released_payloads(resources);

@@ -32,13 +32,16 @@ pub(crate) const MAX_PIECE_PAYLOAD_COUNT: usize = 8192;
 const SOURCE_WINDOW: usize = 3;
 /// The period of invitations and offers.
 pub(crate) const REPEAT_INTERVAL_TICKS: u64 = count_ticks(250);
+/// The period of invitations while a requested snapshot is not ready. Each renews the slot of the
+/// import, and makes it list all payloads again.
+pub(crate) const WAITING_INTERVAL_TICKS: u64 = PEER_TIMEOUT_TICKS - count_ticks(1_000);
 /// One side of a transfer stops working for the other when that has been silent for this long.
 const PEER_TIMEOUT_TICKS: u64 = count_ticks(5_000);
 /// The most imports that a host runs at a time. Rounds shrink only while an import copies faster
 /// than its shard is written, and each holds some tens of pieces in memory.
 const MAX_IMPORT_COUNT: usize = 4;
 
-/// The imports of a host, each with the tick of its last invitation.
+/// The imports of a host, each with the tick of its last invitation or offer.
 #[derive(Default)]
 pub(crate) struct ImportSlots(BTreeMap<ShardId, u64>);
 

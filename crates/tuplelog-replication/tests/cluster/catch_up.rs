@@ -228,3 +228,18 @@ fn follower_that_is_briefly_further_behind_than_the_tail_of_the_log_copies_nothi
     }
     assert_eq!(simulation.sum_bulk_bytes(), 0);
 }
+
+#[test]
+fn copy_keeps_its_payloads_while_the_leader_serializes_for_over_a_minute() {
+    let [fast_bytes, slow_bytes] = [0, 70_000].map(|delay_ms| {
+        let mut simulation = start_large_shard();
+        simulation.load_percent = 0;
+        simulation.run_for(5_000);
+        simulation.nodes[0].background_delay_ms = delay_ms;
+        simulation.move_shard(0, &[0, 1, 3]);
+        simulation.run_until(100_000, |this| this.controller.is_converged());
+        // The leader also sends the lists of payloads.
+        simulation.sum_bulk_bytes() - simulation.nodes[0].sent_bulk_bytes
+    });
+    assert!(slow_bytes <= fast_bytes / 10 * 11, "{slow_bytes} against {fast_bytes} bytes");
+}

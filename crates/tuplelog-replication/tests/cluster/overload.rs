@@ -1,6 +1,7 @@
 //! Followers behind links that carry less than is offered. Times are simulated.
 
 use tuplelog_protocol::health::EvictionCause;
+use tuplelog_protocol::ids::ShardId;
 use tuplelog_replication::{HostConfig, Lane};
 
 use crate::machine::{MAX_PAYLOAD_BYTES, build_payload};
@@ -134,4 +135,44 @@ fn leader_steps_down_if_its_heartbeats_arrive_and_the_connections_for_its_entrie
     simulation.run_until(3_000, |this| this.find_leader(0).is_some_and(|leader| leader != 0));
     propose_puts(&mut simulation, 0, 1);
     simulation.run_until(100, |this| this.histories[0].len() == 1);
+}
+
+fn is_saturated(simulation: &Simulation, node: usize) -> bool {
+    simulation.nodes[node].host.as_ref().unwrap().is_saturated()
+}
+
+#[test]
+fn shard_that_cannot_commit_saturates_no_host() {
+    let mut simulation = start_shards(5, &[&[0, 1, 2], &[0, 3, 4]], true);
+    simulation.network.capped_links.entry(1).or_default().bytes_per_ms = 100;
+    simulation.kill_node(2);
+    propose_puts(&mut simulation, 0, 12);
+    assert!(is_saturated(&simulation, 0));
+
+    simulation.run_for(6_000);
+    for _ in 0..300 {
+        simulation.run_for(100);
+        let host = simulation.get_host(0);
+        assert!(!host.is_saturated());
+        assert_eq!(
+            [0, 1].map(|shard| host.is_shard_overloaded(ShardId::tuple(shard))),
+            [true, false]
+        );
+    }
+
+    cap_link(&mut simulation, 1);
+    simulation.run_until(60_000, |this| this.histories[0].len() == 12);
+    simulation.run_for(200);
+    assert!(!simulation.get_host(0).is_shard_blocked(ShardId::tuple(0)));
+}
+
+#[test]
+fn host_whose_followers_are_all_slow_applies_back_pressure_and_refuses_nothing() {
+    let mut simulation = start_shards(3, &[&[0, 1, 2]], true);
+    simulation.network.capped_links.entry(1).or_default().bytes_per_ms = 100;
+    simulation.kill_node(2);
+    propose_puts(&mut simulation, 0, 12);
+    simulation.run_for(10_000);
+    assert!(is_saturated(&simulation, 0));
+    assert!(!simulation.get_host(0).is_shard_blocked(ShardId::tuple(0)));
 }

@@ -47,6 +47,8 @@ pub struct Node {
     pub write_delay_ms: u64,
     /// The additional duration of a read.
     pub read_delay_ms: u64,
+    /// The additional duration of a background job, such as the serialization of a state.
+    pub background_delay_ms: u64,
     /// The rate at which the disk writes frames.
     pub write_bytes_per_ms: u64,
     /// The length of the catch-up messages that the node has sent.
@@ -131,6 +133,7 @@ impl Simulation {
             is_disk_stalled: false,
             write_delay_ms: 0,
             read_delay_ms: 0,
+            background_delay_ms: 0,
             write_bytes_per_ms: u64::MAX,
             sent_bulk_bytes: 0,
             written_bytes: 0,
@@ -423,7 +426,8 @@ impl Simulation {
                     node.write_delay_ms
                         + written_bytes.saturating_sub(earlier_bytes) / node.write_bytes_per_ms
                 }
-                JobQueue::Background | JobQueue::OwnershipCheck => 0,
+                JobQueue::Background => node.background_delay_ms,
+                JobQueue::OwnershipCheck => 0,
             };
             node.jobs.push((time_ms + delay_ms, job));
         }

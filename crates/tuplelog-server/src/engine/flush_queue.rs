@@ -94,7 +94,8 @@ impl FlushQueue {
         self.scheduler.retain_pieces(|(origin, ..)| origin.connection != connection);
     }
 
-    fn complete_chunks(&mut self, now: Instant, is_complete: impl Fn(Origin, ShardId) -> bool) {
+    /// Frees the part of the window that the selected chunks in flight occupy.
+    pub fn complete_chunks(&mut self, now: Instant, is_complete: impl Fn(Origin, ShardId) -> bool) {
         let chunks =
             self.in_flight.extract_if(.., |(origin, shard, _)| is_complete(*origin, *shard));
         chunks.for_each(|(.., grant)| self.scheduler.complete_grant(now, grant));

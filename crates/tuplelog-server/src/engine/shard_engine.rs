@@ -7,7 +7,8 @@ use std::time::Instant;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ShardId, ShardKind};
-use tuplelog_protocol::message::{FetchMode, Refusal, Request, Response};
+use tuplelog_protocol::inspect::Inspection;
+use tuplelog_protocol::message::{BusyCause, FetchMode, Refusal, Request, Response};
 use tuplelog_protocol::timing::SERVERS;
 use tuplelog_protocol::verification::VerificationReport;
 use tuplelog_replication::{Event, HostConfig, ReplicaHost, StoreFailure};
@@ -43,6 +44,13 @@ pub(super) struct ShardEngine<S: Service> {
     next_report_at: Instant,
     reported_disk_bytes: u64,
     random: fastrand::Rng,
+}
+
+/// Returns whether an overloaded shard refuses `request`: it has data, or a client asks with it whether
+/// to repeat its upload.
+fn is_refusable(request: &Request) -> bool {
+    matches!(request, Request::Call(_) | Request::Inspect(Inspection::FeedCursor))
+        || request.get_chunk().is_some()
 }
 
 impl<S: Service> ShardEngine<S> {
@@ -103,6 +111,9 @@ impl<S: Service> ShardEngine<S> {
             let payload_ids = S::resolve_fetch(state, &request);
             self.start_fetch(origin, shard, &payload_ids, mode);
         } else if self.services.contains_key(&shard) && host.get_state(shard).is_some() {
+            if host.is_shard_overloaded(shard) && is_refusable(&request) {
+                return self.replicas.reply(origin, Err(Refusal::Busy(BusyCause::Overloaded)));
+            }
             if let Request::FlushChunk(store, deadline) = request {
                 if let Err(cause) = self.flushes.push_chunk(now, deadline, (origin, shard, store)) {
                     self.replicas.reply(origin, Err(Refusal::Busy(cause)));
@@ -233,6 +244,22 @@ impl<S: Service> ShardEngine<S> {
         }
     }
 
+    /// The chunks of a blocked shard leave the window at once, because they use no disk time until it commits.
+    fn propose_flush_chunks(&mut self, now: Instant) {
+        loop {
+            let host = &self.replicas.host;
+            self.flushes.complete_chunks(now, |_, shard| host.is_shard_blocked(shard));
+            let Some((origin, shard, store)) = self.flushes.poll_chunk(now) else { return };
+            if host.is_shard_overloaded(shard) {
+                self.replicas.reply(origin, Err(Refusal::Busy(BusyCause::Overloaded)));
+                continue;
+            }
+            self.call_service(now, shard, |service, leader| {
+                service.handle_request(leader, origin, Request::StoreChunk(store))
+            });
+        }
+    }
+
     fn create_report(&mut self) -> EngineReport {
         let host = &self.replicas.host;
         let mut replicas = host.get_replica_statuses();
@@ -328,11 +355,7 @@ impl<S: Service> Engine for ShardEngine<S> {
         for shard in due_services.map(|(&shard, _)| shard).collect::<Vec<_>>() {
             self.call_service(now, shard, |service, leader| service.handle_timeout(leader));
         }
-        while let Some((origin, shard, store)) = self.flushes.poll_chunk(now) {
-            self.call_service(now, shard, |service, leader| {
-                service.handle_request(leader, origin, Request::StoreChunk(store))
-            });
-        }
+        self.propose_flush_chunks(now);
         if self.replicas.host.poll_timeout() <= now {
             self.replicas.host.handle_timeout(now);
         }

@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tuplelog_protocol::datagram::PathRequest;
-use tuplelog_protocol::message::{ClientMessage, Refusal, Role, ServerMessage};
+use tuplelog_protocol::message::{BusyCause, ClientMessage, Refusal, Request, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
 use tuplelog_transport::Dialer;
 
@@ -86,14 +86,15 @@ impl Intake {
                         .send_to_coordinator(CoordinatorMessage::Request(origin, request, permit));
                 })
             }
-            // Without capacity the call is dropped, and its client sends it to the leader. Waiting
+            // Without capacity the call is refused, and its client sends it to the leader. Waiting
             // would let a dead leader stop this connection.
             Destination::Forwarder(origin, call) => {
                 let budget = Arc::clone(&mailboxes.forward_budget);
-                if let Ok(permit) = budget.try_acquire_many_owned(budget_bytes as u32) {
-                    let _ =
-                        mailboxes.forwarder.send(ForwarderMessage::Call(call, (origin, permit)));
-                }
+                let Ok(permit) = budget.try_acquire_many_owned(budget_bytes as u32) else {
+                    let refusal = Refusal::Busy(BusyCause::Overloaded);
+                    return Submission::Refused(build_refusal(origin.request, refusal));
+                };
+                let _ = mailboxes.forwarder.send(ForwarderMessage::Call(call, (origin, permit)));
                 Submission::Submitted
             }
             Destination::Refused(reply) => Submission::Refused(reply),
@@ -143,6 +144,10 @@ impl Intake {
             batch.inputs.push(input);
             batch.budget_bytes += budget_bytes;
             return Submission::Submitted;
+        }
+        // The fences of tuple shards share the rounds of the calls, unless they would wait behind data.
+        if let EngineInput::Request(_, _, Request::Fence(_) | Request::Gather { .. }) = input {
+            return self.submit_to(Destination::Urgent(engine_index, input), 0);
         }
         let mailboxes = Arc::clone(&self.mailboxes);
         Submission::Blocked(Box::pin(async move {

@@ -19,9 +19,10 @@ use tuplelog_transport::{ConnectError, Connection, ConnectionError, Dialer, Purp
 
 use crate::engine::EngineId;
 
-/// Messages beyond this are dropped while a peer does not read; Raft sends them again.
-const MAX_QUEUED_BYTES: usize = 128 << 20;
-/// The messages that are kept while a connection is being opened.
+/// A connection with more than this queued fails, so that the engine learns of the loss. The windows of
+/// the followers and of the catch-ups normally keep the queue far shorter.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+/// The messages that are kept while a connection is being opened. A probe reveals a dropped append.
 const MAX_WAITING_MESSAGE_COUNT: usize = 1024;
 /// The bytes that one connection may deliver before the engine processes them.
 const RECEIVE_BATCH_BYTES: usize = 1 << 20;
@@ -59,7 +60,7 @@ enum Link {
         dialer: StoreId,
         opened_at: Instant,
     },
-    /// Reading has failed. The next flush reports that.
+    /// Reading has failed, or the queue has overflowed. The next flush reports that.
     Closed,
     Failed {
         retry_at: Instant,
@@ -146,6 +147,10 @@ impl Peers {
         match link {
             Link::Connected { connection, .. } if connection.queued_bytes() < MAX_QUEUED_BYTES => {
                 queue_message(connection, &message)
+            }
+            Link::Connected { .. } => {
+                tracing::warn!(%store, ?lane, "closing a replication connection whose queue exceeds its limit");
+                *link = Link::Closed;
             }
             Link::Connecting { waiting_messages, .. }
                 if waiting_messages.len() < MAX_WAITING_MESSAGE_COUNT =>

@@ -73,7 +73,8 @@ impl ChunkService {
             }
             Request::Fence(fence) => {
                 self.fence_origin = Some(origin);
-                ChunkCommand::Fence(fence)
+                leader.propose_urgent(ChunkCommand::Fence(fence), Some(origin));
+                return Ok(());
             }
             Request::ApplyFeed(update) => {
                 ChunkCommand::ApplyFeed(leader.state().sessions().filter_feed(update))
@@ -166,7 +167,7 @@ impl Service for ChunkService {
         if self.fence_origin.take_if(|sender| *sender == origin).is_some() {
             for (origin, fence) in self.waiting_fences.drain(..) {
                 self.fence_origin = Some(origin);
-                leader.propose(ChunkCommand::Fence(fence), Some(origin));
+                leader.propose_urgent(ChunkCommand::Fence(fence), Some(origin));
             }
         }
         let result = output.and_then(|command| match command {

@@ -238,7 +238,9 @@ impl Gather {
         shards: &[ShardId],
         request: &ForwardableRequest,
     ) {
-        self.pending_count += shards.len();
+        // The context drops the answers of checkpoint shards.
+        self.pending_count +=
+            shards.iter().filter(|shard| shard.kind != ShardKind::Checkpoint).count();
         context.send_gathers(shards, request);
     }
 

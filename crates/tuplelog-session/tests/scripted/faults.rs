@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::chunk::CheckpointManifest;
+use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
-use tuplelog_protocol::ids::{Digest, Incarnation, JobId};
+use tuplelog_protocol::ids::{Digest, Incarnation, JobId, ShardId, ShardKind, Term};
 use tuplelog_protocol::limits::CHUNK_BYTES;
-use tuplelog_protocol::message::{Refusal, Request, Response};
+use tuplelog_protocol::message::{Refusal, Request, Response, ServerMessage};
 use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::{template, tuple};
-use tuplelog_session::{Call, Durability, Endpoint, Error, Session, SessionOptions};
+use tuplelog_session::{Call, Durability, Endpoint, Error, Event, Session, SessionOptions};
 
 use crate::script::{SERVER, Script, Sent, create_opened, create_options, create_take, inline};
 
@@ -228,6 +229,34 @@ fn deadline_applies_to_a_flush_only_while_the_program_waits_for_it() {
     assert_eq!(script.take_events(), []);
     script.advance_time(Duration::from_secs(2));
     assert!(matches!(script.take_failure(), Error::Unavailable { .. }));
+}
+
+#[test]
+fn recovery_does_not_wait_for_the_fences_of_checkpoint_shards() {
+    let mut opened = create_opened(2);
+    opened.space.checkpoint_shard_count = 2;
+    let checkpoint_shards = [0, 1].map(|number| ShardId { kind: ShardKind::Checkpoint, number });
+    let mut script = Script::start(create_options_with_deadline(), opened);
+    let routes = checkpoint_shards.map(|shard| ShardRoute {
+        shard,
+        term: Term(1),
+        leader: Some(SERVER),
+        replicas: vec![SERVER],
+    });
+    script.session.handle_message(script.now, SERVER, ServerMessage::LeadersChanged(routes.into()));
+    script.advance_time(Duration::from_millis(10));
+    let fences = script.take_matching(|request| matches!(request, Request::Fence(_)));
+    let (unanswered, others): (Vec<_>, Vec<_>) =
+        fences.into_iter().partition(|fence| fence.shard.kind == ShardKind::Checkpoint);
+    assert_eq!(unanswered.len(), 2);
+    let page = Gathered { incarnation: script.session.incarnation(), ..Gathered::default() };
+    others.iter().for_each(|fence| script.reply(fence, Response::Gathered(page.clone())));
+    script.answer_fences(|_| unreachable!());
+    assert!(matches!(script.take_events()[..], [Event::Opened { .. }]));
+
+    script.advance_time(Duration::from_secs(10));
+    script.reply(&unanswered[0], Response::Gathered(page));
+    assert_eq!(script.take_events(), []);
 }
 
 #[test]

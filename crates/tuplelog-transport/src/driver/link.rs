@@ -23,6 +23,7 @@ use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::error::{ConnectError, ConnectionError};
 use crate::handshake::Purpose;
+use crate::socket::SynRepetition;
 
 /// Messages are encoded only while fewer bytes than this are queued, so that a window of chunks is
 /// not copied all at once.
@@ -84,6 +85,11 @@ pub(super) struct Link {
     state: State,
     messages: VecDeque<Arc<ClientMessage>>,
     backoff: Backoff,
+    /// When the last attempt to connect started.
+    attempted_at: Instant,
+    /// The attempts that have timed out since the last answer.
+    timeout_count: u32,
+    syn_repetition: SynRepetition,
     waker: Waker,
 }
 
@@ -95,9 +101,19 @@ impl Link {
         path_id: PathId,
         waker: Waker,
     ) -> Self {
-        let (messages, backoff) = Default::default();
-        let state = State::Closed { retry_at: None };
-        Self { store, channel, used_at: now, path_id, state, messages, backoff, waker }
+        Self {
+            store,
+            channel,
+            used_at: now,
+            path_id,
+            state: State::Closed { retry_at: None },
+            messages: VecDeque::new(),
+            backoff: Backoff::default(),
+            attempted_at: now,
+            timeout_count: 0,
+            syn_repetition: SynRepetition::Frequent,
+            waker,
+        }
     }
 
     /// A datagram is sent at once, without touching the connection or any queue.
@@ -171,9 +187,11 @@ impl Link {
     }
 
     /// Connects if needed, writes the queued messages, and passes on those that have arrived.
+    /// `received_at` is the time of the last message on any link.
     pub fn poll(
         &mut self,
         now: Instant,
+        received_at: Option<Instant>,
         dialer: &Dialer,
         sockets: &mut DatagramSockets,
         handle_message: impl FnMut(ServerMessage),
@@ -186,19 +204,31 @@ impl Link {
                 return Err(Disconnect::Backoff);
             }
             let (dialer, store) = (dialer.clone(), self.store);
-            let purpose = Purpose::Requests(self.channel);
-            let attempt = async move { dialer.connect(store, purpose).await };
+            let (purpose, repetition) = (Purpose::Requests(self.channel), self.syn_repetition);
+            let attempt =
+                async move { dialer.connect_with_repetition(store, purpose, repetition).await };
+            self.attempted_at = now;
             self.state = State::Connecting(attempt.boxed(), SilenceTimer::start(now));
         }
         self.poll_connection(now, sockets, handle_message).map_err(|cause| {
             self.messages.clear();
-            // An attempt that timed out has waited already, and the outage may end at any moment.
             if let ConnectError::Timeout = cause {
-                self.backoff = Backoff::default();
+                self.record_timeout(received_at);
             }
             self.state = State::Closed { retry_at: Some(now + self.backoff.next_delay()) };
             Disconnect::Failed(cause)
         })
+    }
+
+    /// An attempt that timed out has waited already, and an outage may end at any moment. But if attempts
+    /// keep timing out while other servers answer, the cause is an overload or a dead server.
+    fn record_timeout(&mut self, received_at: Option<Instant>) {
+        self.timeout_count += 1;
+        if self.timeout_count > 1 && received_at > Some(self.attempted_at) {
+            self.syn_repetition = SynRepetition::Kernel;
+        } else {
+            (self.backoff, self.syn_repetition) = Default::default();
+        }
     }
 
     fn poll_connection(
@@ -259,7 +289,7 @@ impl Link {
             link.silence.record_answer();
             link.outage = OutageMonitor::Idle;
             // Only a server that answers ends the backoff, not one that accepts and then closes.
-            self.backoff = Backoff::default();
+            (self.backoff, self.timeout_count, self.syn_repetition) = Default::default();
         }
         activity.has_partial_message =
             link.connection.get_missing_bytes().is_some_and(|bytes| Some(bytes) != missing_bytes);

@@ -73,6 +73,8 @@ pub struct Driver<E> {
     ready_list: ReadyList<Source>,
     permanent_error: Option<ConnectError>,
     has_logged_refusal: bool,
+    /// When the last message of any server arrived.
+    received_at: Option<Instant>,
 }
 
 impl<E: Endpoint> Driver<E> {
@@ -103,6 +105,7 @@ impl<E: Endpoint> Driver<E> {
             ready_list,
             permanent_error: None,
             has_logged_refusal: false,
+            received_at: None,
         }
     }
 
@@ -219,6 +222,7 @@ impl<E: Endpoint> Driver<E> {
                         self.datagrams.peak_delay.record_delay(now, sample.network_delay);
                         self.endpoint.handle_path_sample(now, link.store, sample);
                     }
+                    self.received_at = Some(now);
                     self.endpoint.handle_message(now, link.store, reply.message);
                 }
             };
@@ -233,8 +237,12 @@ impl<E: Endpoint> Driver<E> {
     fn poll_link(&mut self, now: Instant, index: usize) {
         let link = &mut self.links[index];
         let (store, channel, was_open) = (link.store, link.channel, link.is_open());
-        let handle_message = |message| self.endpoint.handle_message(now, store, message);
-        let result = link.poll(now, &self.dialer, &mut self.datagrams, handle_message);
+        let received_at = self.received_at;
+        let handle_message = |message| {
+            self.received_at = Some(now);
+            self.endpoint.handle_message(now, store, message)
+        };
+        let result = link.poll(now, received_at, &self.dialer, &mut self.datagrams, handle_message);
         if !was_open && link.is_open() {
             self.idle_check_at.get_or_insert(now + self.idle_config.timeout);
         }

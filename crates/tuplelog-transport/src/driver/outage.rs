@@ -12,7 +12,7 @@ use futures_util::future::BoxFuture;
 use tuplelog_protocol::timing::NETWORK;
 
 use crate::connection::Connection;
-use crate::socket;
+use crate::socket::{self, SynRepetition};
 
 /// One retransmission is an ordinary loss or delay.
 const MIN_RETRANSMISSION_COUNT: u8 = 2;
@@ -67,8 +67,8 @@ impl OutageMonitor {
         let info = socket::read_tcp_info(stream)?;
         Ok(if info.tcpi_retransmits >= MIN_RETRANSMISSION_COUNT {
             let source_ip = Some(stream.local_addr()?.ip());
-            let probe =
-                socket::connect(stream.peer_addr()?, source_ip, NETWORK.dialer_user_timeout);
+            let (address, user_timeout) = (stream.peer_addr()?, NETWORK.dialer_user_timeout);
+            let probe = socket::connect(address, source_ip, user_timeout, SynRepetition::Frequent);
             Self::Probing(probe.map(|result| result.map(drop)).boxed())
         } else if info.tcpi_unacked > 0 {
             Self::Waiting { check_at: now + NETWORK.syn_timeout }
