@@ -2,6 +2,7 @@
 
 mod awaited_streams;
 mod commands;
+mod data_arguments;
 mod exec;
 mod export;
 mod fields;
@@ -32,12 +33,13 @@ mod tuple_calls;
 mod worker_output;
 
 use std::any::TypeId;
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use clap::{Args, CommandFactory, FromArgMatches, Parser};
+use clap::{ArgMatches, Args, CommandFactory, FromArgMatches, Parser};
 use rustix::process::Signal;
 use tuplelog_protocol::job::environment;
 use tuplelog_transport::config_value::expand_home;
@@ -95,9 +97,16 @@ fn resolve_path_arguments(command: clap::Command) -> clap::Command {
     })
 }
 
+fn parse_arguments(arguments: Vec<OsString>) -> Result<ArgMatches, clap::Error> {
+    let command = resolve_path_arguments(CommandLine::command());
+    let arguments = data_arguments::separate_data_arguments(&command, arguments)?;
+    command.try_get_matches_from(arguments)
+}
+
 fn parse_command_line() -> CommandLine {
-    let matches = resolve_path_arguments(CommandLine::command()).get_matches();
-    CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())
+    parse_arguments(std::env::args_os().collect())
+        .and_then(|matches| CommandLine::from_arg_matches(&matches))
+        .unwrap_or_else(|error| error.exit())
 }
 
 fn main() -> ExitCode {

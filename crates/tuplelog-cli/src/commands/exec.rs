@@ -42,11 +42,12 @@ pub struct MembersArguments {
 }
 
 #[derive(Debug, clap::Args)]
-#[command(allow_negative_numbers = true)]
 pub struct ProgressArguments {
     /// The time that the model has reached
+    #[arg(allow_negative_numbers = true)]
     model_time: f64,
     /// The time at which it ends
+    #[arg(allow_negative_numbers = true)]
     end_time: f64,
     /// The unit of both, such as days
     unit: String,
