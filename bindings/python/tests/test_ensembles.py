@@ -10,7 +10,15 @@ from typing import Any
 
 import numpy
 import pytest
-from conftest import list_tuples, run_command, run_job, run_tuplelog, start_cluster, write_program
+from conftest import (
+    find_job,
+    list_tuples,
+    run_command,
+    run_job,
+    run_tuplelog,
+    start_cluster,
+    write_program,
+)
 
 import tuplelog
 from testbed import waiting
@@ -206,6 +214,38 @@ def test_process_outside_the_group_gets_what_a_member_put_before_its_retirement(
 
     with pytest.raises(tuplelog.Error, match="no elastic group"):
         tuplelog.open(job_cluster, space, "other").take_from("analysis-0", ("state", 0, 1))
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_group_of_an_ended_job_stays_for_another_job_and_its_branch(
+    job_cluster: Path, space: str, tmp_path: Path, has_checkpoint: bool
+) -> None:
+    member = f"""import tuplelog
+with tuplelog.open() as process:
+    if process.rank == 0: process.put(("state", 0))
+    if {has_checkpoint}: process.checkpoint({{"step": 1}}, wait=True)"""
+    analysis = f"""import os, time, tuplelog
+with tuplelog.open() as process:
+    os.makedirs({str(tmp_path / "opened")!r}, exist_ok=True)
+    while not os.path.exists({str(tmp_path / "start")!r}): time.sleep(0.05)
+    states = [process.take_from(f"member-{{rank}}", ("state", rank)) for rank in range(2)]
+    process.put(("result", repr((states, process.list_members("member")))))"""
+    run_job(job_cluster, space, "-n2", *ELASTIC, "--", sys.executable, "-c", member)
+    ended_job, branch = find_job(job_cluster, space), f"{space}-branch"
+    options = ["--name=analysis", "--detach", "--max-failures=1"]
+    run_job(job_cluster, space, *options, "--", sys.executable, "-c", analysis)
+    wait_until((tmp_path / "opened").exists)
+    run_command("--cluster", job_cluster, "job", "suspend", space, "--timeout=0")
+    run_command("--cluster", job_cluster, "job", "branch", space, branch)
+    (tmp_path / "start").touch()
+
+    for name in (branch, space):
+        run_command("--cluster", job_cluster, "job", "resume", name)
+        run_command("--cluster", job_cluster, "job", "attach", name)
+        results = list_tuples(job_cluster, name, "result", str)
+        assert results == [("result", "([('state', 0), None], [])")]
+        deletion = run_tuplelog(job_cluster, "job", "delete", ended_job)
+        assert (deletion.returncode == 0) == (name == space), deletion.stderr
 
 
 def test_scaling_takes_effect_in_one_update_and_a_branch_keeps_it(

@@ -89,7 +89,13 @@ pub enum Arguments {
     /// Kill the workers of a job and finish its processes; its tuples stay
     Cancel(JobReference),
     /// Forget a finished or cancelled job, and free the last checkpoints of its workers; its tuples stay
-    Delete(JobReference),
+    Delete {
+        #[command(flatten)]
+        reference: JobReference,
+        /// Delete its elastic groups although another job of the space has not ended, and may name their members
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -190,15 +196,37 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             admin.free_abandoned_chunks(&job.space, report_pending_shards).await?;
             global.print_record(&JobRow::from(&job))?;
         }
-        Arguments::Delete(reference) => {
+        Arguments::Delete { reference, force } => {
             global.check_unlogged_change("job delete")?;
-            let job = reference.find_job_to_change(&admin).await?.id;
+            let job = reference.find_job_to_change(&admin).await?;
+            if !force {
+                check_groups_are_unused(&admin, &job).await?;
+            }
+            let job = job.id;
             admin.request_control(ControlRequest::DeleteJob { job }).await?;
             admin.wait_for_feed(report_pending_shards).await?;
             global.print_report(&json!({ "deleted": job }), &format!("deleted job {job}"))?;
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Any process of a space may call `take_from` or `list_members`, which fail once the job of the group is deleted.
+async fn check_groups_are_unused(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
+    let has_ended =
+        |job: &JobSummary| matches!(job.state, JobState::Finished | JobState::Cancelled);
+    let Some(ensemble) = job.ensembles.first().filter(|_| has_ended(job)) else { return Ok(()) };
+    let jobs = admin.list_jobs().await?;
+    if let Some(other) = jobs.iter().find(|other| other.space == job.space && !has_ended(other)) {
+        bail!(
+            "job {} has the elastic group {:?}, and a `take_from` or `list_members` of job {} in the same \
+             space would fail without it; let that job end first, or pass --force if it makes no such call",
+            job.id,
+            ensemble.group,
+            other.id
+        );
+    }
+    Ok(())
 }
 
 async fn scale_job(

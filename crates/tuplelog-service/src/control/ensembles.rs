@@ -13,8 +13,8 @@ use crate::{ConnectionId, Leader, Origin};
 /// A group, and the version of it that the sender has.
 type Watch = (SpaceId, String, Option<EnsembleVersion>);
 
-/// The members that have ended stay so, and nothing else in an answer matters to a watch. So a deposed
-/// leader gives no wrong one.
+/// A deposed leader may answer, with an old view. That shows only true ends of the members of its
+/// `EnsembleVersion::id`, and a client confirms with `GetEnsemble` that this group still has the name.
 #[derive(Default)]
 pub(super) struct EnsembleWatches(BTreeMap<Watch, BTreeSet<Origin>>);
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tuplelog_protocol::call::Revocation;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ensemble::{EnsemblePosition, EnsembleView};
+use tuplelog_protocol::ensemble::{EnsemblePosition, EnsembleVersion, EnsembleView};
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::tuple::Tuple;
@@ -23,7 +23,11 @@ pub(crate) struct Ensembles {
     /// As in `Opened::ensemble`.
     pub position: Option<EnsemblePosition>,
     /// Those of the outstanding `Call::MatchFrom`.
-    pub senders: Option<Senders>,
+    senders: Option<Senders>,
+    /// The version of their group in a linearizable read that began during that call.
+    confirmed_version: Option<EnsembleVersion>,
+    /// Whether the outstanding `GetEnsemble` was sent for an earlier call.
+    is_request_obsolete: bool,
     /// The group of the outstanding `Call::ListMembers`, until its record is planned.
     pub listed_group: Option<String>,
     /// The answer of the control shard to that call.
@@ -37,7 +41,15 @@ impl Ensembles {
         Self { position, ..Self::default() }
     }
 
+    /// Must be called at the start and at the end of each call.
+    pub fn set_senders(&mut self, senders: Option<Senders>) {
+        (self.senders, self.confirmed_version, self.is_request_obsolete) = (senders, None, true);
+    }
+
     /// If one of the awaited senders has ended, returns what a shard must apply to refuse its late puts.
+    ///
+    /// A watched view may be of a deleted job, whose names another job has now. So it counts only if it is at least
+    /// as new as `confirmed_version`, or if it is of the job of this process, which outlives the process.
     pub fn poll_ended_sender(&mut self, context: &mut Context) -> Option<Revocation> {
         let Senders { group, ranks } = self.senders.as_ref()?;
         let Some(view) = self.views.get(group) else {
@@ -46,8 +58,24 @@ impl Ensembles {
         };
         let view = view.as_ref()?;
         let rank = ranks.iter().find(|rank| view.ended_ranks.contains(rank))?;
+        let is_own = self.position.as_ref().is_some_and(|position| position.id == view.version.id);
+        if !is_own && self.confirmed_version.is_none_or(|version| view.version < version) {
+            if self.confirmed_version.is_none() {
+                self.request_view(context, group.clone());
+            }
+            return None;
+        }
         let incarnations = view.stopped_streams.get(rank).cloned().unwrap_or_default();
         Some(Revocation { space: context.space, incarnations })
+    }
+
+    /// Does nothing while another request is outstanding.
+    fn request_view(&mut self, context: &mut Context, group: String) {
+        if !is_request_outstanding(context) {
+            let request = ControlRequest::GetEnsemble { space: context.space, group };
+            context.send_control(request, Purpose::GetEnsemble);
+            self.is_request_obsolete = false;
+        }
     }
 
     fn watch_group(&mut self, context: &mut Context, group: String, view: Option<EnsembleView>) {
@@ -65,10 +93,12 @@ impl Ensembles {
     ) -> Result<(), Error> {
         match expect_view(response)? {
             Some(view) => self.watch_group(context, group, Some(view)),
-            None if self.senders.as_ref().is_some_and(|senders| senders.group == group) => {
-                return Err(report_missing_group(&group));
+            None => {
+                self.views.remove(&group);
+                if self.senders.as_ref().is_some_and(|senders| senders.group == group) {
+                    self.request_view(context, group);
+                }
             }
-            None => drop(self.views.remove(&group)),
         }
         Ok(())
     }
@@ -77,12 +107,11 @@ impl Ensembles {
     /// `is_new` asks the control shard, because the log answers any other.
     pub fn poll_record(&mut self, context: &mut Context, is_new: bool) -> Option<Tuple> {
         let group = self.listed_group.clone()?;
-        if context.has_pending(|purpose| matches!(purpose, Purpose::GetEnsemble)) {
+        if is_request_outstanding(context) {
             return None;
         }
         if is_new && self.active_ranks.is_none() {
-            let request = ControlRequest::GetEnsemble { space: context.space, group };
-            context.send_control(request, Purpose::GetEnsemble);
+            self.request_view(context, group);
             return None;
         }
         self.listed_group = None;
@@ -91,11 +120,22 @@ impl Ensembles {
     }
 
     pub fn handle_list_response(&mut self, response: Response) -> Result<(), Error> {
-        let group = self.listed_group.as_ref().expect("the call waits for this response");
-        let view = expect_view(response)?.ok_or_else(|| report_missing_group(group))?;
-        self.active_ranks = Some(view.active_ranks);
+        let view = expect_view(response)?;
+        if self.is_request_obsolete {
+            return Ok(());
+        }
+        if let Some(Senders { group, .. }) = &self.senders {
+            self.confirmed_version = Some(view.ok_or_else(|| report_missing_group(group))?.version);
+        } else {
+            let group = self.listed_group.as_ref().expect("the call waits for this response");
+            self.active_ranks = Some(view.ok_or_else(|| report_missing_group(group))?.active_ranks);
+        }
         Ok(())
     }
+}
+
+fn is_request_outstanding(context: &Context) -> bool {
+    context.has_pending(|purpose| matches!(purpose, Purpose::GetEnsemble))
 }
 
 fn expect_view(response: Response) -> Result<Option<EnsembleView>, Error> {
@@ -107,6 +147,7 @@ fn expect_view(response: Response) -> Result<Option<EnsembleView>, Error> {
 
 fn report_missing_group(group: &str) -> Error {
     Error::Refused(format!(
-        "the space has no elastic group {group:?}; a job declares one with min_count"
+        "the space has no elastic group {group:?}; a job declares one with min_count, and \
+         `job delete` removes it"
     ))
 }

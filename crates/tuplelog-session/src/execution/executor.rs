@@ -179,11 +179,11 @@ impl CallExecutor {
         self.is_aborting = false;
         self.is_pipelined = matches!(call, Call::Exchanges(_));
         self.is_attempt_admitted.take_if(|_| !call.continues_attempt());
-        self.ensembles.senders = match &call {
+        self.ensembles.set_senders(match &call {
             Call::MatchFrom { senders, .. }
             | Call::Transfer(Transfer::LocateFrom { senders, .. }) => Some(senders.clone()),
             _ => None,
-        };
+        });
         match call {
             Call::ListMembers(group) => {
                 validate_name(&group)?;
@@ -340,7 +340,7 @@ impl CallExecutor {
                 return Ok(needs_chunk.then_some(CallOutput::Transfer(TransferOutput::ChunkNeeded)));
             }
             let Some(step) = self.later_steps.front() else {
-                self.ensembles.senders = None;
+                self.ensembles.set_senders(None);
                 if self.is_aborting
                     && let Some(logged_hash) = self.tuples.first().and_then(get_start_hash)
                 {

@@ -3,6 +3,8 @@
 //! No program reads this state directly. Its members agree on their list through tuples, and every
 //! answer that depends on this state is the outcome of a logged call.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ensemble::{
     ADMISSION_GROUP, EnsemblePosition, EnsembleSummary, EnsembleVersion, EnsembleView,
@@ -279,18 +281,36 @@ impl ControlState {
         }
     }
 
-    fn find_ensemble(&self, space: SpaceId, group: &str) -> Option<&Ensemble> {
+    fn find_ensemble(&self, space: SpaceId, group: &str) -> Option<Cow<'_, Ensemble>> {
         let id = self.find_log(space, &format!("{group}-0"), 0)?;
         let job = match self.tables.logs.get(&id) {
             Some(log) => log.job,
             None => self.tables.finished[&id].job,
         };
-        Some(self.tables.jobs.records.get(&job?)?.find_ensemble(group)?.1)
+        let Some(job) = job else { return self.infer_ended_ensemble(space, group).map(Cow::Owned) };
+        Some(Cow::Borrowed(self.tables.jobs.records.get(&job)?.find_ensemble(group)?.1))
+    }
+
+    /// A branch or a copy of a space has the finished names of an ended job, but not that job. So a group without a job
+    /// exists if all its ranks have finished. They count as stopped from outside, which only revokes their streams.
+    fn infer_ended_ensemble(&self, space: SpaceId, group: &str) -> Option<Ensemble> {
+        let mut ensemble =
+            Ensemble { id: GroupId(0), change_count: 0, rank_count: 0, departures: Table::new() };
+        while let Some(id) = self.find_log(space, &format!("{group}-{}", ensemble.rank_count), 0) {
+            if !self.tables.finished.contains_key(&id)
+                || ensemble.rank_count == MAX_ELASTIC_RANK_COUNT
+            {
+                return None;
+            }
+            ensemble.record_departure(ensemble.rank_count, Departure::Cancelled);
+            ensemble.rank_count += 1;
+        }
+        Some(ensemble)
     }
 
     /// Returns the version of the elastic group `group` of `space`, if that exists.
     pub fn get_ensemble_version(&self, space: SpaceId, group: &str) -> Option<EnsembleVersion> {
-        self.find_ensemble(space, group).map(Ensemble::get_version)
+        self.find_ensemble(space, group).map(|ensemble| ensemble.get_version())
     }
 
     /// Returns the state of the elastic group `group` of `space`, if that exists.
@@ -301,7 +321,8 @@ impl ControlState {
         let list_streams = |rank: u32| {
             let name = format!("{group}-{rank}");
             let streams = (0..).map_while(|index| self.find_log(space, &name, index));
-            let streams = streams.map(|id| (id, self.tables.finished[&id].incarnation));
+            let streams =
+                streams.filter_map(|id| Some((id, self.tables.finished.get(&id)?.incarnation)));
             streams.filter(|(_, incarnation)| *incarnation > Incarnation(0)).collect()
         };
         Some(EnsembleView {
