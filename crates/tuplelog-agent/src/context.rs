@@ -32,6 +32,24 @@ pub fn read_process_context() -> SubmitterContext {
     }
 }
 
+/// Returns the commands that give `sh` the umask and the resource limits of this process, up to its hard limits.
+pub(crate) fn format_process_settings() -> String {
+    let mut commands = format!("umask {:03o}; ", read_process_context().umask.unwrap_or_default());
+    for (_, resource, option) in RESOURCES {
+        let unit = match resource {
+            Resource::Cpu => 1,
+            Resource::Core | Resource::Fsize => 512,
+            _ => 1024,
+        };
+        let limit = getrlimit(resource).current;
+        let limit = limit.map_or("unlimited".into(), |limit| (limit / unit).to_string());
+        commands += &format!(
+            "ulimit -S {option} {limit} 2>/dev/null || ulimit -S {option} $(ulimit -H {option}); "
+        );
+    }
+    commands
+}
+
 /// The part of a [`SubmitterContext`] that a child sets between `fork` and `exec`, and its cores.
 #[derive(Clone)]
 pub(crate) struct ProcessSettings {

@@ -11,6 +11,7 @@ use tuplelog_protocol::job::environment;
 
 use super::GangFiles;
 use super::messages::{LaunchConnection, LaunchRequest, LaunchResponse, create_dialer, read_piece};
+use super::prologue::create_prologue;
 
 /// The end of the name under which the executable of an agent must call [`run_launch_command`].
 pub const LAUNCH_COMMAND_NAME: &str = "tuplelog-launch";
@@ -18,11 +19,11 @@ pub const LAUNCH_COMMAND_NAME: &str = "tuplelog-launch";
 /// The exit code of ssh for its own errors.
 const ERROR_EXIT_CODE: i32 = 255;
 
-/// Runs the command in `arguments` with the further variables `environment`, and exits with its code.
-pub fn run_launch_command(arguments: &[OsString], environment: Vec<(OsString, OsString)>) -> ! {
+/// Runs the command in `arguments` with the variables of this process that are not local, and exits with its code.
+pub fn run_launch_command(arguments: &[OsString], is_local_variable: fn(&str) -> bool) -> ! {
     let launch = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let result = runtime.block_on(launch_command(arguments, environment));
+        let result = runtime.block_on(launch_command(arguments, is_local_variable));
         // A read of the standard input cannot be cancelled.
         runtime.shutdown_background();
         result
@@ -35,12 +36,12 @@ pub fn run_launch_command(arguments: &[OsString], environment: Vec<(OsString, Os
 
 async fn launch_command(
     arguments: &[OsString],
-    environment: Vec<(OsString, OsString)>,
+    is_local_variable: fn(&str) -> bool,
 ) -> io::Result<u8> {
     let [host, words @ ..] = arguments else { return Err(describe_usage()) };
     let path = env::var_os(environment::LAUNCH).filter(|_| !words.is_empty());
-    let endpoints = GangFiles::from_path(path.ok_or_else(describe_usage)?).read_endpoints();
-    let endpoints = endpoints.map_err(|error| {
+    let files = GangFiles::from_path(path.ok_or_else(describe_usage)?);
+    let endpoints = files.read_endpoints().map_err(|error| {
         io::Error::other(format!("cannot read the machines of this assignment: {error}"))
     })?;
     let Some(endpoint) = endpoints.iter().find(|endpoint| *endpoint.host == *host) else {
@@ -49,15 +50,19 @@ async fn launch_command(
             "{host:?} is no machine of this gang, which has {hosts:?}; give the MPI launcher no hosts"
         )));
     };
-    let command = words.join(OsStr::new(" "));
+    let working_directory = env::current_dir()
+        .map_err(|error| io::Error::other(format!("cannot read the working directory: {error}")))?;
+    let is_local = |name: &OsStr| name.to_str().is_some_and(is_local_variable);
+    let environment = Vec::from_iter(env::vars_os().filter(|(name, _)| !is_local(name)));
+    let mut command = create_prologue(&files, &working_directory, is_local_variable)?;
+    command.push(words.join(OsStr::new(" ")));
     let run_command = async {
         let dialer = create_dialer(|name| env::var(name).ok())?;
         let mut connection = LaunchConnection::connect(&dialer, endpoint).await?;
-        let working_directory = env::current_dir().ok().map(OsString::from);
         connection.queue_message(&LaunchRequest::Run {
             command,
             environment,
-            working_directory,
+            working_directory: Some(working_directory.into()),
         })?;
         relay_streams(connection).await
     };

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::net::Ipv4Addr;
 use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use tuplelog_protocol::gang::GangEndpoint;
 use tuplelog_protocol::job::{AssignmentId, environment};
@@ -17,8 +18,10 @@ const ENDPOINTS: &str = "endpoints";
 const PLAIN_HOSTS: &str = "hosts";
 const HYDRA_HOSTS: &str = "hydra-hosts";
 const OPEN_MPI_HOSTS: &str = "open-mpi-hosts";
-const FILE_NAMES: [&str; 5] =
-    [ENDPOINTS, PLAIN_HOSTS, HYDRA_HOSTS, OPEN_MPI_HOSTS, LAUNCH_COMMAND_NAME];
+/// The names of the variables with which the worker starts on this machine, one in each line.
+const VARIABLE_NAMES: &str = "variable-names";
+const FILE_NAMES: [&str; 6] =
+    [ENDPOINTS, VARIABLE_NAMES, PLAIN_HOSTS, HYDRA_HOSTS, OPEN_MPI_HOSTS, LAUNCH_COMMAND_NAME];
 
 /// The variables that name a file. `OMPI_MCA_` is for Open MPI 4, and `PRTE_MCA_` for 5.
 const PATH_VARIABLES: [(&str, &str); 8] = [
@@ -129,6 +132,25 @@ impl GangFiles {
         let command_path = self.get_path(LAUNCH_COMMAND_NAME);
         let _ = fs::remove_file(&command_path);
         symlink(format!("/proc/{}/exe", std::process::id()), command_path)
+    }
+
+    /// Records the names of the variables that `command` gets, as far as a shell can unset them.
+    pub fn write_variable_names(&self, command: &Command) -> io::Result<()> {
+        let mut names = BTreeSet::from_iter(std::env::vars_os().map(|(name, _)| name));
+        for (name, value) in command.get_envs() {
+            let _ = if value.is_some() { names.insert(name.into()) } else { names.remove(name) };
+        }
+        let is_identifier = |name: &&str| {
+            name.starts_with(|first: char| !first.is_ascii_digit())
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+        };
+        let names =
+            Vec::from_iter(names.iter().filter_map(|name| name.to_str()).filter(is_identifier));
+        fs::write(self.get_path(VARIABLE_NAMES), names.join("\n"))
+    }
+
+    pub fn read_variable_names(&self) -> io::Result<Vec<String>> {
+        Ok(fs::read_to_string(self.get_path(VARIABLE_NAMES))?.lines().map(String::from).collect())
     }
 
     pub fn remove_files(&self) {

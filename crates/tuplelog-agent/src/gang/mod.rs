@@ -8,6 +8,7 @@ mod client;
 mod files;
 mod messages;
 mod peers;
+mod prologue;
 mod server;
 
 use std::io;

@@ -116,6 +116,7 @@ fn prepare_launch_server(
     files.write_launcher_files(&endpoints, gang.slots_per_machine)?;
     let blocked_signals = SigSet::from_iter(STOP_SIGNALS);
     let mut command = build_command(metadata, "/proc/self/exe", blocked_signals, output)?;
+    files.write_variable_names(&command)?;
     command.arg0("tuplelog").arg(LAUNCH_SERVER_SUBCOMMAND).arg(gang.machine_index.to_string());
     command.arg("--cluster").arg(&gang.agent_file).stdin(socket);
     Ok((GangPeers { metadata: metadata.clone(), endpoints }, command))

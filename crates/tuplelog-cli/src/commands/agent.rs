@@ -32,8 +32,6 @@ pub fn execute_launch_server(
 pub fn execute_if_launch_command() {
     let mut arguments = env::args_os();
     if arguments.next().is_some_and(|name| name.to_string_lossy().ends_with(LAUNCH_COMMAND_NAME)) {
-        let variables =
-            env::vars_os().filter(|(name, _)| !name.to_str().is_some_and(is_local_variable));
-        run_launch_command(&Vec::from_iter(arguments), variables.collect());
+        run_launch_command(&Vec::from_iter(arguments), is_local_variable);
     }
 }

@@ -9,6 +9,7 @@ use tuplelog::{ArgumentError, Result, Tuple, tuple};
 use tuplelog_protocol::call::Access;
 
 use super::Supervisor;
+use super::state_path::StatePath;
 use crate::tuple_calls::{MatchCall, PutCall};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -61,6 +62,9 @@ impl Call {
 impl Supervisor {
     /// Breaks once the process is suspended.
     pub(super) async fn run_call(&mut self, call: Call) -> Result<ControlFlow<(), Option<Tuple>>> {
+        if let Call::Match(MatchCall { file: Some(path), .. }) = &call {
+            self.check_not_initial_state("write the file", path.as_ref())?;
+        }
         let process = &mut self.process;
         // With one stream, a call implies this.
         if !self.parts.is_empty() {
@@ -87,6 +91,7 @@ impl Supervisor {
                 None
             }
             Call::Checkpoint(CheckpointMode::Suspend) => {
+                self.state_path.as_ref().map_or(Ok(()), StatePath::check_unchanged)?;
                 return process
                     .suspend_directory(&self.state_directory)
                     .await
@@ -94,6 +99,7 @@ impl Supervisor {
             }
             Call::Checkpoint(CheckpointMode::IfDue) if !process.is_checkpoint_due() => None,
             Call::Checkpoint(mode) => {
+                self.state_path.as_ref().map_or(Ok(()), StatePath::check_unchanged)?;
                 match mode {
                     CheckpointMode::Wait => {
                         process.checkpoint_directory_and_wait(&self.state_directory).await?
@@ -120,11 +126,8 @@ impl Supervisor {
 
     /// Refuses a `destination` of `publish` in a directory that `exec` replaces or deletes.
     fn check_destination(&self, destination: &Path) -> Result<()> {
-        let parent = destination.ancestors().skip(1).find_map(|path| path.canonicalize().ok());
-        let contains_destination = |directory: &Path| {
-            (parent.as_ref().zip(directory.canonicalize().ok()))
-                .is_some_and(|(parent, directory)| parent.starts_with(directory))
-        };
+        self.check_not_initial_state("publish", destination)?;
+        let contains_destination = |directory: &Path| contains_path(directory, destination);
         let cause = if contains_destination(&self.state_directory) {
             "it is in the state directory, whose restore would bring back an earlier version"
         } else if self.scratch_directory.as_deref().is_some_and(contains_destination) {
@@ -134,4 +137,25 @@ impl Supervisor {
         };
         Err(ArgumentError::Other(format!("cannot publish {destination:?}: {cause}")).into())
     }
+
+    /// Several streams cannot save their initial state as a checkpoint.
+    fn check_not_initial_state(&self, action: &str, path: &Path) -> Result<()> {
+        if !self.initial_directory.as_ref().is_some_and(|directory| contains_path(directory, path))
+        {
+            return Ok(());
+        }
+        Err(ArgumentError::Other(format!(
+            "cannot {action} {path:?}: it is in the initial state, which a restart may copy again; use \
+             another directory"
+        ))
+        .into())
+    }
+}
+
+/// The file `path` need not exist.
+fn contains_path(directory: &Path, path: &Path) -> bool {
+    let parent = path.ancestors().skip(1).find_map(|path| path.canonicalize().ok());
+    parent
+        .zip(directory.canonicalize().ok())
+        .is_some_and(|(parent, directory)| parent.starts_with(directory))
 }

@@ -81,7 +81,12 @@ impl Machines {
     ) -> anyhow::Result<Parts> {
         if !self.has_parts {
             try_join_all(self.hosts.iter().map(|host| check_shared(host, scratch))).await?;
-            return scratch.restore_state(process, cluster).await.map(|()| Parts::default());
+            scratch.restore_state(process, cluster).await?;
+            // A successor may find another initial state, or none.
+            if process.restored_checkpoint().is_none() {
+                process.checkpoint_directory_and_wait(scratch.get_state_directory()).await?;
+            }
+            return Ok(Parts::default());
         }
         let starts = (1..).zip(&self.hosts).map(|(index, host)| Part::start(host, index, scratch));
         let ((), parts) =

@@ -3,23 +3,31 @@
 //! Such a checkpoint restarts the script at its top. That leads to the right next call only if the script has
 //! declared so, with a checkpoint of its own after its last call. The marker then only renews the files.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use tuplelog::restart_directory::{ChangeTime, read_change_time};
-use tuplelog::{AsyncProcess, Sequence};
+use tuplelog::restart_directory::{ChangeTime, WriteVersion, read_write_version};
+use tuplelog::{ArgumentError, AsyncProcess, Sequence};
 
+use super::change_order::ChangeOrder;
+use super::state_path::StatePath;
+use super::workspace::Workspace;
 use crate::report::print_notice;
 
 pub(super) struct Marker {
     path: PathBuf,
-    /// That of the version which the newest checkpoint includes.
-    saved_at: Option<ChangeTime>,
-    /// That of the last version which could not be saved.
-    refused_at: Option<ChangeTime>,
+    state_directory: PathBuf,
+    state_path: Option<StatePath>,
+    /// `None` only while another thread uses it.
+    order: Option<ChangeOrder>,
+    /// The newest version, with its time when it was first seen. A `chmod` or a new hard link advances that time.
+    newest: Option<(WriteVersion, ChangeTime)>,
+    /// Whether the newest version has been saved, or never can be.
+    is_handled: bool,
+    is_reported: bool,
 }
 
 impl Marker {
-    pub async fn new(path: PathBuf) -> Self {
+    pub async fn new(path: PathBuf, workspace: &Workspace) -> Self {
         // The command may create it, so this is no error.
         if let Some(directory) = path.parent().filter(|directory| !directory.is_dir()) {
             print_notice!(
@@ -27,48 +35,93 @@ impl Marker {
                  state until the command creates it"
             );
         }
-        let mut marker = Self { path, saved_at: None, refused_at: None };
+        let state_directory = workspace.state_directory.clone();
+        let mut marker = Self {
+            order: Some(ChangeOrder::new(path.clone(), state_directory.clone())),
+            path,
+            state_directory,
+            state_path: workspace.state_path.clone(),
+            newest: None,
+            is_handled: true,
+            is_reported: false,
+        };
         marker.skip_current_version().await;
         marker
     }
 
-    async fn read_change_time(&self) -> Option<ChangeTime> {
-        let path = self.path.clone();
-        tokio::task::spawn_blocking(move || read_change_time(&path)).await.ok()?.ok()
+    /// Reads the version of the marker. Returns whether the state directory is known to have changed since.
+    async fn poll_files(&mut self, update_watches: fn(&mut ChangeOrder)) -> bool {
+        let (path, mut order) = (self.path.clone(), self.order.take().expect("no poll is running"));
+        let poll = move || {
+            let has_later_change = order.has_change_after_marker();
+            update_watches(&mut order);
+            (has_later_change, read_write_version(&path).ok(), order)
+        };
+        let (has_later_change, current, order) =
+            tokio::task::spawn_blocking(poll).await.expect("a poll does not panic");
+        self.order = Some(order);
+        if current.map(|(version, _)| version) != self.newest.map(|(version, _)| version) {
+            (self.newest, self.is_handled, self.is_reported) = (current, false, false);
+        }
+        has_later_change
+    }
+
+    fn complete_version(&mut self) {
+        self.is_handled = true;
+        self.order.iter_mut().for_each(ChangeOrder::forget_marker);
     }
 
     pub async fn skip_current_version(&mut self) {
-        self.saved_at = self.read_change_time().await;
+        self.poll_files(ChangeOrder::watch_tree).await;
+        self.complete_version();
     }
 
     /// Returns only a fatal error. After any other, the next call tries again.
     pub async fn save_if_written(
         &mut self,
         process: &mut AsyncProcess,
-        state_directory: &Path,
         restart_sequence: Sequence,
     ) -> tuplelog::Result<()> {
-        let is_new = |time: &ChangeTime| Some(*time) != self.saved_at;
-        let Some(marked_at) = self.read_change_time().await.filter(is_new) else { return Ok(()) };
-        let cause = if process.sequence() != restart_sequence {
-            "the script has made a call since its last `tuplelog checkpoint`; run that right before the model".into()
-        } else {
-            match process
-                .prepare_directory_checkpoint(state_directory.into(), Some(marked_at))
-                .await
-            {
-                Ok(checkpoint) => {
-                    process.save_prepared_checkpoint(checkpoint, false).await?;
-                    self.saved_at = Some(marked_at);
-                    return Ok(());
+        self.poll_files(ChangeOrder::watch_roots).await;
+        let Some((_, marked_at)) = self.newest.filter(|_| !self.is_handled) else { return Ok(()) };
+        match self.save_state(process, restart_sequence, marked_at).await {
+            Err(error) if !error.is_fatal() => {
+                if !std::mem::replace(&mut self.is_reported, true) {
+                    print_notice!(
+                        "tuplelog: the files of marker {:?} are not saved: {error}",
+                        self.path
+                    );
                 }
-                Err(error) if error.is_fatal() => return Err(error),
-                Err(error) => error.to_string(),
+                Ok(())
             }
-        };
-        if self.refused_at.replace(marked_at) != Some(marked_at) {
-            print_notice!("tuplelog: the files of marker {:?} are not saved: {cause}", self.path);
+            result => result,
         }
-        Ok(())
+    }
+
+    async fn save_state(
+        &mut self,
+        process: &mut AsyncProcess,
+        restart_sequence: Sequence,
+        marked_at: ChangeTime,
+    ) -> tuplelog::Result<()> {
+        let refuse = |message: &str| Err(ArgumentError::Other(message.into()).into());
+        if process.sequence() != restart_sequence {
+            return refuse(
+                "the script has made a call since its last `tuplelog checkpoint`; run that right before the model",
+            );
+        }
+        self.state_path.as_ref().map_or(Ok(()), StatePath::check_unchanged)?;
+        let (marked_version, directory) = (self.newest, self.state_directory.clone());
+        let checkpoint = process.prepare_directory_checkpoint(directory, Some(marked_at)).await?;
+        let has_later_change = self.poll_files(ChangeOrder::watch_tree).await;
+        // The events are then those of the next version, which the next call saves.
+        if self.newest != marked_version {
+            return Ok(());
+        }
+        self.complete_version();
+        if has_later_change {
+            return refuse("the state directory has changed since the marker was written");
+        }
+        process.save_prepared_checkpoint(checkpoint, false).await
     }
 }

@@ -4,12 +4,14 @@
 //! script continue without the result of a logged call ends the incarnation, whose successor replays that.
 
 mod calls;
+mod change_order;
 mod connection;
 mod machines;
 mod marker;
 mod owner_file;
 mod paths;
 mod scratch;
+mod state_path;
 mod workspace;
 
 use std::ffi::OsString;
@@ -33,6 +35,7 @@ use self::machines::{Machines, Parts};
 pub use self::machines::{PART_SUBCOMMAND, serve_part};
 use self::marker::Marker;
 use self::scratch::ScratchDirectory;
+use self::state_path::StatePath;
 use self::workspace::{Cluster, REMEDY, Workspace};
 use crate::GlobalOptions;
 use crate::in_worker::is_in_worker;
@@ -59,6 +62,9 @@ struct Supervisor {
     parts: Parts,
     cluster_path: PathBuf,
     state_directory: PathBuf,
+    state_path: Option<StatePath>,
+    /// That of a gang with local disks, which every incarnation without a checkpoint copies.
+    initial_directory: Option<PathBuf>,
     scratch_directory: Option<PathBuf>,
     marker: Option<Marker>,
     /// The last call before the newest checkpoint that the script has asked for, or was started from.
@@ -98,7 +104,7 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
         }
     };
     let marker = match marker {
-        Some(path) => Some(Marker::new(workspace.working_directory.join(path)).await),
+        Some(path) => Some(Marker::new(workspace.working_directory.join(path), &workspace).await),
         None => None,
     };
     let listener = Listener::bind()?;
@@ -119,6 +125,8 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
         parts,
         cluster_path: cluster.path,
         state_directory,
+        state_path: workspace.state_path.clone(),
+        initial_directory: machines.has_parts.then(|| state_dir.into()),
         scratch_directory,
         marker,
         restart_sequence,
@@ -177,7 +185,7 @@ impl Supervisor {
                     let started_at = tokio::time::Instant::now();
                     self.process.check_failure()?;
                     if let Some(marker) = &mut self.marker {
-                        marker.save_if_written(&mut self.process, &self.state_directory, self.restart_sequence).await?;
+                        marker.save_if_written(&mut self.process, self.restart_sequence).await?;
                     }
                     // A capture that keeps failing takes at most half the time.
                     poll_at = tokio::time::Instant::now() + started_at.elapsed().max(POLLING.retry_interval);

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
 use std::{fs, io};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tuplelog::restart_directory::{compute_tree_digest, copy_tree, remove_tree};
@@ -66,6 +66,11 @@ impl ScratchDirectory {
         self.get_path().join(&self.state_path).components().collect()
     }
 
+    /// Returns the state directory below the working directory of the worker.
+    pub fn get_initial_path(&self) -> PathBuf {
+        Path::new(&self.state_path).components().collect()
+    }
+
     /// Makes the state directory that of the checkpoint, or a copy of the initial one.
     pub async fn restore_state(
         &self,
@@ -76,11 +81,19 @@ impl ScratchDirectory {
             let directory = self.clone();
             spawn_blocking(move || directory.remove_predecessors()).await?;
         }
-        let (state_path, destination) = (Path::new(&self.state_path), self.get_state_directory());
-        if process.restore_directory(&destination).await? {
+        process.add_temporary_directory(self.get_path())?;
+        let (state_path, destination) = (&self.get_initial_path(), self.get_state_directory());
+        if process.restore_saved_directory(&destination).await? {
             return Ok(());
         }
         fs::create_dir_all(&destination)?;
+        // Such a link is a file system that this machine lacks, and no reason for a cold start.
+        if let Some(link) = state_path.ancestors().find(|path| path.is_symlink() && !path.exists())
+        {
+            bail!(
+                "cannot copy the initial state {state_path:?}: {link:?} is a link to a missing path"
+            );
+        }
         if state_path.try_exists()? {
             let source = state_path.canonicalize()?;
             check_initial_state(process, cluster, &source).await?;

@@ -15,6 +15,7 @@ use tuplelog_transport::ClusterFile;
 
 use super::owner_file::OwnerFile;
 use super::scratch::ScratchDirectory;
+use super::state_path::StatePath;
 use crate::GlobalOptions;
 use crate::in_worker::is_in_replay;
 
@@ -36,6 +37,8 @@ impl Cluster {
 pub(super) struct Workspace {
     pub working_directory: PathBuf,
     pub state_directory: PathBuf,
+    /// Present without `--scratch-dir`.
+    pub state_path: Option<StatePath>,
     protection: Protection,
 }
 
@@ -54,24 +57,31 @@ impl Workspace {
     ) -> anyhow::Result<Self> {
         process.check_writable(state_path)?;
         fs::create_dir_all(state_path).with_context(|| format!("cannot create {state_path:?}"))?;
+        let resolved_path = StatePath::resolve(process, cluster, state_path)?;
         let (working_directory, state_directory) =
-            (std::env::current_dir()?, state_path.canonicalize()?);
+            (std::env::current_dir()?, resolved_path.directory.clone());
         ensure!(
             !working_directory.starts_with(&state_directory),
             "a restore replaces --state-dir {state_path:?}, so it must not contain the working directory"
         );
         let lock = OwnerFile::acquire(process, cluster, &state_directory).await?;
         // A replay from the start would find the initial state overwritten.
-        if !process.restore_directory(&state_directory).await? {
+        if !process.restore_saved_directory(&state_directory).await? {
             process.checkpoint_directory_and_wait(&state_directory).await?;
         }
-        Ok(Self { working_directory, state_directory, protection: Protection::Lock(lock) })
+        Ok(Self {
+            working_directory,
+            state_directory,
+            state_path: Some(resolved_path),
+            protection: Protection::Lock(lock),
+        })
     }
 
     pub fn from_scratch_directory(scratch: ScratchDirectory) -> Self {
         Self {
             working_directory: scratch.get_path().to_owned(),
             state_directory: scratch.get_state_directory(),
+            state_path: None,
             protection: Protection::Scratch(scratch),
         }
     }

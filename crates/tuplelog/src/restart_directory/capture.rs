@@ -20,6 +20,7 @@ use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_transport::create_chunk;
 
 use super::index::{Entry, EntryKind, Extent, Index, SET_ID_BITS};
+use super::links::{LinkTargets, check_copied_links};
 use super::name_path;
 use crate::restart_file::WriterCheck;
 
@@ -45,16 +46,45 @@ fn read_status(path: &Path) -> io::Result<Statx> {
     Ok(rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS)?)
 }
 
-/// Returns that of `path` itself, if it is a symbolic link.
-pub fn read_change_time(path: &Path) -> io::Result<ChangeTime> {
-    Ok((&read_status(path)?).into())
+/// What changes with a write or a replacement of a file, but not with its mode, owner or number of names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteVersion {
+    inode: u64,
+    length: u64,
+    modified_at: (i64, u32),
+}
+
+/// Returns those of `path` itself, if it is a symbolic link.
+pub fn read_write_version(path: &Path) -> io::Result<(WriteVersion, ChangeTime)> {
+    let status = read_status(path)?;
+    let modified_at = (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
+    Ok((
+        WriteVersion { inode: status.stx_ino, length: status.stx_size, modified_at },
+        (&status).into(),
+    ))
 }
 
 /// What changes with every write, rename or replacement of an entry.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Version {
     inode: u64,
     changed_at: ChangeTime,
+    /// Whether it is a file with several names. Another program changes its status by adding or removing one, so
+    /// only its length and modification time count.
+    is_shared: bool,
+}
+
+fn is_same_entry(
+    (old, old_version): (&Entry, &Version),
+    (new, new_version): (&Entry, &Version),
+) -> bool {
+    let is_link = matches!(old.kind, EntryKind::SymbolicLink { .. });
+    (&old.path, &old.kind, old.modified_at, old_version.inode)
+        == (&new.path, &new.kind, new.modified_at, new_version.inode)
+        && (is_link || old.mode == new.mode)
+        && (old_version.is_shared
+            || new_version.is_shared
+            || old_version.changed_at == new_version.changed_at)
 }
 
 #[derive(Default)]
@@ -106,7 +136,8 @@ impl Scan {
             _ => return Err(io::Error::other("it is no regular file, directory or symbolic link")),
         };
         let Statx { stx_ino: inode, stx_mtime, .. } = status;
-        self.versions.push(Version { inode, changed_at: (&status).into() });
+        let is_shared = status.stx_nlink > 1 && kind != EntryKind::Directory;
+        self.versions.push(Version { inode, changed_at: (&status).into(), is_shared });
         self.entries.push(Entry {
             path: path.as_os_str().as_bytes().to_vec(),
             kind,
@@ -166,6 +197,17 @@ impl Capture {
         Ok(Self { root, index: Index::new(entries), versions })
     }
 
+    /// Must precede the reads of a checkpoint.
+    pub fn check_links(mut self, targets: &mut LinkTargets) -> io::Result<Self> {
+        targets.check_saved_links(&self.root, &mut self.index.entries)?;
+        Ok(Self { index: Index::new(self.index.entries), ..self })
+    }
+
+    /// Must precede the reads of a copy in another parent.
+    pub fn check_copied_links(&self) -> io::Result<()> {
+        check_copied_links(&self.root, &self.index.entries)
+    }
+
     pub fn get_length(&self) -> u64 {
         self.index.get_length()
     }
@@ -175,7 +217,12 @@ impl Capture {
             // The creation of a marker changes its directory, which may get the later time of the two.
             let tolerance =
                 if entry.kind == EntryKind::Directory { CLOCK_TICK } else { Duration::ZERO };
-            if version.changed_at.0 > marked_at + tolerance {
+            let (seconds, nanoseconds) = entry.modified_at;
+            let changed_at = match version.is_shared {
+                true => version.changed_at.0.min(Duration::new(seconds.max(0) as u64, nanoseconds)),
+                false => version.changed_at.0,
+            };
+            if changed_at > marked_at + tolerance {
                 return Err(name_path(
                     entry.get_path(),
                     &io::Error::other("it is newer than the marker"),
@@ -261,14 +308,14 @@ impl Capture {
 
     fn check_unchanged(&self) -> io::Result<()> {
         let scan = Scan::run(&self.root)?;
-        let old: Vec<_> = self.index.entries.iter().zip(&self.versions).collect();
-        let new: Vec<_> = scan.entries.iter().zip(&scan.versions).collect();
-        if old == new {
+        let pairs = (self.index.entries.iter().zip(&self.versions))
+            .zip(scan.entries.iter().zip(&scan.versions));
+        let mut differences = pairs.filter(|&(old, new)| !is_same_entry(old, new)).peekable();
+        if differences.peek().is_none() && scan.entries.len() == self.versions.len() {
             return Ok(());
         }
         // The last difference is an entry itself, and not the directory that contains it.
-        let changed =
-            old.iter().zip(&new).rfind(|(old, new)| old != new && old.0.path == new.0.path);
+        let changed = differences.rfind(|(old, new)| old.0.path == new.0.path);
         let path = changed.map_or(Path::new(""), |(old, _)| old.0.get_path());
         Err(name_path(
             path,

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT};
 
 use super::index::{Entry, EntryKind, Index};
+use super::links::LinkTargets;
 use super::name_path;
 use crate::restart_file::displace_path;
 use crate::session_driver::report_warning;
@@ -65,6 +66,10 @@ impl StagedTree {
                 .map_err(|cause| name_path(entry.get_path(), &cause))?;
         }
         Ok(tree)
+    }
+
+    pub fn check_links(&self, targets: &mut LinkTargets) -> io::Result<()> {
+        targets.check_restored_links(&self.path, &self.entries)
     }
 
     pub fn path(&self) -> &Path {

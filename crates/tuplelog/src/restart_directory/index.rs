@@ -40,6 +40,7 @@ pub(super) struct Entry {
     /// Relative to the root, whose own path is empty.
     pub path: Vec<u8>,
     pub kind: EntryKind,
+    /// That of a symbolic link may be the [fingerprint](super::links) of its target.
     pub mode: u32,
     /// Seconds and nanoseconds since the epoch. A script may choose its newest restart file by this.
     pub modified_at: (i64, u32),

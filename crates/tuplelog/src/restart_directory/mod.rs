@@ -6,6 +6,7 @@
 mod capture;
 mod extraction;
 mod index;
+mod links;
 #[cfg(test)]
 mod tests;
 
@@ -23,10 +24,11 @@ use tuplelog_session::{CheckpointData, Durability, Session};
 use tuplelog_transport::{ChunkRecycler, create_chunk};
 
 use self::capture::Capture;
-pub use self::capture::{ChangeTime, read_change_time};
+pub use self::capture::{ChangeTime, WriteVersion, read_write_version};
 use self::extraction::StagedTree;
 pub use self::extraction::remove_tree;
 pub(crate) use self::index::MAGIC;
+pub(crate) use self::links::LinkTargets;
 use crate::host_program::run_blocking;
 use crate::limits::CHUNK_BYTES;
 use crate::restart_file::{PredecessorWait, describe_error, displace_foreign_path};
@@ -87,8 +89,11 @@ impl AsyncProcess {
     ) -> Result<CheckpointData> {
         let scanned_path = path.clone();
         let describe = move |cause| describe_error("read restart directory", &path, &cause);
-        let capture =
-            run_blocking(move || Capture::start(&scanned_path)).await.map_err(&describe)?;
+        let mut targets = self.lock_restart_files()?.link_targets.clone();
+        let start_capture =
+            move || Ok((Capture::start(&scanned_path)?.check_links(&mut targets)?, targets));
+        let (capture, targets) = run_blocking(start_capture).await.map_err(&describe)?;
+        self.lock_restart_files()?.link_targets = targets;
         marked_at.map_or(Ok(()), |time| capture.check_not_newer(time)).map_err(&describe)?;
         let length = capture.get_length();
         if length <= MAX_MEMORY_BYTES {
@@ -135,6 +140,14 @@ impl AsyncProcess {
     }
 
     pub(crate) async fn run_directory_restore(&mut self, path: &Path) -> Result<bool> {
+        self.check_locks_cover_machines(path)?;
+        let is_restored = self.restore_saved_directory(path).await?;
+        self.restore_initial_state(path).await.map(|()| is_restored)
+    }
+
+    /// Like [`Self::restore_directory`], for a caller that keeps the initial state and other incarnations apart itself.
+    #[doc(hidden)]
+    pub async fn restore_saved_directory(&mut self, path: &Path) -> Result<bool> {
         self.check_no_exchange()?;
         let describe = |cause| describe_error("restore directory", path, &cause);
         let refuse = |message| Err(describe(io::Error::other(message)));
@@ -161,6 +174,10 @@ impl AsyncProcess {
             self.confirm_incarnation().await?;
         }
         let tree = self.extract_restored_tree(destination.clone()).await?.map_err(describe)?;
+        let mut targets = self.lock_restart_files()?.link_targets.clone();
+        let check_links = move || tree.check_links(&mut targets).map(|()| (tree, targets));
+        let (tree, targets) = run_blocking(check_links).await.map_err(describe)?;
+        self.lock_restart_files()?.link_targets = targets;
         if !self.lock_restart_files()?.is_owner().map_err(describe)? {
             let staged_path = tree.path().to_owned();
             (run_blocking(move || displace_foreign_path(&destination, &staged_path)).await)
@@ -238,12 +255,25 @@ pub fn create_tree(data: &[u8], destination: &Path) -> io::Result<()> {
 /// Creates the absolute `destination` as a restore of a checkpoint of `source` would.
 pub fn copy_tree(source: &Path, destination: &Path) -> io::Result<()> {
     let capture = Capture::start(source)?;
+    capture.check_copied_links()?;
     let length = capture.get_length();
     let chunks = (0..length).step_by(CHUNK_BYTES).map(|offset| {
         capture.read_range(offset, (length - offset).min(CHUNK_BYTES as u64) as usize)
     });
     StagedTree::extract(destination.to_owned(), ConcatenatedChunks::new(chunks))?
         .create_destination()
+}
+
+/// Writes the stored form of `source` to the empty `file`.
+pub(crate) fn write_tree(source: &Path, file: &File) -> io::Result<()> {
+    Capture::start(source)?.copy_to_file(file, || Ok(()))
+}
+
+/// Makes the claimed `destination` the tree in `reader`, and displaces it unless that has all its contents.
+pub(crate) fn replace_tree(reader: impl BufRead, destination: &Path) -> io::Result<()> {
+    let tree = StagedTree::extract(destination.to_owned(), reader)?;
+    displace_foreign_path(destination, tree.path())?;
+    tree.replace_destination()
 }
 
 /// Returns a digest of the names and the contents below `path`, without modes and times.

@@ -14,12 +14,16 @@ pub(crate) fn displace_foreign_path(destination: &Path, staged_path: &Path) -> i
     if !destination.try_exists()? || is_contained(destination, staged_path).unwrap_or(false) {
         return Ok(());
     }
+    displace_with_warning(destination)
+}
+
+pub(super) fn displace_with_warning(destination: &Path) -> io::Result<()> {
     let displaced_path = displace_path(destination)?;
     // The rename must be durable before the lock file names the new owner.
     File::open(destination.parent().unwrap_or(destination))?.sync_all()?;
     report_warning(&format!(
-        "{destination:?} differs from the checkpoint, and may be that of another job; it is now \
-         {displaced_path:?}"
+        "{destination:?} differs from the state that this process starts from, and may be that of \
+         another job; it is now {displaced_path:?}"
     ));
     Ok(())
 }

@@ -10,6 +10,7 @@ mod claim;
 mod destination;
 mod displacement;
 mod file_lock;
+mod initial_state;
 mod lock_list;
 mod mark;
 mod predecessor_wait;
@@ -37,6 +38,7 @@ pub(crate) use self::predecessor_wait::PredecessorWait;
 use self::private_directory::PrivateDirectory;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
 pub(crate) use self::stable_read::{StableReader, WriterCheck};
+use crate::restart_directory::LinkTargets;
 use crate::{ArgumentError, Error, Result};
 
 /// Each claim has one of the 65,530 mappings that Linux allows a process by default, and a model may
@@ -60,6 +62,10 @@ pub struct RestartFiles {
     owner_id: u64,
     /// Present in a read-only replay. They are canonical.
     writable_directories: Option<Vec<PathBuf>>,
+    pub(crate) link_targets: LinkTargets,
+    /// The [records](initial_state) of the restored paths.
+    initial_records: Vec<PathBuf>,
+    is_worker: bool,
 }
 
 impl RestartFiles {
@@ -72,6 +78,9 @@ impl RestartFiles {
             private_directory: None,
             owner_id: 0,
             writable_directories: None,
+            link_targets: LinkTargets::default(),
+            initial_records: Vec::new(),
+            is_worker: false,
         }
     }
 
@@ -83,6 +92,7 @@ impl RestartFiles {
     /// Names `worker` in the locks of the handle. It must precede every other call.
     pub(crate) fn with_worker(mut self, worker: Option<AssignmentId>) -> Self {
         self.claimant = worker.map_or(self.claimant, |worker| self.claimant.with_worker(worker));
+        self.is_worker = worker.is_some();
         self
     }
 
@@ -101,15 +111,21 @@ impl RestartFiles {
     /// Records that the handle was not fenced before its restores, so that it leaves no lock file behind.
     pub fn confirm_restores(&mut self) {
         self.claims.iter_mut().for_each(DirectoryClaim::confirm_restore);
+        self.delete_initial_states_at_end();
     }
 
     /// Returns a path in a temporary directory that exists until `self` is dropped.
     pub fn create_private_path(&mut self) -> Result<PathBuf> {
         let directory = match self.private_directory.take() {
             Some(directory) => directory,
-            None => PrivateDirectory::create(&std::env::temp_dir()).map_err(|cause| {
-                describe_error("create a directory in", &std::env::temp_dir(), &cause)
-            })?,
+            None => {
+                let directory =
+                    PrivateDirectory::create(&std::env::temp_dir()).map_err(|cause| {
+                        describe_error("create a directory in", &std::env::temp_dir(), &cause)
+                    })?;
+                self.link_targets.temporary_directories.push(directory.path().to_owned());
+                directory
+            }
         };
         Ok(self.private_directory.insert(directory).path().join("restart"))
     }

@@ -50,7 +50,7 @@ impl AsyncProcess {
 }
 
 /// Returns the canonical path that `path` has once its missing parents have been created.
-fn resolve_missing_path(path: &Path) -> io::Result<PathBuf> {
+pub(super) fn resolve_missing_path(path: &Path) -> io::Result<PathBuf> {
     match resolve_links(path, |_| Ok(())) {
         Err(cause) if cause.kind() == ErrorKind::NotFound && !path.is_symlink() => {
             let path = std::path::absolute(path)?;

@@ -1,0 +1,100 @@
+//! Tells whether this machine has changed the state directory since it wrote the marker.
+//!
+//! Timestamps cannot show that within one tick of their clock, and a script continues at once after the last marker
+//! of its model. inotify has the order, but only of the changes that this machine makes.
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::fs;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+/// A file that is still open is refused anyway.
+const WATCHED_CHANGES: WatchFlags = (WatchFlags::CLOSE_WRITE.union(WatchFlags::CREATE))
+    .union(WatchFlags::DELETE)
+    .union(WatchFlags::MOVE);
+
+pub(super) struct ChangeOrder {
+    /// `None` beyond the limit of the user.
+    inotify: Option<OwnedFd>,
+    marker_path: PathBuf,
+    state_directory: PathBuf,
+    marker_watch: Option<i32>,
+    state_watches: HashSet<i32>,
+    /// `None` unless this machine has written the marker since [`Self::forget_marker`].
+    has_later_change: Option<bool>,
+}
+
+impl ChangeOrder {
+    pub fn new(marker_path: PathBuf, state_directory: PathBuf) -> Self {
+        Self {
+            inotify: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok(),
+            marker_path,
+            state_directory,
+            marker_watch: None,
+            state_watches: HashSet::new(),
+            has_later_change: None,
+        }
+    }
+
+    fn add_watch(&self, directory: &Path) -> Option<i32> {
+        inotify::add_watch(self.inotify.as_ref()?, directory, WATCHED_CHANGES).ok()
+    }
+
+    /// Adds the two directories that the script may have created or replaced.
+    pub fn watch_roots(&mut self) {
+        self.marker_watch = self.marker_path.parent().and_then(|parent| self.add_watch(parent));
+        self.state_watches.extend(self.add_watch(&self.state_directory));
+    }
+
+    /// Watches the directories that the tree has now, instead of those that it had.
+    pub fn watch_tree(&mut self) {
+        let earlier_watches = std::mem::take(&mut self.state_watches);
+        self.watch_roots();
+        let mut pending = vec![self.state_directory.clone()];
+        while let Some(directory) = pending.pop() {
+            self.state_watches.extend(self.add_watch(&directory));
+            let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+            let is_directory =
+                |entry: &fs::DirEntry| entry.file_type().is_ok_and(|kind| kind.is_dir());
+            pending.extend(entries.filter(is_directory).map(|entry| entry.path()));
+        }
+        for &watch in earlier_watches.difference(&self.state_watches) {
+            if let Some(inotify) =
+                self.inotify.as_ref().filter(|_| Some(watch) != self.marker_watch)
+            {
+                let _ = inotify::remove_watch(inotify, watch);
+            }
+        }
+    }
+
+    /// Returns false if the order is unknown.
+    pub fn has_change_after_marker(&mut self) -> bool {
+        let Some(inotify) = &self.inotify else { return false };
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let mut events = inotify::Reader::new(inotify, &mut buffer);
+        let marker_name = self.marker_path.file_name().map(OsString::from).unwrap_or_default();
+        while let Ok(event) = events.next() {
+            let is_marker = Some(event.wd()) == self.marker_watch
+                && event
+                    .file_name()
+                    .is_some_and(|name| name.to_bytes() == marker_name.as_encoded_bytes());
+            if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                self.has_later_change = None;
+            } else if is_marker {
+                self.has_later_change = Some(false);
+            } else if event.file_name().is_some() && self.state_watches.contains(&event.wd()) {
+                self.has_later_change = self.has_later_change.map(|_| true);
+            }
+        }
+        self.has_later_change == Some(true)
+    }
+
+    /// Another machine may write the next version, which then has no event.
+    pub fn forget_marker(&mut self) {
+        self.has_later_change = None;
+    }
+}

@@ -1,0 +1,164 @@
+//! The symbolic links that lead out of a tree. A checkpoint has only their text, so a restore gives the saved
+//! state only if their targets still exist, and are unchanged.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Component, Path, PathBuf};
+
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use super::index::{Entry, EntryKind};
+use super::name_path;
+
+/// A target may have terabytes, and a model that rewrites it changes most of it.
+const SAMPLE_COUNT: u64 = 16;
+const SAMPLE_BYTES: u64 = 64 << 10;
+
+/// No restore uses the mode of a link, so that holds the *fingerprint* of a regular file outside the tree: this
+/// flag, a hash of its canonical path and one of its contents. Its time would differ between copies on local disks.
+const FINGERPRINT_FLAG: u32 = 1 << 31;
+const CONTENTS_MASK: u32 = (1 << 15) - 1;
+
+#[derive(Clone, Copy)]
+struct Target {
+    /// The length and the modification time.
+    version: (u64, i64, i64),
+    /// `None` if the file is not readable.
+    fingerprint: Option<u32>,
+}
+
+/// What one handle knows about the links of its trees.
+#[derive(Clone, Default)]
+pub(crate) struct LinkTargets {
+    /// The canonical directories that a successor has under another path, and without their contents.
+    pub temporary_directories: Vec<PathBuf>,
+    /// The regular files to which the last saved or restored tree links, by canonical path.
+    targets: HashMap<PathBuf, Target>,
+}
+
+impl LinkTargets {
+    /// Refuses a link below the canonical `root` that a restore would not reproduce. Adds the fingerprints.
+    pub(super) fn check_saved_links(
+        &mut self,
+        root: &Path,
+        entries: &mut [Entry],
+    ) -> io::Result<()> {
+        let mut targets = HashMap::new();
+        for entry in entries {
+            let Some(text) = get_link_text(entry) else { continue };
+            let refuse =
+                |message: String| Err(name_path(entry.get_path(), &io::Error::other(message)));
+            let target_path = find_outside_target(root, entry);
+            let ancestors = text.ancestors().filter(|path| path.is_absolute());
+            let mut paths = ancestors.flat_map(Path::canonicalize).chain(target_path.clone());
+            if paths
+                .any(|path| self.temporary_directories.iter().any(|other| path.starts_with(other)))
+            {
+                return refuse(format!(
+                    "its target {text:?} is in the temporary directory of this incarnation, which no \
+                     restore has; copy the file, or link to a permanent path"
+                ));
+            }
+            let Some((path, metadata)) = target_path.and_then(read_file_metadata) else { continue };
+            let target = match self.targets.get(&path) {
+                Some(target) if target.version == get_version(&metadata) => *target,
+                Some(_) => {
+                    return refuse(format!(
+                        "its target {path:?} has changed since the last checkpoint, and no checkpoint \
+                         has its contents; replace the link by a copy"
+                    ));
+                }
+                None => read_target(&path, &metadata),
+            };
+            entry.mode = target.fingerprint.unwrap_or(entry.mode);
+            targets.insert(path, target);
+        }
+        self.targets = targets;
+        Ok(())
+    }
+
+    /// Refuses the tree that has been extracted to the canonical `root`, if a target has changed since its
+    /// checkpoint. A missing one passes, because the program may yet create it.
+    pub(super) fn check_restored_links(
+        &mut self,
+        root: &Path,
+        entries: &[Entry],
+    ) -> io::Result<()> {
+        for entry in entries {
+            let target_path = get_link_text(entry).and_then(|_| find_outside_target(root, entry));
+            let Some((path, metadata)) = target_path.and_then(read_file_metadata) else { continue };
+            let target = read_target(&path, &metadata);
+            let difference = target.fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
+            if (1..=CONTENTS_MASK).contains(&difference) {
+                let message = format!(
+                    "its target {path:?} has changed since the checkpoint, which lacks its contents; \
+                     bring those back, or accept the change by moving the file and leaving a link to it"
+                );
+                return Err(name_path(entry.get_path(), &io::Error::other(message)));
+            }
+            self.targets.insert(path, target);
+        }
+        Ok(())
+    }
+}
+
+/// Refuses a relative link to something outside the canonical `root`, which a copy of the tree would not reach.
+pub(super) fn check_copied_links(root: &Path, entries: &[Entry]) -> io::Result<()> {
+    for entry in entries {
+        let Some(text) = get_link_text(entry).filter(|text| text.is_relative()) else { continue };
+        let descend = |depth: usize, component| match component {
+            Component::ParentDir => depth.checked_sub(1),
+            Component::Normal(_) => Some(depth + 1),
+            _ => Some(depth),
+        };
+        let depth = text.components().try_fold(entry.get_path().components().count() - 1, descend);
+        if depth.is_none() && root.join(entry.get_path()).exists() {
+            let message = format!(
+                "its target {text:?} leaves the directory, so a copy would lack it; make the link absolute"
+            );
+            return Err(name_path(entry.get_path(), &io::Error::other(message)));
+        }
+    }
+    Ok(())
+}
+
+fn get_link_text(entry: &Entry) -> Option<&Path> {
+    let EntryKind::SymbolicLink { target } = &entry.kind else { return None };
+    Some(Path::new(OsStr::from_bytes(target)))
+}
+
+fn find_outside_target(root: &Path, link: &Entry) -> Option<PathBuf> {
+    root.join(link.get_path()).canonicalize().ok().filter(|path| !path.starts_with(root))
+}
+
+fn read_file_metadata(path: PathBuf) -> Option<(PathBuf, Metadata)> {
+    path.metadata().ok().filter(Metadata::is_file).map(|metadata| (path, metadata))
+}
+
+fn get_version(metadata: &Metadata) -> (u64, i64, i64) {
+    (metadata.len(), metadata.mtime(), metadata.mtime_nsec())
+}
+
+fn read_target(path: &Path, metadata: &Metadata) -> Target {
+    let path_hash =
+        FINGERPRINT_FLAG | (xxh3_64(path.as_os_str().as_bytes()) as u32 & !CONTENTS_MASK);
+    let contents_hash = hash_samples(path, metadata.len()).ok();
+    let fingerprint = contents_hash.map(|hash| path_hash | (hash as u32 & CONTENTS_MASK));
+    Target { version: get_version(metadata), fingerprint }
+}
+
+/// The samples include the start and the end, and cover a file of up to 1 MiB.
+fn hash_samples(path: &Path, length: u64) -> io::Result<u64> {
+    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
+    let sample_length = length.div_ceil(SAMPLE_COUNT).min(SAMPLE_BYTES);
+    let (mut hasher, mut sample) = (Xxh3::with_seed(length), vec![0; sample_length as usize]);
+    for index in 0..SAMPLE_COUNT {
+        file.read_exact_at(&mut sample, (length - sample_length) * index / (SAMPLE_COUNT - 1))?;
+        hasher.update(&sample);
+    }
+    Ok(hasher.digest())
+}

@@ -1,0 +1,295 @@
+"""A model restarts from exactly the files of its checkpoint, or from its initial ones."""
+
+import contextlib
+import itertools
+import os
+import shutil
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+from testbed.cluster import Cluster
+from testbed.regressions.scripts import (
+    IN_PLACE,
+    IN_SCRATCH,
+    create_arguments,
+    read_file,
+    run_script,
+    write_file,
+)
+from testbed.space import MIB, SERVER_OPTIONS, Space, create_command
+from testbed.waiting import wait_until
+
+GANG = "--machine-count 2 --max-failures 1"
+
+
+@pytest.fixture
+def gang_space(cluster: Cluster) -> Space:
+    cluster.start("--servers", "1", "--agents", "2", "--", *SERVER_OPTIONS)
+    return Space(cluster, "gang")
+
+
+def read_state(path: Path) -> object:
+    """Returns the contents of a file or a tree, or `None` if it is missing."""
+    if path.is_dir():
+        return {entry.name: read_state(entry) for entry in path.iterdir()}
+    return path.read_text() if path.exists() else None
+
+
+def write_state(path: Path, state: object) -> None:
+    if isinstance(state, dict):
+        path.mkdir(parents=True, exist_ok=True)
+        for name, contents in state.items():
+            write_state(path / name, contents)
+    elif state is not None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(str(state))
+
+
+def list_records(directory: Path) -> list[Path]:
+    return list(directory.rglob(".tuplelog-initial-*"))
+
+
+def test_successor_without_a_checkpoint_finds_the_initial_state(space: Space) -> None:
+    trees = [None, {}, {"ocean": "100", "ice": {"empty": ""}}]
+    cases: list[tuple[str, object, object]]
+    cases = [("directory", tree, {"ocean": "102", "new": "1"}) for tree in trees]
+    cases += [("file", text, "102") for text in (None, "", "100")]
+    root = space.create_directory()
+    for index, (case, name) in enumerate(itertools.product(cases, ["RESTART", "a/b/RESTART"])):
+        kind, initial_state, crashed_state = case
+        (directory := root / str(index)).mkdir()
+        write_state(path := directory / name, initial_state)
+        for _ in range(3):
+            with contextlib.closing(space.open(f"model-{index}")) as process:
+                assert not getattr(process, f"restore_{kind}")(path)
+                assert read_state(path) == initial_state, (case, name)
+                write_state(path, crashed_state)
+                written_state = read_state(path)
+                assert not getattr(process, f"restore_{kind}")(path)
+                assert read_state(path) == written_state
+        with space.open(f"model-{index}") as process:
+            getattr(process, f"restore_{kind}")(path)
+            if index % 2:
+                write_state(path, crashed_state)
+                getattr(process, f"checkpoint_{kind}")(path, wait=True)
+        assert list_records(directory) == []
+
+
+def test_worker_that_fails_after_its_finish_finds_the_initial_state(space: Space) -> None:
+    program = """
+        import os, pathlib, tuplelog
+        with tuplelog.open() as process:
+            process.restore_directory("RESTART")
+            path = pathlib.Path("RESTART/day")
+            path.write_text(str(int(path.read_text()) + 10))
+        if not os.path.exists("has-failed"):
+            os.mkdir("has-failed")
+            raise RuntimeError
+    """
+    path = write_file(space, "RESTART/day", "100")
+    assert space.run_job(*create_command(program)).returncode == 0
+    assert path.read_text() == "110"
+    assert list(path.parent.parent.glob(".tuplelog-initial-*")) == []
+
+
+@pytest.mark.parametrize(
+    "change",
+    ['tuplelog publish RESTART/day "$home/RESTART/day"', '! is_first rm || rm -r "$home/RESTART"'],
+)
+def test_script_in_a_scratch_directory_restarts_from_its_first_initial_state(
+    space: Space, change: str
+) -> None:
+    write_file(space, "RESTART/day", "100")
+    script = f"""
+        day=$(($(cat RESTART/day 2>/dev/null || echo 0) + 10))
+        echo $day > RESTART/day
+        {change}
+        crash_once model
+        tuplelog tuple put day $day
+    """
+    run_script(space, IN_SCRATCH, script)
+    assert space.read_all(("day", int)) == [("day", 110)]
+
+
+@pytest.mark.parametrize(
+    ("link", "target", "cause"),
+    [
+        ("RESTART", "unmounted/restart", "a link to a missing path"),
+        ("RESTART/ocean", "../spinup/ocean", "make the link absolute"),
+    ],
+)
+def test_initial_state_that_a_copy_would_lack_is_refused(
+    space: Space, link: str, target: str, cause: str
+) -> None:
+    write_file(space, "spinup/ocean", "100")
+    (path := space.cluster.working_directory / link).parent.mkdir(exist_ok=True)
+    path.symlink_to(target)
+    assert cause in run_script(space, f"--max-failures 1 {IN_SCRATCH}", "true", 1)
+
+
+def test_checkpoint_accepts_only_links_that_a_restore_reproduces(space: Space) -> None:
+    write_file(space, "INPUT/tides", "7")
+    script = """
+        ln -s "$home/INPUT" .; echo 1 > local; echo 2 > RESTART/own
+        if [ ! -e RESTART/is-saved ]; then
+            for target in "$PWD/INPUT/tides" "$PWD/local" "$PWD/missing" "$PWD" ../local ..; do
+                ln -s "$target" RESTART/link
+                expect_refusal tuplelog checkpoint
+                rm RESTART/link
+            done
+            ln -s "$home/INPUT/tides" RESTART/absolute
+            ln -s ../INPUT/tides RESTART/relative
+            ln -s own RESTART/inner
+            touch RESTART/is-saved
+            tuplelog checkpoint --wait
+            kill -KILL $$
+        fi
+        tuplelog tuple put contents "$(cat RESTART/{absolute,relative,inner})"
+    """
+    run_script(space, f"--max-failures 2 {IN_SCRATCH}", script)
+    assert space.read_all(("contents", int)) == [("contents", 772)]
+
+
+@pytest.mark.parametrize("length", [3, 5 * MIB])
+def test_write_through_a_link_is_refused_by_the_next_checkpoint_and_restore(
+    space: Space, length: int
+) -> None:
+    target = write_file(space, "spinup/ocean", "1" * length)
+    (path := space.create_directory() / "RESTART").mkdir()
+    (path / "ocean").symlink_to(target)
+    with contextlib.closing(space.open()) as process:
+        process.checkpoint_directory(path, wait=True)
+    # A copy on another local disk has another time.
+    os.utime(target, (1, 1))
+    with contextlib.closing(space.open()) as process:
+        assert process.restore_directory(path)
+        target.write_text("2" * length)
+        with pytest.raises(ValueError, match="has changed since the last checkpoint"):
+            process.checkpoint_directory(path, wait=True)
+    with contextlib.closing(space.open()) as process:
+        with pytest.raises(ValueError, match="has changed since the checkpoint"):
+            process.restore_directory(path)
+        target.symlink_to(target.rename(target.with_name("corrected")))
+        assert process.restore_directory(path)
+
+
+def test_other_names_of_an_input_may_change_during_a_checkpoint(space: Space) -> None:
+    grid = write_file(space, "grid", "grid")
+    (path := space.create_directory() / "RESTART").mkdir()
+    (path / "grid").hardlink_to(grid)
+    is_done = threading.Event()
+
+    def alternate_links() -> None:
+        while not is_done.wait(0.001):
+            grid.with_name("other").hardlink_to(grid)
+            grid.with_name("other").unlink()
+
+    (thread := threading.Thread(target=alternate_links)).start()
+    try:
+        with space.open() as process:
+            for _ in range(5):
+                process.checkpoint_directory(path, wait=True)
+    finally:
+        is_done.set()
+        thread.join()
+
+
+@pytest.mark.parametrize("state_path", ["latest", "latest/RESTART"])
+def test_relinked_state_directory_is_refused_in_every_incarnation(
+    space: Space, state_path: str
+) -> None:
+    for name in ("cycle-0/RESTART/day", "cycle-1/RESTART/day"):
+        write_file(space, name, name)
+    (space.cluster.working_directory / "latest").symlink_to("cycle-0")
+    script = "echo >> starts; ln -sfn cycle-1 latest; tuplelog checkpoint --wait"
+    options = f"--max-failures 3 -- tuplelog exec --state-dir {state_path}"
+    assert "no longer leads to" in run_script(space, options, script, 1)
+    assert space.read_lines("starts") == [""]
+    assert read_file(space, "cycle-1/RESTART/day") == "cycle-1/RESTART/day"
+
+
+def export_state(space: Space) -> object:
+    path = space.cluster.working_directory / "export"
+    shutil.rmtree(path, ignore_errors=True)
+    space.cluster.run("process", "export", "--space", space.name, "worker-0", str(path))
+    return read_state(path)
+
+
+@pytest.mark.parametrize("change", ["chmod g+r RESTART/*", "ln RESTART/marker archived"])
+def test_status_change_of_the_marker_saves_nothing(space: Space, change: str) -> None:
+    """`exec` polls the marker at least once during the sleep, or the test passes anyway."""
+    script = f"""
+        if [ ! -e RESTART/marker ]; then
+            echo 1 | tee RESTART/ocean RESTART/marker
+            tuplelog checkpoint --wait
+            echo 2 > RESTART/ocean
+            {change}
+            sleep 2
+            kill -KILL $$
+        fi
+        tuplelog tuple put ocean "$(cat RESTART/ocean)"
+    """
+    run_script(space, f"{IN_PLACE} --marker RESTART/marker", script)
+    assert space.read_all(("ocean", int)) == [("ocean", 1)]
+
+
+@pytest.mark.parametrize(
+    "change", ["os.unlink('RESTART/flag')", "os.rename('RESTART/ice/flag', 'moved')"]
+)
+def test_marker_does_not_save_a_change_in_the_same_tick(space: Space, change: str) -> None:
+    script = f"""
+        mkdir RESTART/ice; touch RESTART/flag RESTART/ice/flag
+        tuplelog checkpoint --wait
+        {sys.executable} -c "import os; open('RESTART/marker', 'w').close(); {change}"
+        wait_for_file next
+        touch RESTART/second RESTART/marker
+        wait_for_file end
+    """
+    space.submit_job(*create_arguments(space, f"{IN_PLACE} --marker RESTART/marker", script))
+    space.wait_for_output("are not saved", 1)
+    assert export_state(space) == {"flag": "", "ice": {"flag": ""}}
+    write_file(space, "next", "")
+    wait_until(lambda: "second" in str(export_state(space)))
+
+
+def test_launched_command_in_exec_never_runs_in_the_original_directory(gang_space: Space) -> None:
+    script = """
+        host=$(tail -1 "$TUPLELOG_HOST_FILE")
+        mkdir "it's" deleted
+        (cd "it's"; "$TUPLELOG_LAUNCH" "$host" 'echo own > input.nml'; [ -s input.nml ])
+        overwrite() { if "$TUPLELOG_LAUNCH" "$host" 'echo own > input.nml'; then exit 1; fi; }
+        (cd deleted; rmdir "$PWD"; overwrite)
+        export -f overwrite; export host
+        unshare --mount bash -ec 'mount -t tmpfs none .; mkdir "$PWD/a"; cd "$PWD/a"; overwrite'
+    """
+    write_file(gang_space, "input.nml", "template")
+    run_script(gang_space, f"{GANG} {IN_SCRATCH}", script)
+    assert read_file(gang_space, "input.nml") == "template"
+
+
+def test_launched_command_has_the_variables_and_limits_of_its_caller(gang_space: Space) -> None:
+    script = """
+        unset COLD_START; export DAY=10; umask 027; ulimit -S -s 4000 -f 1000000 -t 900
+        report='echo "${COLD_START-unset} $KEPT $DAY $(umask)"'
+        report+='; grep -E "stack|file s|cpu" /proc/self/limits'
+        for host in $(cat "$TUPLELOG_HOST_FILE"); do
+            diff <(sh -c "$report") <("$TUPLELOG_LAUNCH" "$host" "$report")
+        done
+    """
+    run_script(gang_space, f"{GANG} --stream-count 0 --env COLD_START=yes --env KEPT=1", script)
+
+
+def test_gang_restores_only_to_a_private_path(gang_space: Space) -> None:
+    program = """
+        import pytest, tuplelog
+        with tuplelog.open() as process:
+            for restore in (process.restore_file, process.restore_directory):
+                with pytest.raises(ValueError, match="use `restart_path`"):
+                    restore("RESTART")
+                assert not restore(process.restart_path)
+    """
+    result = gang_space.run_job(*GANG.split(), *create_command(program))
+    assert result.returncode == 0, result
