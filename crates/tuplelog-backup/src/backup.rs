@@ -13,7 +13,7 @@ use crate::document::write_document;
 use crate::error::{BackupError, Result, describe_io};
 use crate::files::{FileRecord, PRIVATE_MODE, copy_files};
 use crate::manifest::{FILES_NAME, MANIFEST_NAME, Manifest, StoreCopy};
-use crate::plan::plan_restore;
+use crate::plan::{describe_incomplete_logs, plan_restore};
 use crate::target::{check_separation, fill_directory};
 
 /// What a backup has written.
@@ -80,8 +80,9 @@ pub fn back_up_server(
     fill_directory(&backup_path.join(&name), PRIVATE_MODE, FILES_NAME, |path| {
         let copied_bytes =
             copy_files(&mut [copy.build_transfer(data_path.into(), path.join(FILES_NAME))])?;
+        let problems = Vec::from_iter(describe_incomplete_logs(&copy));
         manifest.stores.push(copy);
-        commit_part(path, &manifest, copied_bytes)
+        Ok(BackupReport { problems, ..commit_part(path, &manifest, copied_bytes)? })
     })
 }
 

@@ -76,6 +76,7 @@ pub(crate) fn plan_restore(parts: &[&Manifest]) -> Result<RestorePlan> {
     problems.extend(
         old_copies.iter().map(|(store, evidence)| format!("{} {evidence}", get_name(store))),
     );
+    problems.extend(copies.values().filter_map(|(copy, _)| describe_incomplete_logs(copy)));
     let old_stores = BTreeSet::from_iter(old_copies.into_keys());
 
     let mut shards: BTreeSet<ShardId> = copies
@@ -139,6 +140,15 @@ pub(crate) fn plan_restore(parts: &[&Manifest]) -> Result<RestorePlan> {
             .for_each(|store| store.history.clone_from(&copies[&store.id].0.summary.history));
     }
     Ok(RestorePlan { problems, losses, stores })
+}
+
+/// Returns the problem of `copy`, if one of its logs ends before a mark that it once had.
+pub(crate) fn describe_incomplete_logs(copy: &StoreCopy) -> Option<String> {
+    let logs = copy.summary.list_incomplete_logs();
+    (!logs.is_empty()).then(|| {
+        let (name, logs) = (&copy.name, logs.join(", "));
+        format!("{name} lacks acknowledged writes: the end of a log is damaged, or is an old copy ({logs})")
+    })
 }
 
 fn describe_content(kind: ShardKind) -> &'static str {

@@ -24,7 +24,8 @@ impl Source {
     pub fn open(path: &Path, scratch_path: &Path) -> Result<Self> {
         if !path.metadata().map_err(describe_io("read", path))?.is_dir() {
             unpack_archive(path, scratch_path)?;
-            return Self::lock_directory(scratch_path);
+            let source = Self::lock_directory(scratch_path)?;
+            return source.refuse_external_stores(path, scratch_path).map(|()| source);
         }
         if ClusterPaths::new(path).server_file.exists() {
             return Self::lock_directory(path);
@@ -61,6 +62,22 @@ impl Source {
     fn lock_directory(path: &Path) -> Result<Self> {
         let (manifest, locks) = lock_cluster_directory(path)?;
         Ok(Self::Directory { root: path.to_owned(), manifest, _locks: locks })
+    }
+
+    /// Fails if the archive that is unpacked in `root` has only a link to a data directory.
+    fn refuse_external_stores(&self, archive_path: &Path, root: &Path) -> Result<()> {
+        let resolve_path = |path: &Path| path.canonicalize().map_err(describe_io("read", path));
+        for store in self.list_manifests().iter().flat_map(|manifest| &manifest.stores) {
+            let data_path = resolve_path(&root.join(&store.name))?;
+            if !data_path.starts_with(resolve_path(root)?) {
+                return Err(BackupError::Refused(format!(
+                    "{archive_path:?} lacks {}, and has only a link to {data_path:?}; unpack it, \
+                     replace each such link by the copy from the same time, and restore that directory",
+                    store.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub fn list_manifests(&self) -> Vec<&Manifest> {

@@ -13,7 +13,7 @@ use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId};
 use tuplelog_storage::{
-    BootHistory, CorruptionPolicy, Event, FileSystem, InspectedReplica, LogStore, Options,
+    BootHistory, CorruptionPolicy, Event, FileSystem, InspectedReplica, LogMark, LogStore, Options,
     inspect_log,
 };
 
@@ -30,6 +30,9 @@ pub struct LogSummary {
     boots: BootHistory,
     /// `None` is a retired or damaged replica.
     replicas: Vec<(ShardId, Option<ReplicaSummary>)>,
+    /// Whether it lacks a mark that it once had. None of its replicas then counts as current.
+    #[serde(default)]
+    is_incomplete: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,8 +75,11 @@ impl ReplicaSummary {
 }
 
 impl LogSummary {
-    /// Reads the stopped log in `file_system`, and modifies nothing.
-    pub fn read(file_system: &dyn FileSystem) -> Result<Self, StoreFailure> {
+    /// Reads the stopped log in `file_system`, which has once reached each of `known_marks`. It modifies nothing.
+    pub fn read(
+        file_system: &dyn FileSystem,
+        known_marks: &[LogMark],
+    ) -> Result<Self, StoreFailure> {
         let log = inspect_log(file_system, is_membership, ReplicaSummary::decode)?;
         let replicas = log.replicas.into_iter().map(|(shard, summary)| {
             Ok((
@@ -81,7 +87,21 @@ impl LogSummary {
                 summary.transpose().map_err(|cause| StoreFailure::Undecodable { shard, cause })?,
             ))
         });
-        Ok(Self { boots: log.boots, replicas: replicas.collect::<Result<_, StoreFailure>>()? })
+        Ok(Self {
+            is_incomplete: known_marks.iter().any(|mark| !log.boots.contains_mark(*mark)),
+            boots: log.boots,
+            replicas: replicas.collect::<Result<_, StoreFailure>>()?,
+        })
+    }
+
+    /// Returns whether the log has lost its end, or is an old copy.
+    pub fn is_incomplete(&self) -> bool {
+        self.is_incomplete
+    }
+
+    /// Returns how often the log has been opened.
+    pub fn get_boot_epoch(&self) -> u64 {
+        self.boots.get_last_mark().boot_epoch
     }
 
     /// Iterates over the shards that have a replica here, intact or not.
@@ -124,7 +144,7 @@ pub struct ShardPlan {
 /// The logs of the stores of one backup.
 pub struct CopySet<'a> {
     stores: BTreeSet<StoreId>,
-    replicas: BTreeMap<ShardId, BTreeMap<StoreId, (&'a BootHistory, Option<&'a ReplicaSummary>)>>,
+    replicas: BTreeMap<ShardId, BTreeMap<StoreId, (&'a LogSummary, Option<&'a ReplicaSummary>)>>,
 }
 
 impl<'a> CopySet<'a> {
@@ -133,12 +153,9 @@ impl<'a> CopySet<'a> {
         let mut set = Self { stores: BTreeSet::new(), replicas: BTreeMap::new() };
         for (store, logs) in stores {
             set.stores.insert(store);
-            for LogSummary { boots, replicas } in logs {
-                for (shard, replica) in replicas {
-                    set.replicas
-                        .entry(*shard)
-                        .or_default()
-                        .insert(store, (boots, replica.as_ref()));
+            for log in logs {
+                for (shard, replica) in &log.replicas {
+                    set.replicas.entry(*shard).or_default().insert(store, (log, replica.as_ref()));
                 }
             }
         }
@@ -159,7 +176,7 @@ impl<'a> CopySet<'a> {
         let mut old_stores = BTreeMap::new();
         for (&shard, replicas) in &self.replicas {
             for (member, _) in self.iter_intact_replicas(shard) {
-                let (boots, _) = replicas[&member.store];
+                let (LogSummary { boots, .. }, _) = replicas[&member.store];
                 let newer_peer = self.iter_intact_replicas(shard).find(|(_, peer)| {
                     peer.marks
                         .get_highest_mark(member)
@@ -175,8 +192,12 @@ impl<'a> CopySet<'a> {
     /// acknowledged writes.
     pub fn plan_shard(&self, shard: ShardId, old_stores: &BTreeSet<StoreId>) -> Option<ShardPlan> {
         let candidates = self.iter_intact_replicas(shard).filter(|(_, replica)| replica.can_lead());
-        let (source, longest) = candidates
-            .max_by_key(|(member, replica)| (replica.end, !old_stores.contains(&member.store)))?;
+        let replicas = self.replicas.get(&shard)?;
+        let is_old = |member: &Member| {
+            old_stores.contains(&member.store) || replicas[&member.store].0.is_incomplete
+        };
+        let (source, longest) =
+            candidates.max_by_key(|(member, replica)| (replica.end, !is_old(member)))?;
         // A store has one replica of a shard, so a later membership decides its id.
         let members: BTreeMap<StoreId, (Member, &Membership)> = (longest.memberships.iter())
             .flat_map(|membership| {
@@ -188,18 +209,17 @@ impl<'a> CopySet<'a> {
             self.iter_intact_replicas(shard)
                 .any(|(own, replica)| own == *member && replica.end <= longest.end)
         };
-        let is_current = |member: &Member| is_kept(member) && !old_stores.contains(&member.store);
+        let is_current = |member: &Member| is_kept(member) && !is_old(member);
         let voters: BTreeSet<Member> =
             longest.memberships.iter().flat_map(|membership| membership.voters.clone()).collect();
         let (current_voters, lost_voters): (Vec<Member>, Vec<Member>) =
             voters.into_iter().partition(is_current);
         let missing_stores: BTreeSet<StoreId> =
             members.keys().copied().filter(|store| !self.stores.contains(store)).collect();
-        let replicas = &self.replicas[&shard];
         let needs_repair = !lost_voters.is_empty()
             || !missing_stores.is_empty()
             || !old_stores.is_empty()
-            || replicas.values().any(|(_, replica)| replica.is_none());
+            || replicas.values().any(|(log, replica)| log.is_incomplete || replica.is_none());
         let plan_edit = |store: StoreId| match members.get(&store) {
             Some((member, _)) if is_kept(member) => Edit::ForgetMarks,
             Some((member, membership)) => Edit::Reset(member.replica, (*membership).clone()),

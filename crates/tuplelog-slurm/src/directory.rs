@@ -33,6 +33,18 @@ fn ignore_error(kind: ErrorKind, result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == kind { Ok(()) } else { Err(error) })
 }
 
+/// Returns one more than the highest index in `servers_path`. A directory below that may have been lost.
+fn count_servers(servers_path: &Path) -> io::Result<usize> {
+    let mut entries = match fs::read_dir(servers_path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
+        entries => entries?,
+    };
+    entries.try_fold(0, |count, entry| {
+        let index = entry?.file_name().to_str().and_then(|name| name.parse::<u16>().ok());
+        Ok(index.map_or(count, |index| count.max(usize::from(index) + 1)))
+    })
+}
+
 impl Directory {
     /// Creates `path` unless it exists, but not its parent, which may be a missing mount.
     pub async fn open(path: &Path, job: &SlurmJob) -> Result<Self> {
@@ -122,10 +134,7 @@ impl Directory {
         self.retry_async(async || {
             let describe = || format!("cannot create the cluster in {:?}", self.path);
             self.create_cluster(options).await.with_context(describe)?;
-            let mut count = 0;
-            while self.get_server_path(count).try_exists()? {
-                count += 1;
-            }
+            let count = count_servers(&self.path.join("servers"))?;
             let default_count = if count == 0 { DEFAULT_SERVER_COUNT } else { count };
             let count = options.servers.map_or(default_count, usize::from).max(count);
             (0..count)
@@ -189,5 +198,34 @@ impl Directory {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn every_server_with_a_directory_counts_whichever_others_are_missing() {
+        let command = Options::augment_args(Command::new("slurm"));
+        let matches = command.get_matches_from(["slurm", "cluster", "job.toml"]);
+        let options = Options::from_arg_matches(&matches).unwrap();
+        let job = SlurmJob { id: "1".into(), restart_count: 0 };
+        for present in 1..32_usize {
+            let root = tempfile::tempdir().unwrap();
+            let directory = Directory::open(root.path(), &job).await.unwrap();
+            File::create(directory.get_client_path()).unwrap();
+            for index in (0..5).filter(|index| present >> index & 1 == 1) {
+                create_private_directory(&directory.get_server_path(index)).unwrap();
+            }
+            create_private_directory(&root.path().join("servers/7.damaged")).unwrap();
+
+            let count = directory.prepare_cluster(&options).await.unwrap();
+
+            assert_eq!(count, present.ilog2() as usize + 1, "{present:05b}");
+            assert!((0..count).all(|index| directory.get_server_path(index).is_dir()));
+        }
     }
 }

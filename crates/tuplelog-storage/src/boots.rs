@@ -14,7 +14,8 @@ const MAX_BOOT_COUNT: usize = 64;
 pub struct BootHistory(Vec<LogMark>);
 
 impl BootHistory {
-    pub(crate) fn get_last_mark(&self) -> LogMark {
+    /// Returns the mark at which the log ends.
+    pub fn get_last_mark(&self) -> LogMark {
         self.0.last().copied().unwrap_or_default()
     }
 

@@ -88,13 +88,13 @@ pub enum OpenError {
     /// The log lacks writes that were acknowledged: it is an old copy. Neither it nor the rollback
     /// marker was modified.
     #[error(
-        "the log lacks acknowledged writes: it ends at {log:?} and its rollback marker is at {rollback_marker:?}; \
+        "the log lacks acknowledged writes: it ends at {log:?} and has earlier reached {rollback_marker:?}; \
          the replicas must be rebuilt from their peers"
     )]
     Stale {
         /// The last mark in the log.
         log: LogMark,
-        /// The mark in the rollback marker.
+        /// The mark in the rollback marker, or that of [`PreviousStop::Reached`](crate::PreviousStop::Reached).
         rollback_marker: LogMark,
     },
     /// Another release of tuplelog wrote the log. The log was not modified.

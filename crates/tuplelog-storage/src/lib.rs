@@ -35,7 +35,7 @@ mod writer;
 pub use boots::BootHistory;
 pub use error::{Corruption, IoError, OpenError, ReadError};
 pub use format::names::{is_log_file_name, is_recovery_file_name};
-pub use format::rollback_marker::read_trusted_mark;
+pub use format::rollback_marker::{read_last_mark, read_stored_mark, read_trusted_mark};
 pub use fs::FileSystem;
 pub use inspection::{InspectedLog, InspectedReplica, inspect_log};
 pub use job::{DiskCompletion, DiskJob, JobQueue};

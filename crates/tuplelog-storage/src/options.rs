@@ -44,6 +44,8 @@ pub struct Options {
 pub enum PreviousStop {
     /// Nothing. The rollback marker decides.
     Unrecorded,
+    /// The log has reached this mark, so an open fails if it lacks it. The rollback marker decides the trust.
+    Reached(LogMark),
     /// The log was closed at this mark, and neither it nor a copy has been opened since.
     Confirmed(LogMark),
     /// The log was closed, and a copy may since have been trusted in its place.

@@ -62,7 +62,14 @@ impl OwnershipEpoch {
         Ok(acquired)
     }
 
-    pub(crate) fn number(&self) -> u64 {
+    /// Returns the epoch of the last owner of `directory`, or 0.
+    pub fn read_last_number(directory: &dyn FenceDirectory) -> io::Result<u64> {
+        let names = directory.list_names()?;
+        Ok(names.iter().filter_map(|name| parse_fence_name(name)).max().unwrap_or(0))
+    }
+
+    /// Returns this epoch. Each owner has a higher one than its predecessor.
+    pub fn number(&self) -> u64 {
         self.number
     }
 

@@ -84,10 +84,13 @@ fn format_report(
         report.pending_servers.iter().map(format_command).collect::<Result<_, _>>()?,
     );
     if report.pending_servers.is_empty() {
-        let directory = quote_path(directory)?;
-        lines.push(format!(
-            "Start it with `tuplelog local start --dir {directory}`, or with the Slurm script."
-        ));
+        // Each command knows only its own layout of data directories.
+        let (is_of_slurm, directory) =
+            (directory.join("servers/0").is_dir(), quote_path(directory)?);
+        lines.push(match is_of_slurm {
+            true => format!("Start it with the Slurm script, whose directory is {directory}."),
+            false => format!("Start it with `tuplelog local start --dir {directory}`."),
+        });
     }
     Ok(lines.join("\n"))
 }

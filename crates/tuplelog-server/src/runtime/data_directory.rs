@@ -9,6 +9,7 @@
 //! store-ID/founder       lets the store create the control shard, until that has another voter
 //! store-ID/started-TOKEN the token of the last start, with `replica_count` 1
 //! store-ID/stopped       the token of the last clean stop
+//! store-ID/marks.json    the mark of each log at the last start or clean stop
 //! store-ID/history       the history of the cluster in which the store has served
 //! store-ID/forked        exists from the discovery of a second history until an operator chooses one
 //! store-ID/ENGINE/       one log, or a link to it on a further drive; other ids are retired stores that the cluster still lists
@@ -157,6 +158,10 @@ impl DataDirectory {
         self.drives.as_slice().iter().try_for_each(|Drive { path, epoch, .. }| {
             epoch.check().map_err(describe_io("use the data directory", path))
         })
+    }
+
+    pub fn get_epoch_number(&self) -> u64 {
+        self.epoch.number()
     }
 
     pub fn store(&self) -> StoreId {
@@ -332,7 +337,7 @@ impl DataDirectory {
         let directory = create_private_directory(&self.rollback_marker_directory)?;
         link_marker_directory(&directory, &self.path)
             .map_err(describe_io("write to", &directory))?;
-        Ok(directory.join(format!("{}-{engine}-{}", self.store(), self.identity.cluster_id)))
+        Ok(directory.join(format_rollback_marker_name(&self.identity, engine)))
     }
 
     fn remove_uncommitted_file(&self) -> io::Result<()> {
@@ -411,6 +416,10 @@ fn delete_other_stores(
         remove_rollback_markers(rollback_marker_directory, store)?;
     }
     Ok(())
+}
+
+pub(super) fn format_rollback_marker_name(identity: &Identity, engine: EngineId) -> String {
+    format!("{}-{engine}-{}", identity.store, identity.cluster_id)
 }
 
 fn remove_rollback_markers(rollback_marker_directory: &Path, store: StoreId) -> io::Result<()> {

@@ -34,6 +34,7 @@ mod pacing;
 mod peers;
 mod read_errors;
 mod record_file;
+mod saved_marks;
 mod space_guard;
 mod stall_gate;
 mod stop_record;
@@ -54,7 +55,7 @@ use tuplelog_protocol::message::{Channel, Role};
 use tuplelog_protocol::timing::{COMMANDS, POLLING};
 use tuplelog_replication::{HostConfig, RecoveryAction, StoreFailure};
 use tuplelog_storage::fs::{Ballast, BulkQueue, LogTraffic, RealFileSystem};
-use tuplelog_storage::{OpenError, read_trusted_mark};
+use tuplelog_storage::{OpenError, PreviousStop, read_trusted_mark};
 use tuplelog_transport::{ClusterFile, DatagramServer, Dialer};
 
 use self::busy_poll::BusyPoller;
@@ -72,6 +73,7 @@ use self::metrics::{Metrics, bind_metrics_listener, serve_metrics};
 use self::options::ServerConfig;
 pub use self::options::ServerOptions;
 use self::pacing::PacingConfig;
+use self::saved_marks::SavedMarks;
 use self::stop_record::StopRecord;
 pub use self::stop_record::read_run_records;
 pub use self::stopped_store::{RestoredStore, StoppedStore, StoreSummary, create_founding_store};
@@ -111,8 +113,8 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
         if let ServerError::Store { cause: StoreFailure::Open(OpenError::Stale { .. }), .. } = error
         {
             tracing::warn!(
-                "{:?} is an old copy, as its rollback markers in {:?} show; to go back to a backup, \
-                 use `tuplelog restore`",
+                "{:?} is an old copy, as its rollback markers in {:?} or its saved marks show; to go \
+                 back to a backup, use `tuplelog restore`",
                 config.data_directory,
                 directory.rollback_marker_directory()
             );
@@ -165,15 +167,22 @@ fn run_store(
         .filter(|_| config.settings.replica_count > 1)
         .map(TokenFiles::spawn_thread);
     let (history, contact_table) = (history_file.get_history(), Arc::default());
+    let saved_marks = match config.settings.replica_count {
+        1 => SavedMarks::read(&directory.get_store_path())?,
+        // The peers verify each log that no rollback marker vouches for.
+        _ => SavedMarks::default(),
+    };
     let engines = open_engines(config, directory, |id, host| {
         host.stored_history = history.clone();
         let log_path = directory.get_store_path().join(id.to_string());
         host.token_store = token_thread.as_ref().map(|thread| thread.create_store(log_path));
         host.contact_table = Some(Arc::clone(&contact_table));
-        host.storage.previous_stop = stop_record.get_previous_stop(id);
+        host.storage.previous_stop = (saved_marks.get_mark(id))
+            .map_or_else(|| stop_record.get_previous_stop(id), PreviousStop::Reached);
     })?;
     stop_record.remove_saved_markers()?;
     let logs: Vec<_> = engines.iter().map(|(id, _, log)| (*id, Arc::clone(log))).collect();
+    SavedMarks::write(directory, &logs);
     let replicas = engines.iter().flat_map(|(_, engine, _)| engine.list_creation_versions());
     let creation_versions = replicas.collect();
     abandoned_store::refuse_abandoned_store(
@@ -283,6 +292,7 @@ fn run_store(
         });
     });
     mailboxes.take_result()?;
+    SavedMarks::write(directory, &logs);
     let marks = logs.iter().map(|(id, log)| Some((id.to_string(), read_trusted_mark(&**log)?)));
     if directory.check_ownership().is_ok()
         && let Some(marks) = marks.collect()

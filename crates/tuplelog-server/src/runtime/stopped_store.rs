@@ -1,6 +1,6 @@
 //! Data directories without a running server, as `init`, `backup` and `restore` use them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -10,11 +10,14 @@ use tuplelog_protocol::cluster::ClusterHistory;
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_replication::{LogSummary, ReplicaEdit, edit_log};
 use tuplelog_storage::fs::{FenceDirectory, RealFileSystem};
-use tuplelog_storage::{is_recovery_file_name, map_in_parallel};
+use tuplelog_storage::marker_directory::{
+    MEMORY_PARENT, PERSISTENT_PARENT, list_marker_directories,
+};
+use tuplelog_storage::{OwnershipEpoch, is_recovery_file_name, map_in_parallel, read_stored_mark};
 use tuplelog_transport::{DirectoryLock, check_restore_completion, create_trusted_directory};
 
 use super::bootstrap::CLAIM_FILE_NAME;
-use super::data_directory::generate_store_id;
+use super::data_directory::{format_rollback_marker_name, generate_store_id};
 use super::error::ServerError;
 use super::history_file::{HISTORY_FILE_NAME, encode_history, read_history};
 use super::identity::{
@@ -22,6 +25,7 @@ use super::identity::{
     get_store_path, list_committed_stores,
 };
 use super::record_file::write_record_file;
+use super::saved_marks::SavedMarks;
 use super::stop_record::read_run_tokens;
 use crate::engine::EngineLayout;
 
@@ -43,6 +47,12 @@ pub struct StoreSummary {
 }
 
 impl StoreSummary {
+    /// Lists the names of the logs that lack writes which the store has acknowledged.
+    pub fn list_incomplete_logs(&self) -> Vec<String> {
+        let logs = self.layout.engines().zip(&self.logs);
+        logs.filter(|(_, log)| log.is_incomplete()).map(|(engine, _)| engine.to_string()).collect()
+    }
+
     /// Returns the history of its replicas. A store without any may have the file of another history.
     pub fn get_served_history(&self) -> Option<&ClusterHistory> {
         self.history
@@ -84,10 +94,13 @@ impl StoppedStore {
         Ok(Some(Self { path: path.to_owned(), identity, _lock: lock }))
     }
 
-    /// Reads every log in parallel, and modifies nothing.
+    /// Reads every log in parallel, and compares it with its saved mark and its rollback marker. It modifies
+    /// nothing.
     pub fn read_summary(&self) -> Result<StoreSummary, ServerError> {
         let Identity { cluster_id, store, layout, .. } = self.identity.clone();
         let store_path = get_store_path(&self.path, store);
+        let saved_marks = SavedMarks::read(&store_path)?;
+        let marker_directories = self.find_marker_directories(&saved_marks)?;
         let engines = Vec::from_iter(layout.engines());
         let logs = map_in_parallel(engines.len(), engines, |engine| {
             let path = store_path.join(engine.to_string());
@@ -96,17 +109,70 @@ impl StoppedStore {
             }
             let mut file_system = open_log(&path)?;
             file_system.set_log_initialized(true);
-            LogSummary::read(&file_system).map_err(|cause| ServerError::Store { engine, cause })
+            let mut known_marks = Vec::from_iter(saved_marks.get_mark(engine));
+            for directory in &marker_directories {
+                let path = directory.join(format_rollback_marker_name(&self.identity, engine));
+                let mark = read_stored_mark(&path);
+                known_marks.extend(mark.map_err(ServerError::from_io(format!("read {path:?}")))?);
+            }
+            LogSummary::read(&file_system, &known_marks)
+                .map_err(|cause| ServerError::Store { engine, cause })
         });
+        let logs = logs.into_iter().collect::<Result<Vec<_>, _>>()?;
+        self.refuse_later_drives(&logs, &saved_marks)?;
         Ok(StoreSummary {
             cluster_id,
             id: store,
             layout,
-            logs: logs.into_iter().collect::<Result<_, _>>()?,
+            logs,
             run_tokens: read_run_tokens(&store_path)
                 .map_err(ServerError::from_io(format!("read {store_path:?}")))?,
             history: read_history(&store_path).ok(),
         })
+    }
+
+    /// Returns the directories in which a start on this machine would find rollback markers.
+    fn find_marker_directories(
+        &self,
+        saved_marks: &SavedMarks,
+    ) -> Result<Vec<PathBuf>, ServerError> {
+        let data_path = (self.path.canonicalize())
+            .map_err(ServerError::from_io(format!("read {:?}", self.path)))?;
+        let parents = [MEMORY_PARENT, PERSISTENT_PARENT].map(Path::new).into_iter();
+        let parents = BTreeSet::from_iter(parents.chain(saved_marks.marker_parent.as_deref()));
+        // Another machine may lack a parent.
+        let directories = parents.into_iter().flat_map(list_marker_directories).flatten();
+        Ok(directories.filter(|(_, target)| *target == data_path).map(|(path, _)| path).collect())
+    }
+
+    /// Fails if a linked log has been opened by a server of which the data directory has no trace. The
+    /// links in a copy of a data directory still lead to the drives of its original.
+    fn refuse_later_drives(
+        &self,
+        logs: &[LogSummary],
+        saved_marks: &SavedMarks,
+    ) -> Result<(), ServerError> {
+        let store_path = get_store_path(&self.path, self.identity.store);
+        let epoch = OwnershipEpoch::read_last_number(&self.path.as_path())
+            .map_err(ServerError::from_io(format!("list {:?}", self.path)))?;
+        // The opens of each log since `saved_marks`, or else since its creation.
+        let open_counts = self.identity.layout.engines().zip(logs).map(|(engine, log)| {
+            let saved_epoch = saved_marks.get_mark(engine).unwrap_or_default().boot_epoch;
+            (store_path.join(engine.to_string()), log.get_boot_epoch().saturating_sub(saved_epoch))
+        });
+        let (linked, own): (Vec<_>, Vec<_>) = open_counts.partition(|(path, _)| path.is_symlink());
+        // A start that fails may open only some logs, and a restore opens them without a start.
+        let start_count = epoch.saturating_sub(saved_marks.epoch);
+        let max_open_count = own.iter().map(|(_, count)| *count).fold(start_count, u64::max);
+        match linked.iter().find(|(_, count)| *count > max_open_count) {
+            None => Ok(()),
+            Some((path, _)) => Err(ServerError::Damaged(format!(
+                "{path:?} is a link to {:?}, which a server has used since this copy of its data \
+                 directory was made; replace each link in {store_path:?} by the directory of that \
+                 log from the same archive",
+                path.read_link().unwrap_or_default()
+            ))),
+        }
     }
 
     /// Lists the files that the logs need, relative to the data directory.

@@ -2,12 +2,15 @@
 //!
 //! It has two slots that are written in turn, so a crash during a write leaves the previous value.
 
+use std::io;
+use std::path::Path;
+
 use bytes::{Buf, BufMut};
 
 use super::{
     ENVELOPE_BYTES, FileId, FormatError, Location, get_mark, open_envelope, put_mark, seal_envelope,
 };
-use crate::fs::FileSystem;
+use crate::fs::{FileSystem, read_stored_marker};
 use crate::types::{LogMark, Trust};
 
 const MAGIC: [u8; 4] = *b"TWIT";
@@ -31,11 +34,26 @@ pub fn read_trusted_mark(file_system: &dyn FileSystem) -> Option<LogMark> {
     (marker.trust == Trust::Trusted && marker.failed_frame.is_none()).then_some(marker.mark)
 }
 
+/// Returns the last mark that the log has acknowledged, whether or not it is trusted.
+pub fn read_last_mark(file_system: &dyn FileSystem) -> Option<LogMark> {
+    Some(RollbackMarker::read(file_system).ok()??.mark)
+}
+
+/// Returns the mark of the marker file at `path`, if there is one. It modifies nothing.
+pub fn read_stored_mark(path: &Path) -> io::Result<Option<LogMark>> {
+    let marker = RollbackMarker::decode_slots(&read_stored_marker(path)?);
+    Ok(marker.ok().flatten().map(|marker| marker.mark))
+}
+
 impl RollbackMarker {
     /// Returns the newer valid slot, if any.
     pub(crate) fn read(file_system: &dyn FileSystem) -> Result<Option<Self>, FormatError> {
+        Self::decode_slots(&file_system.read_rollback_marker())
+    }
+
+    fn decode_slots(content: &[u8]) -> Result<Option<Self>, FormatError> {
         let mut slots = Vec::new();
-        for slot in file_system.read_rollback_marker().chunks(ENVELOPE_BYTES) {
+        for slot in content.chunks(ENVELOPE_BYTES) {
             match open_envelope(MAGIC, slot) {
                 Ok(fields) => slots.push(Self::decode(fields)),
                 Err(FormatError::Invalid) => {}

@@ -16,6 +16,7 @@ pub use memory::{Fault, MemoryFileSystem};
 pub use paused::PausedTask;
 pub use real::{LogTraffic, RealFileSystem};
 pub use real_marker::MarkerMedium;
+pub(crate) use real_marker::read_stored_marker;
 
 use crate::ownership_epoch::OwnershipEpoch;
 

@@ -175,6 +175,14 @@ fn publish_segment(
     }
 }
 
+/// Returns the content of the segment that the marker file at `path` names, or else that of the file.
+pub(crate) fn read_stored_marker(path: &Path) -> io::Result<Content> {
+    match MarkerSegment::open(path)? {
+        Some(segment) => Ok(segment.read_marker()),
+        None => read_marker_file(path),
+    }
+}
+
 /// Returns zeros if there is no file at `path`.
 fn read_marker_file(path: &Path) -> io::Result<Content> {
     let mut content = match fs::read(path) {

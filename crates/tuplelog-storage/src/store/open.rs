@@ -48,7 +48,15 @@ impl LogStore {
                     Trust::Trusted
                 }
                 PreviousStop::Unconfirmed => Trust::RollbackMarkerMissing,
-                PreviousStop::Confirmed(_) | PreviousStop::Unrecorded => rollback_marker.trust,
+                PreviousStop::Reached(mark)
+                    if tail.corruption.is_none() && !tail.manifest.boots.contains_mark(mark) =>
+                {
+                    let log = tail.manifest.boots.get_last_mark();
+                    return Err(OpenError::Stale { log, rollback_marker: mark });
+                }
+                PreviousStop::Confirmed(_)
+                | PreviousStop::Reached(_)
+                | PreviousStop::Unrecorded => rollback_marker.trust,
             };
             let loaded = load_replicas(&mut recovery, &mut tail, &options)?;
             Ok((tail, rollback_marker, loaded))
