@@ -361,13 +361,16 @@ def test_analysis_follows_the_list_of_each_cycle_while_the_job_is_scaled(
     wait_until(lambda: get_job_state(job_cluster, space) == "finished")
 
 
-def test_chunks_of_the_interrupted_put_of_a_retired_member_are_freed(tmp_path: Path) -> None:
+def test_chunks_of_the_interrupted_put_of_a_retired_member_are_freed_with_its_job(
+    tmp_path: Path,
+) -> None:
     with start_cluster(1, agent_count=1) as cluster:
         command = [sys.executable, write_program(tmp_path, INTERRUPTED_PROGRAM)]
 
         output = run_job(cluster, "job", "-n3", *ELASTIC, "--", *map(str, command))
 
         assert "changed during the call" in output
+        get_json(cluster, "job", "delete", "job")
         wait_until(lambda: get_json(cluster, "status")["chunk_count"] == 1)
         assert list_tuples(cluster, "job", "kept", bytes) == [("kept", bytes(1 << 20))]
 

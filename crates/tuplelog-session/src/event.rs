@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{CheckpointId, Sequence};
+use tuplelog_protocol::job::StreamPosition;
 
 use crate::call::CallOutput;
 use crate::error::Error;
@@ -51,4 +52,15 @@ pub struct RecoveryStatistics {
     pub checkpoint_received_at: Option<Instant>,
     /// When every tuple shard had first been fenced, and had returned its determinants.
     pub log_gathered_at: Option<Instant>,
+}
+
+/// The durable checkpoint that a read-only open has found for its stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenedPart {
+    /// The stream.
+    pub stream: StreamPosition,
+    /// The id that the parts of all streams share.
+    pub checkpoint: Option<CheckpointId>,
+    /// Whether the worker has finished, or has not opened since the last stop of its job.
+    pub is_worker_stopped: bool,
 }

@@ -31,7 +31,7 @@ pub use call::{
 pub use checkpoint::Durability;
 pub use checkpoint::data::{CheckpointData, ChunkSource};
 pub use error::{DivergenceCause, Error};
-pub use event::{Event, RecoveryStatistics};
+pub use event::{Event, OpenedPart, RecoveryStatistics};
 pub use options::{CopyTarget, OpenMode, SessionOptions};
 pub use session::Session;
 pub use transfer::{StreamedTuple, Transfer, TransferOutput};

@@ -16,7 +16,7 @@ use crate::checkpoint::data::CheckpointData;
 use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::{Context, Purpose, Reply, expect_control, expect_done, reject_response};
 use crate::error::Error;
-use crate::event::Event;
+use crate::event::{Event, OpenedPart};
 use crate::execution::executor::CallExecutor;
 use crate::execution::long_strings::LongStringReporter;
 use crate::options::{OpenMode, SessionOptions};
@@ -47,6 +47,7 @@ pub(crate) struct Process {
     pub stage: Stage,
     pub executor: CallExecutor,
     pub resume_count: Option<u64>,
+    pub opened_part: OpenedPart,
     checkpointer: Checkpointer,
     supervision: Supervision,
     long_strings: LongStringReporter,
@@ -90,6 +91,11 @@ impl Process {
             stage: Stage::Restoring,
             executor,
             resume_count: opened.resume_count,
+            opened_part: OpenedPart {
+                stream: opened.stream,
+                checkpoint: opened.checkpoint.map(|manifest| manifest.mark.id),
+                is_worker_stopped: opened.min_peer_checkpoint.incarnation > opened.incarnation,
+            },
             checkpointer: Checkpointer::new(context, opened),
             supervision,
             long_strings: LongStringReporter::default(),

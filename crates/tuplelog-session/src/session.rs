@@ -22,7 +22,7 @@ use crate::checkpoint::Durability;
 use crate::checkpoint::data::CheckpointData;
 use crate::context::{Context, Purpose};
 use crate::error::Error;
-use crate::event::{Event, RecoveryStatistics};
+use crate::event::{Event, OpenedPart, RecoveryStatistics};
 use crate::execution::plan::check_length;
 use crate::options::{OpenMode, SessionOptions};
 use crate::process::{Process, Stage};
@@ -380,6 +380,12 @@ impl Session {
     /// Returns how often the job of the process had been resumed at the open.
     pub fn resume_count(&self) -> Option<u64> {
         self.process.as_ref()?.resume_count
+    }
+
+    /// Returns what the open has found, in the mode [`OpenMode::ReadOnly`].
+    pub fn get_opened_part(&self) -> Option<OpenedPart> {
+        let process = self.process.as_ref().filter(|_| self.options().mode == OpenMode::ReadOnly);
+        process.map(|process| process.opened_part)
     }
 
     /// Returns the arguments of [`Self::new`].

@@ -112,6 +112,10 @@ impl AsyncProcess {
         );
         let restored_checkpoint =
             driver.run(|_| Ok(()), |_, progress| progress.opened.take()).await?;
+        let opened_part = driver.lock().session().get_opened_part();
+        if let Some(part) = opened_part {
+            crate::read_parts::check_part(&cluster_id, &name, part)?;
+        }
         // Only directories are streamed.
         let streamed_length = driver.lock().session().get_streamed_length();
         let restored_checkpoint = streamed_length

@@ -53,8 +53,9 @@ mod output_sync;
 mod process;
 mod program;
 mod publish;
-mod replay_result;
 #[doc(hidden)]
+mod read_parts;
+mod replay_result;
 pub mod restart_directory;
 #[doc(hidden)]
 pub mod restart_file;
@@ -87,6 +88,8 @@ pub use process::Process;
 #[doc(hidden)]
 pub use program::{Script, get_start_time};
 #[doc(hidden)]
+#[doc(hidden)]
+pub use shim_connection::report_setup_error;
 pub use stop_signals::{
     is_observing_stop_signals, prepare_signal_report, record_accepted_signal, report_exit,
     wrap_signal_handlers,

@@ -195,11 +195,21 @@ fn format_reason(error: &impl ToString) -> String {
 
 /// Keeps exit code 0 from finishing the worker, if `error` is a refusal that no retry of the open overcomes.
 pub(crate) fn report_refused_open(stream_index: u32, error: &Error) {
-    if matches!(error, Error::Configuration(_) | Error::AlreadyFinished { .. })
-        && let Some(path) = env::var_os(environment::SHIM_SOCKET)
-    {
+    if matches!(error, Error::Configuration(_) | Error::AlreadyFinished { .. }) {
+        send_refusal(stream_index, format_reason(error));
+    }
+}
+
+/// For `tuplelog exec`: makes `reason` the cause of the exit of the worker. It starts with the prefix of a
+/// [library error](ExitCause::is_library_error), so it does not count as a crash of the program.
+#[doc(hidden)]
+pub fn report_setup_error(reason: &str) {
+    send_refusal(0, format_reason(&reason));
+}
+
+fn send_refusal(stream_index: u32, reason: String) {
+    if let Some(path) = env::var_os(environment::SHIM_SOCKET) {
         let assignment = env::var(environment::ASSIGNMENT).ok().and_then(|text| text.parse().ok());
-        let reason = format_reason(error);
         let request = ShimRequest::RefusedOpen { assignment, stream_index, reason };
         let _ = send_first_request(path.as_ref(), &request);
     }

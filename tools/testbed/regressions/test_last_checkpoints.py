@@ -1,4 +1,4 @@
-"""A finished worker keeps its last checkpoint, also in a copy of its space."""
+"""A finished worker keeps its last checkpoint, also in a copy, and a reader gets it whole."""
 
 import pytest
 
@@ -27,6 +27,7 @@ first = streams[0]
 for stream in streams:
     stream.complete_restore()
 if first.restored_checkpoint is None or first.rank == 1:
+    first.is_suspend_requested()
     print("started", flush=True)
     while not first.is_suspend_requested():
         time.sleep(0.05)
@@ -67,6 +68,7 @@ def test_copies_have_the_checkpoints_of_finished_processes(space: Space) -> None
     wait_until(lambda: cluster.query_json("space", "inspect", space.name)["finished_count"] == 3)
     space.control_job("suspend")
     space.control_job("branch", "branch")
+    assert read_checkpoint(Space(cluster, "branch"), "worker-1", 1) == b"part 1"
     space.control_job("cancel")
     cluster.run_checked("space", "upgrade", space.name, "upgrade")
     cluster.run_checked("space", "delete", space.name)
@@ -85,3 +87,49 @@ def test_copies_have_the_checkpoints_of_finished_processes(space: Space) -> None
     branch.control_job("delete")
     cluster.run_checked("process", "finish", "--space", "upgrade", "worker-0")
     space.wait_for_counter("checkpoint_bytes", 0)
+
+
+#: Both streams save the number of each resume, at the suspension that follows it.
+COUNTING_PROGRAM = """
+import time, tuplelog
+from concurrent.futures import ThreadPoolExecutor
+streams = [tuplelog.open(stream=index) for index in range(2)]
+count = int(bytes(streams[0].restored_checkpoint or b"0")) + 1
+for stream in streams:
+    stream.complete_restore()
+streams[0].is_suspend_requested()
+print("started", flush=True)
+while not streams[0].is_suspend_requested():
+    time.sleep(0.05)
+with ThreadPoolExecutor() as pool:
+    list(pool.map(lambda stream: stream.suspend(b"%d" % count), streams))
+"""
+
+
+def test_reader_gets_no_parts_of_different_checkpoints(space: Space) -> None:
+    path = space.cluster.directory / "part"
+    export = [
+        "process",
+        "export",
+        "--space",
+        space.name,
+        "worker-0",
+        str(path),
+        "--format=raw",
+        "--stream=1",
+    ]
+    space.submit_job("--stream-count", "2", *create_command(COUNTING_PROGRAM))
+    space.wait_for_output("started", 1)
+    space.control_job("suspend")
+    space.control_job("resume")
+    space.wait_for_output("started", 2)
+    assert "suspend its job" in space.cluster.run(*export).stderr
+    assert [read_checkpoint(space, "worker-0", index) for index in (0, 1, 0)] == [b"1"] * 3
+
+    space.control_job("suspend")
+
+    with pytest.raises(tuplelog.Error, match="another checkpoint"):
+        read_checkpoint(space, "worker-0", 1)
+    assert [read_checkpoint(space, "worker-0", index) for index in (0, 1)] == [b"2"] * 2
+    space.cluster.run_checked(*export)
+    assert path.read_bytes() == b"2"

@@ -359,6 +359,7 @@ impl StreamServer {
             }
             ShimRequest::RefusedOpen { stream_index, reason, .. } => {
                 self.programs.record_refused_open(stream_index, &reason);
+                self.streams.record_library_error(stream_index, reason);
             }
             ShimRequest::Finish => {
                 if let Some(stream_index) = self.streams.finish_stream(connection) {

@@ -99,12 +99,17 @@ impl StreamTable {
             return;
         };
         self.holders.remove(&stream_index);
-        let cause = ExitCause::StreamFailed { stream_index, reason: reason.clone() };
-        if cause.is_library_error() {
-            self.library_error.get_or_insert(cause);
-        }
+        self.record_library_error(stream_index, reason.clone());
         if self.stream_count > 1 {
             self.record_failure(stream_index, reason);
+        }
+    }
+
+    /// Ignores a `reason` that is no library error.
+    pub fn record_library_error(&mut self, stream_index: u32, reason: String) {
+        let cause = ExitCause::StreamFailed { stream_index, reason };
+        if cause.is_library_error() {
+            self.library_error.get_or_insert(cause);
         }
     }
 

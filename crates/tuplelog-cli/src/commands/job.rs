@@ -202,9 +202,12 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             if !force {
                 check_groups_are_unused(&admin, &job).await?;
             }
-            let job = job.id;
+            let JobSummary { id: job, space, ensembles, .. } = job;
             admin.request_control(ControlRequest::DeleteJob { job }).await?;
             admin.wait_for_feed(report_pending_shards).await?;
+            if ensembles.iter().any(|ensemble| ensemble.retired_count > 0) {
+                admin.free_abandoned_chunks(&space, report_pending_shards).await?;
+            }
             global.print_report(&json!({ "deleted": job }), &format!("deleted job {job}"))?;
         }
     }

@@ -172,7 +172,10 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::History { reference: StreamReference { process, stream }, contents } => {
             let ProcessSummary { space, name, .. } =
-                process.find_logged_stream(&admin, stream).await?;
+                match process.find_stream(&admin, stream).await? {
+                    retired if retired.is_retired => retired,
+                    _ => process.find_logged_stream(&admin, stream).await?,
+                };
             let process = admin.describe_process(&space, &name, stream).await?;
             let detail = match (contents || is_shell_process_name(&name), global.json) {
                 (false, _) => Detail::Summary,
@@ -245,10 +248,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 group_position,
                 job,
                 state,
+                is_retired,
                 ..
             } = reference.find_stream(&admin, 0).await?;
             ensure!(
-                job.is_none() || state != ProcessState::Finished,
+                job.is_none() || state != ProcessState::Finished || is_retired,
                 "{name:?} has already finished; `tuplelog job delete` frees its checkpoint"
             );
             ensure!(agent.is_none(), "an agent is running {name:?}; use `tuplelog job cancel`");
@@ -310,6 +314,11 @@ impl ProcessReference {
     ) -> anyhow::Result<ProcessSummary> {
         let process = self.find_stream(admin, stream_index).await?;
         if process.state == ProcessState::Finished {
+            ensure!(
+                !process.is_retired,
+                "{:?} is retired; see `tuplelog process history`",
+                process.name
+            );
             bail!("{:?} has finished, which freed its log", process.name);
         }
         Ok(process)

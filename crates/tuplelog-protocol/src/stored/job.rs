@@ -302,6 +302,9 @@ impl ExitCause {
     /// Starts the reason of a [library error](Self::is_library_error). Release 0.8.0 cannot decode a new variant.
     pub const LIBRARY_ERROR_PREFIX: &str = "library error: ";
 
+    /// Starts the reason of a library error with which `tuplelog exec` has ended before its open.
+    pub const LAUNCH_ERROR_PREFIX: &str = "library error: cannot launch: ";
+
     /// Returns whether a member of an elastic group got an error that is no fault of its computation, such as a
     /// divergence. An operator can correct that, so the member is not retired.
     pub fn is_library_error(&self) -> bool {

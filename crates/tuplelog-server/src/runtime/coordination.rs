@@ -21,7 +21,7 @@ use tuplelog_protocol::timing::{POLLING, SERVERS};
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
-use super::abandoned_chunks::{Retirements, free_chunks_of_retired_members};
+use super::abandoned_chunks::{Retirements, revoke_retired_members};
 use super::abandoned_store::{describe_abandoned_replica, describe_history_conflict};
 use super::bootstrap::{claim_founding, complete_founding};
 use super::data_directory::DataDirectory;
@@ -76,7 +76,7 @@ impl Coordination<'_> {
             Rc::clone(&connection_count),
         ));
         let (retirements, receiver) = watch::channel(Retirements::new());
-        tokio::task::spawn_local(free_chunks_of_retired_members(self.dialer.clone(), receiver));
+        tokio::task::spawn_local(revoke_retired_members(self.dialer.clone(), receiver));
         let mut bootstrap = pin!(async {
             let claim = claim_founding(&self.dialer, store, &self.directory.get_store_path()).await;
             if claim.map_err(ServerError::from_io("claim the bootstrap token"))? {

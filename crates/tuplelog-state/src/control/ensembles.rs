@@ -17,6 +17,7 @@ use tuplelog_protocol::limits::MAX_ELASTIC_RANK_COUNT;
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
+use super::assignments::AssignmentState;
 use super::finished::CheckpointDisposal;
 use super::groups::Groups;
 use super::jobs::Job;
@@ -126,8 +127,8 @@ impl ControlState {
         let departure = match (ensemble.departures.get(&rank), disposal) {
             (Some(Departure::Retired), _) => return,
             (_, CheckpointDisposal::Free) => Departure::Cancelled,
-            (Some(_), CheckpointDisposal::Retain) => Departure::Left,
-            (None, CheckpointDisposal::Retain) => Departure::Succeeded,
+            (Some(_), _) => Departure::Left,
+            (None, _) => Departure::Succeeded,
         };
         ensemble.record_departure(rank, departure);
     }
@@ -150,7 +151,7 @@ impl ControlState {
         }
         let member_count =
             counted_ranks.len() as u32 + ensemble.count_departures(Departure::Succeeded);
-        let has_opened = self.tables.logs[&id].incarnation > Incarnation(0);
+        let has_opened = self.tables.assignments[&id].state != AssignmentState::Starting;
         let has_crashed = (has_opened || record.groups[index].stream_count == 0)
             && self.get_failure_history(id).is_some_and(|history| {
                 !matches!(
@@ -169,8 +170,16 @@ impl ControlState {
         let (_, site) = self.locate_worker(id).expect("the worker is assigned");
         self.record_event(job, JobEventKind::Retired(site));
         self.get_ensemble_mut(job, index).record_departure(rank, Departure::Retired);
-        self.complete_process(id);
+        self.end_process(id, CheckpointDisposal::RetainWithLog);
         true
+    }
+
+    /// Returns whether the group of the worker `id` retires a member that reaches its failure limit.
+    pub fn may_be_retired(&self, id: ProcessId) -> bool {
+        self.locate_member(id).is_some_and(|(job, index, _)| {
+            let elasticity = self.tables.jobs.records[&job].groups[index].elasticity;
+            elasticity.is_some_and(|elasticity| elasticity.on_failure == FailurePolicy::Retire)
+        })
     }
 
     /// Returns whether the unfinished worker with `rank` was submitted with the job, or has been admitted since.

@@ -130,6 +130,14 @@ impl ControlState {
             .any(|program| is_opened_child || program == assignment.launch.command.first())
     }
 
+    /// Returns whether the group of the worker `id`, or that child itself, has run with its current command.
+    pub fn has_command_run(&self, id: ProcessId) -> bool {
+        self.tables.workers.get(&id).is_some_and(|worker| match worker.launch.get_group_index() {
+            None => self.tables.logs[&id].incarnation > Incarnation(0),
+            index => self.tables.jobs.records[&worker.job].started_groups.contains(&index),
+        })
+    }
+
     /// Returns the failures of the worker `id` after one more.
     fn count_failure(&self, id: ProcessId, cause: &ExitCause) -> FailureCounter {
         let (worker, assignment) = (&self.tables.workers[&id], &self.tables.assignments[&id]);

@@ -52,6 +52,9 @@ impl FinishedProcess {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum CheckpointDisposal {
     Retain,
+    /// The shards do not learn of the finish, and so also keep the log, which has the tuples that a retired
+    /// member has taken. The server of the control leader revokes its incarnation instead.
+    RetainWithLog,
     Free,
 }
 
@@ -64,8 +67,9 @@ impl ControlState {
         disposal: CheckpointDisposal,
     ) {
         let log = self.tables.logs.remove(&id).expect("an unfinished process has a log");
-        let checkpoint = log.checkpoint.filter(|_| disposal == CheckpointDisposal::Retain);
+        let checkpoint = log.checkpoint.filter(|_| disposal != CheckpointDisposal::Free);
         match checkpoint {
+            _ if disposal == CheckpointDisposal::RetainWithLog => {}
             Some(_) => self.tables.feed.publish_retained_finish(id),
             None => self.tables.feed.publish_finish(id),
         }
@@ -82,17 +86,34 @@ impl ControlState {
         self.tables.finished.insert(id, record);
     }
 
+    /// Returns whether `id` has finished, and the shards still keep its log.
+    pub(super) fn has_retained_log(&self, id: ProcessId) -> bool {
+        self.tables.finished.contains_key(&id) && !self.tables.feed.is_finished(id)
+    }
+
+    fn list_finished_streams(&self, id: ProcessId) -> Vec<ProcessId> {
+        let process = &self.tables.finished[&id];
+        let position = process.get_stream(id);
+        let others = (0..position.count).filter(|&index| index != position.index);
+        let others = others.filter_map(|index| self.find_log(process.space, &process.name, index));
+        others.chain([id]).filter(|stream| self.tables.finished.contains_key(stream)).collect()
+    }
+
+    /// Frees the logs of the finished worker `id`, if it was retired.
+    pub(super) fn free_retained_logs(&mut self, id: ProcessId) {
+        for stream in self.list_finished_streams(id) {
+            if self.has_retained_log(stream) {
+                self.tables.feed.publish_retained_finish(stream);
+            }
+        }
+    }
+
     /// Frees the retained checkpoint of `id`, unless a job owns that. The copy of a worker has one part for
     /// each stream.
     pub(super) fn free_external_checkpoint(&mut self, id: ProcessId) {
-        let process = &self.tables.finished[&id];
-        let streams = (0..process.get_stream(id).count)
-            .filter_map(|index| self.find_log(process.space, &process.name, index));
-        for stream in Vec::from_iter(streams.chain([id])) {
-            if let Some(record) = self.tables.finished.get(&stream)
-                && record.job.is_none()
-                && record.checkpoint.is_some()
-            {
+        for stream in self.list_finished_streams(id) {
+            let record = &self.tables.finished[&stream];
+            if record.job.is_none() && record.checkpoint.is_some() {
                 let record = FinishedProcess { checkpoint: None, ..record.clone() };
                 self.tables.finished.insert(stream, record);
                 self.tables.feed.publish_finish(stream);

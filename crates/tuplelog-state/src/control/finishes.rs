@@ -41,7 +41,7 @@ impl ControlState {
     }
 
     /// Finishes an external process or a worker for an operator, unless an agent runs it. It frees the
-    /// checkpoint, also that of an external process that has already finished.
+    /// checkpoint, also that of an external process that has already finished. Of a retired member it frees only the log.
     pub(super) fn force_finish(
         &mut self,
         id: ProcessId,
@@ -50,6 +50,7 @@ impl ControlState {
         let Some(log) = self.tables.logs.get(&id) else {
             self.check_repeated_finish(id, incarnation)?;
             self.free_external_checkpoint(id);
+            self.free_retained_logs(id);
             return Ok(());
         };
         if log.incarnation != incarnation || incarnation == Incarnation(0) {
@@ -83,13 +84,13 @@ impl ControlState {
         self.end_process(id, CheckpointDisposal::Free);
     }
 
-    /// Ends a worker that has succeeded or is retired, or an external process that has called `finish`. Its
+    /// Ends a worker that has succeeded, or an external process that has called `finish`. Its
     /// checkpoint stays until an operator frees it, because it may be the only record of the run.
     pub(super) fn complete_process(&mut self, id: ProcessId) {
         self.end_process(id, CheckpointDisposal::Retain);
     }
 
-    fn end_process(&mut self, id: ProcessId, disposal: CheckpointDisposal) {
+    pub(super) fn end_process(&mut self, id: ProcessId, disposal: CheckpointDisposal) {
         let process = self.get_process(id).expect("an unfinished process has a log");
         let (job, position, streams) = (process.job(), process.get_stream(), self.list_streams(id));
         assert_eq!(position.worker, id, "a stream finishes only with its worker");

@@ -38,7 +38,7 @@ impl ControlState {
                 self.find_log(process.space, &process.name, process.get_stream(id).index),
                 Some(id)
             );
-            assert!(tables.feed.is_finished(id), "process {id}");
+            assert!(tables.feed.is_finished(id) || self.is_retired(id), "process {id}");
             let mark = process.get_manifest().map(|manifest| manifest.mark);
             assert_eq!(tables.feed.get_checkpoint(id), mark, "process {id}");
         }

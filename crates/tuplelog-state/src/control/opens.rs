@@ -3,7 +3,7 @@
 use tuplelog_protocol::control::{
     ControlResponse, GroupOrigin, Open, OpenGuard, OpenStream, Opened,
 };
-use tuplelog_protocol::ids::{Incarnation, ProcessId, SpaceId};
+use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, SpaceId};
 use tuplelog_protocol::job::StreamPosition;
 use tuplelog_protocol::message::Refusal;
 
@@ -166,23 +166,35 @@ impl ControlState {
         })?;
         match self.tables.finished.get(&id) {
             Some(process) => self.describe_finished_process(id, process),
-            None => self.describe_process_id(id),
+            None => {
+                let mut opened = self.describe_process_id(id)?;
+                // No stop has voided the peer checkpoints of a branch, and a reader takes that for a running worker.
+                if opened.job.is_some_and(|job| !self.tables.jobs.records[&job].is_active()) {
+                    let first_id =
+                        CheckpointId { incarnation: opened.incarnation.next(), counter: 0 };
+                    opened.min_peer_checkpoint = opened.min_peer_checkpoint.max(first_id);
+                }
+                Ok(opened)
+            }
         }
     }
 
-    /// Describes the retained checkpoint of a finished stream, whose log is gone.
+    /// Describes the retained checkpoint of a finished stream. Only a retired one still has a log on the shards.
     fn describe_finished_process(
         &self,
         id: ProcessId,
         process: &FinishedProcess,
     ) -> Result<Opened, Refusal> {
-        let checkpoint = process.get_manifest().ok_or(Refusal::Finished)?;
+        let checkpoint = process.get_manifest();
+        if checkpoint.is_none() && !self.has_retained_log(id) {
+            return Err(Refusal::Finished);
+        }
         let stream = process.get_stream(id);
         let log = Log {
             job: process.job,
             incarnation: process.incarnation,
             stopped_incarnation: process.incarnation,
-            checkpoint: Some(checkpoint),
+            checkpoint,
             ..Log::new(process.space, process.name.clone(), stream.index, Groups::default())
         };
         Ok(Opened { is_finished: true, ..self.describe_log(id, stream, &log)? })

@@ -11,6 +11,7 @@ use tuplelog_state::control::{
 };
 
 use super::SchedulerConfig;
+use super::gang_failures::count_failures;
 use crate::control::ControlService;
 use crate::control::health::Machine;
 use crate::control::leases::get_lease;
@@ -36,6 +37,7 @@ impl ControlService {
         let Some((agent, history)) = agent.zip(state.predict_failure_history(report)) else {
             return FailureAction::Restart;
         };
+        self.scheduler.gang_failures.record_failure(state, report);
         // The worker may have made progress, which only the frontier of the next one can show.
         let is_provisional = !matches!(report.cause, ExitCause::MachineFault(_))
             && (state.get_failure_history(report.process))
@@ -108,14 +110,24 @@ impl ControlService {
         // A failure on an agent with a penalty proves little, so those are tried last.
         let may_try_any = failing_agents.is_some_and(|all| all.len() < config.max_suspect_count);
         let (shape, own_agents) = (state.get_shape(id), state.list_agents(id));
+        // Any other agent can replace a machine that may explain all failures of a gang. A retirement cannot be
+        // undone, so no limit applies before that.
+        let common_agents = self.scheduler.gang_failures.list_common_agents(id, history);
+        let has_common_agent = own_agents.iter().any(|agent| common_agents.contains(agent))
+            && (count_failures(history) <= config.max_suspect_count as u64
+                || state.may_be_retired(id));
         let mut untried_agents = (state.agents().iter())
-            .filter(|(id, _)| !own_agents.contains(id) && !suspects.contains(id))
+            .filter(|(id, _)| {
+                !own_agents.contains(id) && (has_common_agent || !suspects.contains(id))
+            })
             .filter(|(_, other)| other.has_capacity_for(&shape) || other.is_lost)
-            .filter(|_| suspects.len() < config.max_suspect_count);
+            .filter(|_| has_common_agent || suspects.len() < config.max_suspect_count);
         let has_slot = untried_agents.clone().any(|(&id, other)| {
             other.can_take(&shape)
                 && !health.is_agent_cut_off(id)
-                && (may_try_any || !health.get_penalty(Machine::Agent(id)).is_active(now))
+                && (may_try_any
+                    || has_common_agent
+                    || !health.get_penalty(Machine::Agent(id)).is_active(now))
         });
         // The lost agents of a resumed job are those of its last allocation, and its program may have changed.
         let may_await_agents = suspects.len() < 2 || !state.is_job_barrier_closed(history.job);

@@ -12,6 +12,8 @@ use tuplelog_state::control::SlotKind;
 pub(super) struct MachineRank {
     /// It is silent, or its links are suspected.
     pub is_unreachable: bool,
+    /// The gang moves, and every one of its failures has included that agent.
+    pub is_common_to_failures: bool,
     /// The gang has failed there.
     pub is_suspect: bool,
     pub penalty: Duration,

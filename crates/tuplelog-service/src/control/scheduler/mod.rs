@@ -2,6 +2,7 @@
 
 mod config;
 mod failures;
+mod gang_failures;
 mod gangs;
 mod placement;
 
@@ -13,6 +14,7 @@ use tuplelog_state::control::{
 };
 
 use self::config::SchedulerConfig;
+use self::gang_failures::GangFailures;
 use self::placement::Planner;
 use super::ControlService;
 use crate::Leader;
@@ -24,6 +26,7 @@ pub(super) struct Scheduler {
     is_plan_unapplied: bool,
     /// The exited gangs whose exit has been proposed.
     concluded_gangs: BTreeSet<AssignmentId>,
+    gang_failures: GangFailures,
 }
 
 impl ControlService {
@@ -38,6 +41,12 @@ impl ControlService {
             && state.has_program_run(report.process)
         {
             report.cause = ExitCause::MachineFault(reason.clone());
+        }
+        if let ExitCause::StreamFailed { reason, .. } = &report.cause
+            && let Some(reason) = reason.strip_prefix(ExitCause::LAUNCH_ERROR_PREFIX)
+            && state.has_command_run(report.process)
+        {
+            report.cause = ExitCause::MachineFault(reason.into());
         }
         self.standbys.record_exit(state, &report);
         let action = self.choose_exit_action(state, &report);

@@ -226,10 +226,12 @@ impl<'a> Planner<'a> {
             let cause = history.last_cause;
             !cause.is_external() && !matches!(cause, ExitCause::MachineFault(_))
         });
-        let is_moved_by_crash = has_crashed
-            && !state.is_gang(id)
+        let is_moved = !state.is_gang(id)
             && previous_agents.first().is_some_and(|first| suspects.contains(first));
-        if is_moved_by_crash {
+        let common_agents = (state.get_failure_history(id).filter(|_| is_moved))
+            .map(|history| service.scheduler.gang_failures.list_common_agents(id, &history))
+            .unwrap_or_default();
+        if is_moved && has_crashed {
             suspects.extend(previous_agents.drain(..));
         }
         let build_candidate = |(&agent, row): (&AgentId, &'a Agent)| {
@@ -239,6 +241,7 @@ impl<'a> Planner<'a> {
             let rank = MachineRank {
                 is_unreachable: service.health.is_agent_suspected(agent)
                     || service.standbys.is_suspected(agent),
+                is_common_to_failures: common_agents.contains(&agent),
                 is_suspect: suspects.contains(&agent),
                 penalty: service
                     .health

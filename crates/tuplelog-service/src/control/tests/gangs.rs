@@ -3,7 +3,7 @@
 use tuplelog_protocol::gang::{
     GangEndpoint, GangEvent, GangPhase, GangReport, Resources, WorkerShape,
 };
-use tuplelog_protocol::job::{AgentDescriptor, ExitCause, JobState};
+use tuplelog_protocol::job::{AgentDescriptor, Elasticity, ExitCause, FailurePolicy, JobState};
 
 use super::holders::{build_header, build_report};
 use super::*;
@@ -241,6 +241,41 @@ fn crashing_gang_tries_other_machines_and_then_fails_its_job() {
         }
         assert_eq!(harness.get_first_job().state, JobState::Failed);
         assert_eq!(tried_agents.len() as u64, agent_count);
+    }
+}
+
+#[test]
+fn member_leaves_any_broken_machine_with_one_idle_agent_and_is_retired_only_for_its_own_failure() {
+    for machine_count in [2, 3, 12] {
+        // The agent after the idle one stands for a failure of the program.
+        for broken_agent in (0..machine_count).chain([machine_count + 1]) {
+            let mut harness = Harness::start_racks(&[machine_count + 1]);
+            let mut spec = build_job(2);
+            spec.groups[0].stream_count = 2;
+            spec.groups[0].shape = build_shape(machine_count as u32, 8);
+            spec.groups[0].elasticity =
+                Some(Elasticity { min_count: 1, on_failure: FailurePolicy::Retire });
+            harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
+            let is_program_broken = broken_agent > machine_count;
+            for start_count in 0.. {
+                assert!(start_count < 60, "a gang of {machine_count} restarts for ever");
+                let machines = harness.list_machines(GANG.0);
+                if machines.is_empty() || !(is_program_broken || machines.contains(&broken_agent)) {
+                    break;
+                }
+                harness.run_gang();
+                harness.report_machine_exit(machines[0], ExitCause::Code(1));
+                for &agent in &machines[1..] {
+                    harness.report_machine_exit(agent, ExitCause::EndedWithGang);
+                }
+            }
+            let job = harness.get_first_job();
+            assert_eq!(
+                (job.state, job.ensembles[0].retired_count),
+                (JobState::Running, u32::from(is_program_broken)),
+                "agent {broken_agent} of {machine_count}"
+            );
+        }
     }
 }
 

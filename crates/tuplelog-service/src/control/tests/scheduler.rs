@@ -260,9 +260,15 @@ fn member_is_retired_after_it_has_failed_on_other_agents_and_leaves_no_quarantin
     while let Some((agent, worker)) =
         harness.list_workers().into_iter().find(|(_, worker)| worker.rank == 1)
     {
-        if worker.incarnation.0 == 0 {
-            harness.call_control(build_stream_open(worker.get_id(), 0, worker.epoch.0));
-        }
+        harness.call_control(build_stream_open(worker.get_id(), 0, worker.epoch.0));
+        let (process, incarnation) = (worker.process, worker.incarnation.next());
+        let progress = RecoveryProgress::Replaying {
+            frontier: Sequence(0),
+            replay_bytes: 0,
+            restore_point: Sequence(0),
+            restored: None,
+        };
+        harness.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
         harness.exit_worker(&worker, CRASH);
         agents.insert(agent);
     }

@@ -66,6 +66,26 @@ fn members_are_retired_down_to_min_count_and_the_next_failure_fails_the_job() {
 }
 
 #[test]
+fn shards_keep_the_log_of_a_retired_member_until_an_operator_frees_it() {
+    for is_job_deleted in [false, true] {
+        let mut state = start_ensemble(3, 2, 3);
+        let worker = state.list_assignments(1).remove(1);
+        let Opened { process, incarnation, .. } = state.open_worker(&worker).unwrap();
+        state.reach_failure_limit(&worker, ExitCause::Code(1));
+        state.change_first_job(JobChange::Cancel).unwrap();
+        assert!(state.is_retired(process) && !state.tables.feed.is_finished(process));
+
+        let command = match is_job_deleted {
+            true => ControlCommand::DeleteJob { job: JOB },
+            false => ControlCommand::ForceFinish { process, incarnation },
+        };
+        state.run_command(command).unwrap();
+
+        assert!(state.tables.feed.is_finished(process));
+    }
+}
+
+#[test]
 fn failure_before_the_first_open_or_behind_the_barrier_of_a_resume_retires_nobody() {
     let mut state = start_ensemble(3, 1, 3);
     let workers = state.list_assignments(1);
@@ -78,6 +98,18 @@ fn failure_before_the_first_open_or_behind_the_barrier_of_a_resume_retires_nobod
     state.reach_failure_limit(&state.list_assignments(1)[1], ExitCause::Code(1));
 
     assert_eq!(state.get_job().state, JobState::Failed);
+    assert_eq!(state.get_view().active_ranks, [0, 1, 2]);
+}
+
+#[test]
+fn restart_that_fails_before_its_open_retires_nobody() {
+    let mut state = start_ensemble(3, 1, 3);
+    let worker = state.list_assignments(1).remove(0);
+    state.open_worker(&worker).unwrap();
+    let successor = state.exit_worker(&worker, ExitCause::Code(1)).unwrap();
+
+    state.reach_failure_limit(&successor, ExitCause::Code(2));
+
     assert_eq!(state.get_view().active_ranks, [0, 1, 2]);
 }
 
