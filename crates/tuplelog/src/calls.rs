@@ -233,7 +233,7 @@ define_calls! {
 
     /// Replaces the directory `path` with the tree of the restored checkpoint, and returns whether there is
     /// one. Files that the tree lacks are moved to `PATH.displaced-N`. It must precede the first checkpoint,
-    /// and waits for `path` as [`restore_file`](Self::restore_file) does.
+    /// and treats `path` as [`restore_file`](Self::restore_file) does.
     fn restore_directory(path: impl AsRef<Path>) -> bool {
         process.run_directory_restore(path.as_ref())
     }
@@ -254,7 +254,8 @@ define_calls! {
 
     /// Replaces the file `path` with the restored checkpoint, and returns whether there is one. It waits
     /// while an earlier incarnation still has `path`, and is refused while any other handle uses it. Neither
-    /// can happen to [`restart_path`](Self::restart_path).
+    /// can happen to [`restart_path`](Self::restart_path). Without a checkpoint, `path` gets what it had at
+    /// the first start.
     fn restore_file(path: impl AsRef<Path>) -> bool {
         process.run_file_restore(path.as_ref())
     }
