@@ -41,7 +41,7 @@ Nothing shows whose file an error has hit, so it restarts every worker of the ma
 |---|---|---|
 | C | glibc's list of streams, and only those of regular files with pending data | `fflush(NULL)` locks every stream, so it waits for a thread in `fgets`. |
 | Fortran | `inquire` by `/proc/self/fd/N`, then `flush`. An error is only in `errno`. | `call flush()` skips the units from `newunit=`. |
-| Python | A search of `gc.get_objects()`, only if a regular file is open for writing. It is repeated when those files change, and otherwise within 1% of the run time. | Replacing `open` misses the files from before the import. `fileno()` of any `io` object makes a `SpooledTemporaryFile` roll over. |
+| Python | A search of `gc.get_objects()`, only if a regular file is open for writing. It is repeated within 1% of the run time, and if a new file has no stream among the young objects. | Replacing `open` misses the files from before the import. `fileno()` of any `io` object makes a `SpooledTemporaryFile` roll over. |
 
 The child of a Python fork does not flush the files that it has inherited: it usually ends with `os._exit`, and its buffers are copies of its parent's.
 

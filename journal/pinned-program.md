@@ -39,6 +39,20 @@ the job clears that.
 - Not detected: an edit just after the start, on a file server whose clock is behind.
 - Not detected: a directory or a symbolic link in the path of a module that is swapped between the import and the open, for a file that is older than the process.
 
+## After the open
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When is a declared file compared? | Under `exec` before each call, since a script starts its model again in each cycle. Otherwise at each checkpoint and `finish`. A new inode or change time causes a hash. | At each call of a linked client: a `stat` for each file on the hot path. |
+| The main script? | Only under `exec`, and only after an edit in place, because a shell reads it while it runs. | Every loaded file: an edit for the next experiment would fail a job that never reads it again. |
+| When is a late module pinned? | Before the next call, if the length of `sys.modules` has changed. A library is pinned then too, or at the next checkpoint or `finish`. | Inside the import: it would block on the cluster while it holds the lock of the module. |
+| Under which name? | Its path | The module name: the manual tells members to load the files that differ after the open. |
+| Which version was loaded? | A finder records when each import began. A file that changed later fails the worker before its next call, and the restart loads it again. | The start of the OS process, as at the open: each module that the program generates would cost a failure. |
+| Generated code | Not pinned in `TMPDIR`, in a new directory of that, or below a directory with `cache` in its name | Pinning it: compilers of kernels write other bytes at each start or on each machine. |
+| Which connection? | One of its own, for each check with a new file | The session: it may be in an exchange. |
+
+Only a tracer could see a model or a wrapper that is neither loaded nor declared. An interpreter does not keep a script from standard input.
+
 ## Cost
 
 Identification alone, in a debug build on a heavily loaded machine with a warm page cache. The first process of a machine fills the cache of files

@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use pyo3::exceptions::{PyRuntimeError, PySystemExit, PyTypeError, PyValueError};
@@ -54,7 +55,9 @@ pub fn open(
     register_finalization_handler();
     let mut options =
         OpenOptions::new().interrupt_hook(check_interrupt).external(external).read_only(read_only);
+    let module_count = options.is_worker_stream().then(|| count_modules(py)).transpose()?;
     if options.is_worker_stream() {
+        get_module(py, "tuplelog._program").call_method0("start_import_timer")?;
         let files = get_module(py, "tuplelog._program").call_method0("list_loaded_files")?;
         let (path, modules) = files.extract()?;
         options = options.script(Script { path, modules });
@@ -92,10 +95,15 @@ pub fn open(
         checkpoint_object: OnceLock::new(),
         owner_pid: std::process::id(),
         earlier_interrupt,
+        module_count: module_count.map(AtomicUsize::new),
         interrupts: InterruptMonitor::default(),
         progress: Progress::default(),
         handle: Mutex::new(Handle::Open(Box::new(process))),
     })
+}
+
+fn count_modules(py: Python<'_>) -> PyResult<usize> {
+    get_module(py, "sys").getattr("modules")?.len()
 }
 
 fn find_interrupt(py: Python<'_>) -> PyResult<Object<'_>> {
@@ -141,6 +149,8 @@ pub struct Process {
     owner_pid: u32,
     /// The result of `find_interrupt` at the open.
     earlier_interrupt: Py<PyAny>,
+    /// The length of `sys.modules` when the modules were last pinned, in a stream of a worker.
+    module_count: Option<AtomicUsize>,
     interrupts: InterruptMonitor,
     progress: Progress,
     handle: Mutex<Handle>,
@@ -192,7 +202,27 @@ impl Process {
     }
 
     fn begin_call(&self, py: Python<'_>) -> PyResult<ActiveCall<'_>> {
-        Ok(ActiveCall::new(self.lock_process(py)?, &self.progress, &self.interrupts))
+        let mut process = self.lock_process(py)?;
+        self.pin_new_modules(py, &mut process)?;
+        Ok(ActiveCall::new(process, &self.progress, &self.interrupts))
+    }
+
+    /// Must precede each call, which may depend on a module that was imported since the last one.
+    fn pin_new_modules(&self, py: Python<'_>, process: &mut tuplelog::Process) -> PyResult<()> {
+        let Some(pinned_count) = &self.module_count else { return Ok(()) };
+        // The interpreter removes its modules before it calls the last destructors.
+        let count = count_modules(py).unwrap_or(0);
+        if count == 0 || count == pinned_count.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let modules: Vec<(String, PathBuf, Option<f64>)> =
+            get_module(py, "tuplelog._program").call_method0("list_modules")?.extract()?;
+        let convert_time = |seconds| Some(UNIX_EPOCH + Duration::try_from_secs_f64(seconds).ok()?);
+        let modules =
+            modules.into_iter().map(|(name, path, time)| (name, path, time.and_then(convert_time)));
+        run_blocking(py, || process.pin_modules(modules.collect()))?;
+        pinned_count.store(count, Ordering::Relaxed);
+        Ok(())
     }
 
     /// During a call, returns the progress at its start or its completion.
@@ -845,6 +875,7 @@ impl Process {
                     .call_method0("has_program_failed")?
                     .is_truthy()?;
             let mut process = self.lock_process(py)?;
+            self.pin_new_modules(py, &mut process)?;
             let open_process = &mut *process;
             // It has no result to lose, so a pending signal is raised once the handle has changed.
             run_blocking(py, || {

@@ -81,8 +81,10 @@ pub fn flush_output(py: Python<'_>) -> PyResult<io::Result<()>> {
 fn find_instances<'py>(
     py: Python<'py>,
     classes: Vec<Bound<'py, PyType>>,
+    generation: Option<u32>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let objects = get_module(py, "gc").call_method0("get_objects")?.cast_into::<PyList>()?;
+    let objects =
+        get_module(py, "gc").call_method1("get_objects", (generation,))?.cast_into::<PyList>()?;
     let mut other_class = std::ptr::null_mut();
     let is_instance = |object: &Bound<'py, PyAny>| {
         let class = object.get_type_ptr();

@@ -221,3 +221,109 @@ def test_module_may_be_generated_in_a_new_temporary_directory(
             tuplelog.open().finish()
     """
     run_job(job_cluster, space, "--max-failures=1", "--", sys.executable, "-c", program)
+
+
+# It loads its code at the first use, and then runs the shell command in its argument, and crashes.
+LAZY_WORKER = """
+    import ctypes, subprocess, sys, tuplelog
+    with tuplelog.open() as process:
+        import physics
+        ctypes.CDLL("./libsolver.so"), ctypes.CDLL("./libplain.so")
+        process.checkpoint(b"first", wait=True)
+        if process.incarnation == 1:
+            subprocess.run(sys.argv[1], shell=True, check=True)
+            sys.exit(1)
+        process.put(("incarnation", process.incarnation))
+"""
+
+
+@pytest.mark.parametrize(
+    ("edit", "name"),
+    [
+        ("echo 'GRAVITY = 9.8' > physics.py", "physics.py"),
+        (COMPILE.format(2, "sha1", "libsolver.so"), "libsolver.so"),
+        (COMPILE.format(2, "none", "libplain.so"), "libplain.so"),
+    ],
+)
+def test_file_that_is_loaded_after_the_open_is_pinned(
+    job_cluster: Path, space: str, tmp_path: Path, edit: str, name: str
+) -> None:
+    program = write_program(tmp_path, LAZY_WORKER)
+    result = run_program(job_cluster, space, "--", sys.executable, program, edit)
+    assert (result.returncode, "ProgramChanged" in result.stderr) == (1, True), result.stderr
+    assert name in result.stderr
+    assert list_tuples(job_cluster, space, "incarnation", int) == []
+
+
+def test_module_that_is_edited_between_its_import_and_the_next_call_is_loaded_again(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import os, pathlib, time, tuplelog
+        with tuplelog.open() as process:
+            import physics
+            import_time = time.time()
+            while process.incarnation == 1 and os.stat("physics.py").st_ctime <= import_time + 0.02:
+                pathlib.Path("physics.py").write_text("GRAVITY = 10.25")
+            process.put(("gravity", physics.GRAVITY))
+    """
+    run_job(job_cluster, space, "--", sys.executable, "-c", program)
+    assert list_tuples(job_cluster, space, "gravity", float) == [("gravity", 10.25)]
+
+
+def test_members_may_generate_different_modules_of_one_name_after_the_open(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import os, pathlib, sys, tuplelog
+        with tuplelog.open() as process:
+            for directory, name, value in [(process.name, "own", process.rank),
+                                           (f"{process.name}/.cache", "kernel", os.getpid())]:
+                os.makedirs(directory, exist_ok=True)
+                pathlib.Path(directory, f"{name}.py").write_text(f"VALUE = {value}")
+                sys.path.append(os.path.abspath(directory))
+                __import__(name)
+            process.barrier()
+            assert process.incarnation == 2
+    """
+    run_job(job_cluster, space, "-n2", "--", sys.executable, "-c", program)
+
+
+@pytest.mark.parametrize("call", ["process.checkpoint(b'')", "process.finish()"])
+@pytest.mark.parametrize(("edit", "exit_code"), [("echo >> input.nml", 1), ("touch input.nml", 0)])
+def test_program_file_is_compared_at_each_checkpoint_and_finish(
+    job_cluster: Path, space: str, call: str, edit: str, exit_code: int
+) -> None:
+    program = f"""if True:
+        import os, tuplelog
+        with tuplelog.open() as process:
+            os.system({edit!r})
+            {call}
+            open("passed", "w").close()
+    """
+    command = ["--program-file=input.nml", "--", sys.executable, "-c", program]
+    result = run_program(job_cluster, space, *command)
+    assert (result.returncode, Path("passed").exists()) == (exit_code, not exit_code), result.stderr
+
+
+@pytest.mark.parametrize(
+    ("edit", "exit_code"),
+    [
+        ("echo >> input.nml", 1),
+        ("echo >> cycle.sh", 1),
+        ("echo > new.sh; mv new.sh cycle.sh", 0),
+    ],
+)
+def test_script_under_exec_makes_no_call_after_a_change(
+    job_cluster: Path, space: str, edit: str, exit_code: int
+) -> None:
+    executable = run_tuplelog(job_cluster, "--version").args[0]
+    Path("state").mkdir()
+    Path("cycle.sh").write_text(
+        f"#!/bin/sh\ncd {Path.cwd()}; {edit}\n{executable} tuple put result 1\n"
+    )
+    Path("cycle.sh").chmod(0o755)
+    command = [executable, "exec", "--state-dir", "state", "--", "./cycle.sh"]
+    result = run_program(job_cluster, space, "--program-file=input.nml", "--", *command)
+    assert result.returncode == exit_code, result.stderr
+    assert len(list_tuples(job_cluster, space, "result", int)) == 1 - exit_code

@@ -12,7 +12,7 @@ import os, pathlib, signal, sys, time, tuplelog
 directory = pathlib.Path(sys.argv[1])
 (directory / f"{os.getpid()}.start").touch()
 with tuplelog.open() as process:
-    assert os.environ["TUPLELOG_RANK"] == "unknown-until-open"
+    assert os.environ["TUPLELOG_RANK"] == "unknown.until.open"
     while process.incarnation == 1:
         if len(starts := list(directory.glob("*.start"))) == 2:
             (directory / "early").write_text(" ".join(path.stem for path in starts))
@@ -21,6 +21,12 @@ with tuplelog.open() as process:
     is_spare = str(os.getpid()) in (directory / "early").read_text().split()
     print(process.name, process.rank, process.size, process.incarnation, is_spare)
 """
+
+
+def test_rank_of_a_spare_is_no_number_for_a_shell(job_cluster: Path, space: str) -> None:
+    script = '(echo "$((1000 + TUPLELOG_RANK))") || echo refused; exec "$0" -c "$1"'
+    command = ["bash", "-c", script, sys.executable, "import tuplelog; tuplelog.open().finish()"]
+    assert "] refused" in run_job(job_cluster, space, "--spares", "--", *command)
 
 
 def test_spare_gets_its_identity_from_open(job_cluster: Path, space: str, tmp_path: Path) -> None:

@@ -1,7 +1,7 @@
 """Finds the file objects that buffer writes to regular files.
 
-The interpreter has no list of them, so a search visits every object. Its result is reused while the
-same files are open and another search would take a noticeable share of the run time.
+The interpreter has no list of them, so a search visits every object. While another would take a
+noticeable share of the run time, its result is reused, and updated from the youngest objects.
 """
 
 import contextlib
@@ -15,8 +15,12 @@ from typing import Any, Final
 
 # A descriptor, and the device and the inode of its file.
 OutputFile = tuple[int, tuple[int, int]]
+_Writer = tuple[Any, int]
+# Lists the instances of some classes in one generation of the collector, or in all.
+_Search = Callable[[list[type], int | None], list[Any]]
 
 _MAX_SEARCH_TIME_FRACTION: Final = 0.01
+_YOUNG_GENERATIONS: Final = (0, 1)
 _BUFFER_TYPES: Final = (io.BufferedWriter, io.BufferedRandom)
 
 
@@ -42,36 +46,51 @@ class _WriterCache:
         self.writers: list[tuple[weakref.ref[Any], int]] = []
         self.expiry_time = 0.0
 
-    def list_writers(
-        self, files: list[OutputFile], find_instances: Callable[[list[type]], list[Any]]
-    ) -> list[tuple[Any, int]]:
-        writers = [(reference(), descriptor) for reference, descriptor in self.writers]
+    def list_writers(self, files: list[OutputFile], find_instances: _Search) -> list[_Writer]:
         start_time = time.monotonic()
-        if (
-            start_time < self.expiry_time
-            and files == self.files
-            and all(_find_descriptor(stream) == descriptor for stream, descriptor in writers)
-        ):
-            return writers
-        descriptors = dict(files)
-        writers = [
-            (stream, descriptor)
-            for stream in find_instances([io.TextIOWrapper, *_BUFFER_TYPES])
-            if (descriptor := _find_descriptor(stream)) is not None and descriptor in descriptors
-        ]
+        writers = (
+            self._update_writers(files, find_instances) if start_time < self.expiry_time else None
+        )
+        if writers is None:
+            writers = _find_writers({*dict(files)}, find_instances, None)
+            duration = time.monotonic() - start_time
+            self.expiry_time = start_time + duration / _MAX_SEARCH_TIME_FRACTION
         self.files = files
         self.writers = [(weakref.ref(stream), descriptor) for stream, descriptor in writers]
-        self.expiry_time = start_time + (time.monotonic() - start_time) / _MAX_SEARCH_TIME_FRACTION
         return writers
+
+    def _update_writers(
+        self, files: list[OutputFile], find_instances: _Search
+    ) -> list[_Writer] | None:
+        """Return None unless each newly opened file has a stream among the young objects."""
+        writers = [(reference(), descriptor) for reference, descriptor in self.writers]
+        closed = {own for stream, own in writers if _find_descriptor(stream) != own}
+        known = {*dict({*files} & {*self.files})} - closed
+        writers = [writer for writer in writers if writer[1] in known]
+        missing = {*dict(files)} - known
+        for generation in _YOUNG_GENERATIONS:
+            if missing:
+                found = _find_writers(missing, find_instances, generation)
+                writers += found
+                missing -= {descriptor for _, descriptor in found}
+        return None if missing else writers
+
+
+def _find_writers(
+    descriptors: set[int], find_instances: _Search, generation: int | None
+) -> list[_Writer]:
+    return [
+        (stream, descriptor)
+        for stream in find_instances([io.TextIOWrapper, *_BUFFER_TYPES], generation)
+        if (descriptor := _find_descriptor(stream)) is not None and descriptor in descriptors
+    ]
 
 
 _CACHE: Final = _WriterCache()
 os.register_at_fork(after_in_child=_CACHE.__init__)  # type: ignore[misc]
 
 
-def flush_writers(
-    files: list[OutputFile], find_instances: Callable[[list[type]], list[Any]]
-) -> list[tuple[int, Exception]]:
+def flush_writers(files: list[OutputFile], find_instances: _Search) -> list[tuple[int, Exception]]:
     """Flush each buffered stream of `files`. Return each error with its descriptor."""
     failures: list[tuple[int, Exception]] = []
     with _CACHE.lock:

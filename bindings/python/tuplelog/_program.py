@@ -1,11 +1,13 @@
-"""Lists the files that the interpreter has loaded, which a job pins at its first open."""
+"""Lists the files that the interpreter has loaded, which a job pins at its open or later."""
 
 import contextlib
 import os
 import sys
+import time
 import traceback
 import types
 import zipimport
+from typing import ClassVar
 
 
 def _list_directories() -> list[str]:
@@ -51,6 +53,32 @@ def _list_running_files() -> dict[str, str]:
         for frame, _ in stack
         if (path := _resolve_path(frame.f_code.co_filename)) and os.path.isfile(path)
     }
+
+
+class _ImportTimer:
+    """A finder that finds nothing. A file that is older than its import has the loaded version."""
+
+    start_times: ClassVar[dict[str, float]] = {}
+
+    @classmethod
+    def find_spec(cls, name: str, path: object = None, target: object = None) -> None:
+        cls.start_times[name] = time.time()
+
+
+def start_import_timer() -> None:
+    if _ImportTimer not in sys.meta_path:
+        sys.meta_path.insert(0, _ImportTimer)
+
+
+def list_modules() -> list[tuple[str, str, float | None]]:
+    """Return the name and the path of each module but the main one, and the time of its import."""
+    modules = sys.modules.copy()
+    main = modules.get("__main__")
+    return [
+        (str(name), path, _ImportTimer.start_times.get(name))
+        for name, module in modules.items()
+        if module is not main and (path := find_module_file(module))
+    ]
 
 
 def list_loaded_files() -> tuple[str | None, list[tuple[str, str]]]:

@@ -173,11 +173,6 @@ pub(crate) fn get_write_errors() -> &'static WriteErrors {
     &get_shared_state().write_errors
 }
 
-/// Blocks until every earlier write to any file system of this machine is durable.
-pub fn sync_machine() {
-    run_shared_sync(SyncUrgency::Immediate, |_| {});
-}
-
 /// Blocks until every earlier write to any file system of this machine is durable or has failed, and calls
 /// `check` with the number of a sync that has covered them. The `check` of the process that runs the sync
 /// precedes all others.

@@ -21,6 +21,7 @@ use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::host_program::{is_in_signal_handler, run_blocking};
 use crate::options::{GroupPosition, WorkerEnvironment};
+use crate::program::ProgramMonitor;
 use crate::publish::StagedFiles;
 use crate::restart_file::{
     PredecessorWait, RestartFileReader, RestartFiles, SHARED_LIST_DIRECTORY,
@@ -50,6 +51,8 @@ pub struct AsyncProcess {
     pub(crate) exchange_start: Option<Sequence>,
     restart_files: ProcessLocal<Mutex<RestartFiles>>,
     pub(crate) staged_files: ProcessLocal<StagedFiles>,
+    /// Present in a stream of a worker.
+    pub(crate) program_monitor: Option<Box<ProgramMonitor>>,
     pub(crate) is_read_only: bool,
     pub(crate) has_saved_checkpoint: bool,
     pub(crate) group_cache: std::sync::Mutex<GroupCache>,
@@ -87,7 +90,7 @@ impl AsyncProcess {
     pub(crate) async fn open(
         dialer: Dialer,
         mut options: SessionOptions,
-        WorkerEnvironment { group_position, agent_socket, replay_reporter }: WorkerEnvironment,
+        WorkerEnvironment { group_position, agent_socket, replay_reporter, program_snapshot }: WorkerEnvironment,
         has_shared_runtime: bool,
     ) -> Result<Self> {
         let cluster_id = dialer.cluster().cluster_id().to_owned();
@@ -101,6 +104,7 @@ impl AsyncProcess {
         let is_writable = !is_read_only && options.standby.is_none();
         options.is_reopened = is_stream && stream_index == 0 && HAS_OPENED.load(Ordering::Relaxed);
         let shim = ShimConnection::open(&options)?;
+        let program_monitor = ProgramMonitor::new(program_snapshot, &options, &dialer);
         let session = Session::new(options, Instant::now())?;
         let driver = SessionDriver::start(
             dialer,
@@ -162,6 +166,7 @@ impl AsyncProcess {
             driver: ProcessLocal::new(driver),
             identity,
             exchange_start: None,
+            program_monitor,
             has_saved_checkpoint: false,
             is_read_only,
             group_cache: Default::default(),
@@ -210,6 +215,12 @@ impl AsyncProcess {
         call: Call,
         convert: impl FnOnce(CallOutput) -> Option<T>,
     ) -> Result<T> {
+        let is_checked =
+            |monitor: &ProgramMonitor| monitor.checks_each_call || matches!(call, Call::Finish);
+        if self.program_monitor.as_deref().is_some_and(is_checked) {
+            // The box keeps the future of every other call small.
+            Box::pin(self.check_program(Vec::new())).await?;
+        }
         let start = |session: &mut Session| session.start_call(Instant::now(), call);
         let output = self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         Ok(convert(output).expect("a session completes each call with the documented output"))
@@ -400,6 +411,7 @@ impl AsyncProcess {
             return self.check_failure();
         }
         self.check_no_staged_file("checkpoint")?;
+        self.check_program(Vec::new()).await?;
         if self.driver.get()?.lock().has_shim() {
             flush_output().await;
         }

@@ -22,7 +22,7 @@ use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer, OutputScope};
 
 use crate::agent_directory::{check_agent_directory, get_agent_directory};
 use crate::fork::ProcessLocal;
-use crate::program::{FileVersions, Script, identify_program};
+use crate::program::{FileVersions, ProgramSnapshot, Script, identify_program};
 use crate::replay_result::ReplayReporter;
 use crate::shim_connection::{await_start, end_outdated_program, end_standby, report_refused_open};
 use crate::{AsyncProcess, Error, Process, Result};
@@ -46,6 +46,7 @@ pub(crate) struct WorkerEnvironment {
     pub group_position: Option<GroupPosition>,
     pub agent_socket: Option<PathBuf>,
     pub replay_reporter: Option<ReplayReporter>,
+    pub program_snapshot: Option<ProgramSnapshot>,
 }
 
 /// Returns whether a blocked call must stop.
@@ -348,7 +349,7 @@ impl OpenOptions {
 
     fn identify_program(&self, variables: &Variables<'_>) -> Result<Arc<Program>> {
         let declared_paths = list_declared_paths(variables);
-        let cache_directory = get_agent_directory().map(|path| path.join(DIGEST_DIRECTORY));
+        let cache_directory = get_digest_directory();
         let program =
             identify_program(self.script.as_ref(), &declared_paths, cache_directory.as_deref());
         program.map(Arc::new).map_err(|cause| {
@@ -404,6 +405,13 @@ impl OpenOptions {
             parse_variable::<AssignmentId>(&worker_variables, environment::ASSIGNMENT)?;
         let output_scope: OutputScope =
             parse_variable(variables, environment::SYNC_OUTPUT)?.unwrap_or_default();
+        let program_snapshot = assignment.map(|_| {
+            ProgramSnapshot::read(
+                self.script.as_ref(),
+                list_declared_paths(variables),
+                get_digest_directory(),
+            )
+        });
         let options = SessionOptions {
             location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
@@ -433,7 +441,10 @@ impl OpenOptions {
         let group_position = rank.zip(size).map(|(rank, size)| GroupPosition { rank, size });
         let replay_reporter = worker_variables(environment::REPLAY_RESULT_FILE)
             .map(|path| ReplayReporter::new(path.into(), stream));
-        Ok((options, WorkerEnvironment { group_position, agent_socket, replay_reporter }))
+        Ok((
+            options,
+            WorkerEnvironment { group_position, agent_socket, replay_reporter, program_snapshot },
+        ))
     }
 }
 
@@ -448,6 +459,10 @@ fn check_machine_variables(variables: &Variables<'_>) -> Result<()> {
         ))),
         _ => Ok(()),
     }
+}
+
+fn get_digest_directory() -> Option<PathBuf> {
+    get_agent_directory().map(|path| path.join(DIGEST_DIRECTORY))
 }
 
 fn list_declared_paths(variables: &Variables<'_>) -> Vec<PathBuf> {

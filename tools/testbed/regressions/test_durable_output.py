@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from testbed.cluster import Cluster
 from testbed.network import run_shell
 from testbed.space import MIB, Space, create_command
 from testbed.waiting import wait_until
@@ -185,6 +186,12 @@ class ThinVolume:
 
 
 @pytest.fixture
+def space(cluster: Cluster) -> Space:
+    cluster.start("--agents", "2")
+    return Space(cluster, "output")
+
+
+@pytest.fixture
 def volume(space: Space) -> Iterator[ThinVolume]:
     volume = ThinVolume(space.cluster.working_directory)
     yield volume
@@ -214,7 +221,7 @@ with tuplelog.open() as process:
     elif action != "exit" and process.restored_checkpoint is None:
         write_output()
         if action != "finish":
-            process.checkpoint(b"1", wait=action == "wait")
+            process.checkpoint(b"1", wait=action != "background")
         # The first incarnation gives its agent time to accept the checkpoint.
         for _ in range(100 * (action == "background" and process.incarnation == 1)):
             time.sleep(0.05)
@@ -233,6 +240,7 @@ if action == "exit":
         ("wait", "other", "neighbor"),
         ("wait", "declared", "neighbor"),
         ("wait", "declared", "program"),
+        ("gang", "working", "program"),
         ("finish", "other", None),
         ("exit", "working", "program"),
         ("exit", "declared", None),
@@ -244,11 +252,12 @@ def test_write_error_restarts_the_worker_before_its_file(
     """`first_observer` is another worker or program, whose `syncfs` gets the error first."""
     events = space.cluster.working_directory
     options = ["-n", "2"] if first_observer == "neighbor" else []
+    if action == "gang":
+        options += ["--machine-count", "2"]
     if location == "declared":
         options += ["--env", f"TUPLELOG_SYNC_OUTPUT={volume.path}"]
     if location == "working":
         space.cluster.working_directory = volume.path
-    space.name = "output"
     space.submit_job(*options, *create_command(WRITER, events, volume.path, action))
     space.cluster.working_directory = events
     wait_until((events / "started").exists)

@@ -16,7 +16,9 @@ use tokio::task::spawn_blocking;
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::shim::{ShimReply, ShimRequest};
-use tuplelog_transport::{Accepted, ClusterFile, Dialer, Incoming, Listener, Purpose, ShimSocket};
+use tuplelog_transport::{
+    Accepted, ClusterFile, Dialer, Incoming, Listener, OutputMonitor, Purpose, ShimSocket,
+};
 
 use super::GangFiles;
 use super::messages::{LaunchConnection, LaunchRequest, LaunchResponse, read_piece};
@@ -34,15 +36,25 @@ pub fn run_launch_server(agent_file: &Path, machine_index: usize) -> io::Result<
     let files = GangFiles::from_path(env::var_os(environment::LAUNCH).unwrap_or_default());
     let token = files.read_endpoints()?.get(machine_index).ok_or(io::ErrorKind::NotFound)?.token;
     let socket = io::stdin().as_fd().try_clone_to_owned()?.into();
+    let scope = env::var(environment::SYNC_OUTPUT).ok().and_then(|text| text.parse().ok());
+    let output = &*Box::leak(Box::new(OutputMonitor::open(
+        scope.unwrap_or_default(),
+        "/proc/self/cwd".as_ref(),
+    )));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = Listener::adopt_launch_socket(&Dialer::new(cluster, None), socket)?;
         loop {
-            tokio::spawn(serve_connection(listener.accept().await, token, machine_index));
+            tokio::spawn(serve_connection(listener.accept().await, token, machine_index, output));
         }
     })
 }
 
-async fn serve_connection(incoming: Incoming, token: u64, machine_index: usize) -> io::Result<()> {
+async fn serve_connection(
+    incoming: Incoming,
+    token: u64,
+    machine_index: usize,
+    output: &'static OutputMonitor,
+) -> io::Result<()> {
     let Ok(Some(Accepted { connection, purpose: Purpose::Launch, .. })) =
         incoming.handshake().await
     else {
@@ -50,7 +62,7 @@ async fn serve_connection(incoming: Incoming, token: u64, machine_index: usize) 
     };
     let mut connection = LaunchConnection(connection);
     let response = match connection.receive_message::<u64>().await? == token {
-        true => serve_requests(&mut connection, machine_index).await?,
+        true => serve_requests(&mut connection, machine_index, output).await?,
         false => LaunchResponse::Refused("the assignment of this gang has ended".into()),
     };
     connection.send_message(&response).await?;
@@ -64,6 +76,7 @@ async fn serve_connection(incoming: Incoming, token: u64, machine_index: usize) 
 async fn serve_requests(
     connection: &mut LaunchConnection,
     machine_index: usize,
+    output: &'static OutputMonitor,
 ) -> io::Result<LaunchResponse> {
     loop {
         match connection.receive_message().await? {
@@ -85,7 +98,13 @@ async fn serve_requests(
                 return result.map(LaunchResponse::Exit);
             }
             LaunchRequest::Shim(request) => spawn_blocking(move || call_shim(&request)).await??,
-            LaunchRequest::Sync => spawn_blocking(tuplelog_transport::sync_machine).await?,
+            LaunchRequest::Sync => {
+                if let Err(error) = spawn_blocking(|| output.sync_machine()).await? {
+                    return Ok(LaunchResponse::Refused(format!(
+                        "machine {machine_index}: {error}"
+                    )));
+                }
+            }
             LaunchRequest::Input(_) => return Err(io::ErrorKind::InvalidData.into()),
         }
         connection.queue_message(&LaunchResponse::Done)?;

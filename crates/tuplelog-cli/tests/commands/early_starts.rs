@@ -192,7 +192,7 @@ fn rack_is_declared_dead_only_when_it_is_silent() {
 #[test]
 fn spares_serve_a_crash_a_handover_and_a_hot_standby() {
     let (mut fixture, spares) = Fixture::start_with_spares("--standby");
-    let has_no_rank = |line: &String| line.split(' ').nth(1) == Some("unknown-until-open");
+    let has_no_rank = |line: &String| line.split(' ').nth(1) == Some("unknown.until.open");
     assert!(fixture.read_starts().iter().all(has_no_rank));
 
     fixture.cluster.find_worker("worker-0").handle.send_signal(Signal::KILL);

@@ -31,7 +31,7 @@ pub mod environment {
     /// The name of the worker, even if the program changes [`PROCESS`].
     pub const WORKER_NAME: &str = "TUPLELOG_WORKER_NAME";
     /// The value of [`RANK`] and [`SIZE`] in a group with spares.
-    pub const UNKNOWN_UNTIL_OPEN: &str = "unknown-until-open";
+    pub const UNKNOWN_UNTIL_OPEN: &str = "unknown.until.open";
     /// The index of the process in its group.
     pub const RANK: &str = "TUPLELOG_RANK";
     /// The number of processes in the group.

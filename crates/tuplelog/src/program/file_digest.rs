@@ -61,6 +61,21 @@ impl<'a> FileHasher<'a> {
         })
     }
 
+    /// Returns the digest of a file that the program has read after `load_time`. Without that time, the file is
+    /// trusted, since the program may have generated it.
+    pub fn hash_late_file(
+        &mut self,
+        path: &Path,
+        load_time: Option<SystemTime>,
+    ) -> io::Result<Digest> {
+        let cache_directory = self.cache_directory;
+        self.hash_checked_file(path, |file, digest| {
+            let metadata = file.metadata()?;
+            Ok(load_time.is_none_or(|time| get_change_time(&metadata) <= time)
+                || is_loaded_version(path, &metadata, digest, cache_directory)?)
+        })
+    }
+
     /// Returns the digest of a file that cannot have changed since the program loaded it.
     pub fn hash_immutable_file(&mut self, path: &Path) -> io::Result<Digest> {
         self.hash_checked_file(path, |_, _| Ok(true))
@@ -88,11 +103,7 @@ impl<'a> FileHasher<'a> {
         }
         let compute_digest = || {
             let file = File::open(path)?;
-            let metadata = file.metadata()?;
-            let digest = match self.cache_directory.filter(|_| metadata.len() >= MIN_CACHED_BYTES) {
-                Some(directory) => hash_with_cache(&file, &metadata, directory)?,
-                None => hash_contents(&file, &metadata)?,
-            };
+            let digest = hash_open_file(&file, self.cache_directory)?;
             // It comes last, to cover a change during the read.
             check_file(&file, digest).map(|is_loaded| (digest, is_loaded))
         };
@@ -105,6 +116,20 @@ impl<'a> FileHasher<'a> {
             self.changed_path.get_or_insert_with(|| path.to_owned());
         }
         Ok(digest)
+    }
+}
+
+/// Returns the digest that `path` has now, whichever version the program has loaded.
+pub(super) fn hash_current_file(path: &Path, cache_directory: Option<&Path>) -> io::Result<Digest> {
+    let digest = File::open(path).and_then(|file| hash_open_file(&file, cache_directory));
+    digest.map_err(|cause| io::Error::new(cause.kind(), format!("{path:?}: {cause}")))
+}
+
+fn hash_open_file(file: &File, cache_directory: Option<&Path>) -> io::Result<Digest> {
+    let metadata = file.metadata()?;
+    match cache_directory.filter(|_| metadata.len() >= MIN_CACHED_BYTES) {
+        Some(directory) => hash_with_cache(file, &metadata, directory),
+        None => hash_contents(file, &metadata),
     }
 }
 

@@ -19,7 +19,7 @@ pub(super) struct Library {
     /// The canonical path that it had.
     pub path: PathBuf,
     /// From the memory of the library, so it describes what was loaded.
-    build_id_digest: Option<Digest>,
+    pub build_id_digest: Option<Digest>,
 }
 
 impl Library {

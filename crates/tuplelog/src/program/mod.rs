@@ -2,6 +2,7 @@
 
 mod file_digest;
 mod libraries;
+mod monitor;
 mod versions;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use tuplelog_protocol::program::{Program, ProgramFile};
 pub use self::file_digest::get_start_time;
 use self::file_digest::{FileHasher, is_in_new_temporary_directory};
 use self::libraries::{Library, list_libraries};
+pub(crate) use self::monitor::{ProgramMonitor, ProgramSnapshot};
 pub(crate) use self::versions::FileVersions;
 
 /// The package manager updates the files in these directories, on each machine at its own time.
@@ -37,6 +39,10 @@ pub struct Script {
 fn is_system_file(path: &Path) -> bool {
     SYSTEM_DIRECTORIES.iter().any(|directory| path.starts_with(directory))
         && !path.starts_with(LOCAL_DIRECTORY)
+}
+
+fn name_declared_file(path: &Path) -> String {
+    format!("program file {}", path.display())
 }
 
 /// A library that is compiled at each start contains the random name of its directory, so it never repeats.
@@ -70,7 +76,7 @@ pub(crate) fn identify_program(
     };
     let mut files = BTreeMap::new();
     for path in declared_paths {
-        files.insert(format!("program file {}", path.display()), hasher.hash_file(path)?);
+        files.insert(name_declared_file(path), hasher.hash_file(path)?);
     }
     // A file that is gone, as after a generated module was loaded, cannot be loaded again either.
     let mut add_loaded_file = |name, digest: io::Result<Digest>| match digest {

@@ -8,9 +8,9 @@ use super::libraries::list_libraries;
 use super::{Script, is_system_file};
 
 /// The inode of a file and the time of its last change, or `None` if the file is missing.
-type Version = Option<(u64, i64, i64)>;
+pub(super) type Version = Option<(u64, i64, i64)>;
 
-fn read_version(path: &Path) -> Version {
+pub(super) fn read_version(path: &Path) -> Version {
     path.metadata().ok().map(|metadata| (metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
 }
 

@@ -1,0 +1,11 @@
+# With spares, a Bash wrapper gave every member the seed of member 0
+
+**Found by** a model that tested the caveats of the manual, and did not write the code.
+
+**How it showed.** `$((1000 + TUPLELOG_RANK))` was 1000 in all four members, and the job exited with 0.
+
+**Cause.** The placeholder `unknown-until-open` is a valid expression of Bash: three unset variables and two subtractions.
+
+**Fix.** It is `unknown.until.open`, a syntax error. Angle brackets would be redirections wherever a launcher passes the variable through a shell. No text makes `atoi` fail.
+
+**Test.** `test_rank_of_a_spare_is_no_number_for_a_shell` in `bindings/python/tests/test_spares.py`.
