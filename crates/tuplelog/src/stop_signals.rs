@@ -64,6 +64,8 @@ struct SignalReporter {
     stop_requests: [Vec<u8>; 2],
     /// The same for each exit code.
     exit_requests: Vec<Vec<u8>>,
+    /// The reporter that this one has replaced. LeakSanitizer fails a program unless that stays reachable.
+    previous: AtomicPtr<Self>,
 }
 
 impl SignalReporter {
@@ -71,7 +73,7 @@ impl SignalReporter {
     fn install(has_opened: bool) -> io::Result<()> {
         let path = env::var_os(environment::SHIM_SOCKET).unwrap_or_default();
         let encode_request = |request| codec::encode(&request).to_vec();
-        let reporter = Box::leak(Box::new(Self {
+        let reporter = Box::new(Self {
             pid: process::id(),
             has_opened,
             socket: connect_to_shim(path.as_ref())?,
@@ -80,11 +82,20 @@ impl SignalReporter {
             stop_requests: [false, true]
                 .map(|is_from_pool| encode_request(ShimRequest::Stop { is_from_pool })),
             exit_requests: (0..=u8::MAX).map(ShimRequest::Exit).map(encode_request).collect(),
-        }));
-        // Another thread may have opened a stream meanwhile.
-        let _ = REPORTER.fetch_update(Ordering::AcqRel, Ordering::Acquire, |previous| {
-            (has_opened || previous.is_null()).then_some(ptr::from_mut(reporter))
+            previous: AtomicPtr::default(),
         });
+        let reporter = Box::into_raw(reporter);
+        // Another thread may have opened a stream meanwhile.
+        let result = REPORTER.fetch_update(Ordering::AcqRel, Ordering::Acquire, |previous| {
+            (has_opened || previous.is_null()).then_some(reporter)
+        });
+        // SAFETY: the pointer is that of the box, which is shared only if it has been stored.
+        unsafe {
+            match result {
+                Ok(previous) => (*reporter).previous.store(previous, Ordering::Relaxed),
+                Err(_) => drop(Box::from_raw(reporter)),
+            }
+        }
         Ok(())
     }
 
