@@ -34,6 +34,9 @@ pub struct ActivityReport {
     /// Every job.
     #[serde(skip)]
     pub jobs: Vec<JobSummary>,
+    /// Why `jobs` and the processes are missing, although the control shard is available.
+    #[serde(skip)]
+    pub listing_error: Option<String>,
     /// The number of unfinished processes in each state.
     pub process_counts: BTreeMap<String, usize>,
     /// The spaces in which every unfinished process has a waiter or a watch.
@@ -142,7 +145,8 @@ pub async fn get_activity(admin: &Admin, status: &StatusReport) -> ActivityRepor
     let available = status.shards.iter().filter(|shard| shard.available).map(|shard| shard.id);
     let has_control = available.clone().any(|shard| shard == ShardId::CONTROL);
     let shards: Vec<ShardId> = available.filter(|shard| shard.kind == ShardKind::Tuple).collect();
-    let names = async { if has_control { Names::fetch(admin).await.ok() } else { None } };
+    let names =
+        async { if has_control { Names::fetch(admin).await } else { Ok(Names::default()) } };
     let (names, reports) =
         tokio::join!(names, inspect_shards(admin, &shards, Inspection::Activity));
     let mut activity = ShardActivity::default();
@@ -154,6 +158,7 @@ pub async fn get_activity(admin: &Admin, status: &StatusReport) -> ActivityRepor
         activity.hot_keys.extend(shard.hot_keys);
         activity.scatters.extend(shard.scatters);
     }
+    let listing_error = names.as_ref().err().map(ToString::to_string);
     let mut names = names.unwrap_or_default();
     if names.has_control_answered {
         names.long_strings = fetch_long_strings(admin, &activity).await.unwrap_or_default();
@@ -167,6 +172,7 @@ pub async fn get_activity(admin: &Admin, status: &StatusReport) -> ActivityRepor
         .collect();
     let restart_file_recoveries = RestartFileRecoveryRow::select_slowest(reports);
     ActivityReport {
+        listing_error,
         slow_recoveries,
         restart_file_recoveries,
         ..summarize_activity(&names, &activity)
@@ -256,6 +262,7 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
     hot_keys.retain(|row| row.operations_per_second >= MIN_HOT_KEY_RATE);
     ActivityReport {
         jobs: names.jobs.values().cloned().collect(),
+        listing_error: None,
         process_counts,
         retention_bytes_per_second: activity.retention_bytes_per_second,
         slow_recoveries: Vec::new(),

@@ -89,6 +89,9 @@ impl Overview {
         let activity = get_activity(admin, &status).await;
         let warnings = list_warnings(&status, &activity, rates);
         status.problems.extend(activity.jobs.iter().filter_map(describe_waiting_job));
+        status.problems.extend(activity.listing_error.iter().map(|cause| {
+            format!("the state of the jobs is unknown: {cause}; try a longer --timeout")
+        }));
         status.healthy = status.problems.is_empty();
         Self { status, rates, warnings, activity, versions: None }
     }
