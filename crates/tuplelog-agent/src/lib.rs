@@ -27,5 +27,7 @@ mod watchdog;
 pub use directory::{DataDirectory, WorkerMetadata, list_workers};
 pub use error::AgentError;
 pub use runtime::{AgentOptions, run_agent};
-pub use shim::descendants::{kill_all_at_once, kill_processes_with_variable};
+pub use shim::descendants::{
+    count_processes_with_variable, kill_all_at_once, kill_processes_with_variable,
+};
 pub use shim::{SHIM_SUBCOMMAND, kill_workers, run_shim};

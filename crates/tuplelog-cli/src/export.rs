@@ -11,6 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 use tuplelog::restart_directory::{create_tree, is_tree};
+use tuplelog::restart_file::sync_name;
 use tuplelog::{Bytes, OpenOptions, Tuple, Variables};
 use tuplelog_admin::Admin;
 use tuplelog_protocol::ids::{ShardId, TupleId};
@@ -41,10 +42,11 @@ impl<'a> OutputFile<'a> {
         Ok(Self { file, path })
     }
 
+    /// Makes the file and its name durable, because the user may delete the source next.
     fn persist(self) -> anyhow::Result<()> {
         self.file.as_file().sync_all()?;
-        self.file.persist_noclobber(self.path)?;
-        Ok(())
+        let file = self.file.persist_noclobber(self.path)?;
+        sync_name(&file, self.path).with_context(|| format!("cannot sync {:?}", self.path))
     }
 }
 
@@ -67,7 +69,7 @@ pub async fn export_tuples(
             let load_tuple = async |row| match StoredFile::from_match(admin, row) {
                 Some(file) => {
                     let (tuple, length) = file.load_fields().await?;
-                    anyhow::Ok((tuple.fields, Some((file, tuple.length - length, length))))
+                    anyhow::Ok((tuple.fields, Some((file, length))))
                 }
                 None => Ok((load_whole_tuple(admin, shard, &row.1).await?, None)),
             };
@@ -78,15 +80,10 @@ pub async fn export_tuples(
                 for (index, field) in fields[..field_count].iter().enumerate() {
                     archive.add_value(&format!("{tuple_count}/{index}"), field)?;
                 }
-                if let Some((file, mut skipped_bytes, length)) = file {
+                if let Some((file, length)) = file {
                     let output =
                         archive.start_bytes(&format!("{tuple_count}/{field_count}"), length)?;
-                    let mut chunks = file.fetch_chunks();
-                    while let Some(chunk) = chunks.try_next().await? {
-                        let start = skipped_bytes.min(chunk.len() as u64);
-                        skipped_bytes -= start;
-                        output.write_all(&chunk[start as usize..])?;
-                    }
+                    file.write_contents(length, |piece| output.write_all(piece)).await?;
                 }
                 tuple_count += 1;
             }

@@ -1,19 +1,24 @@
 //! The calls of a process since its checkpoint, as the shards have logged them.
 
 use std::fmt;
+use std::io::{self, Write};
 
 use anyhow::bail;
 use futures_util::future::try_join_all;
 use serde::Serialize;
+use tuplelog::Tuple;
 use tuplelog_admin::Admin;
-use tuplelog_protocol::call::{Determinant, DeterminantPosition};
+use tuplelog_protocol::call::{Determinant, DeterminantPosition, Match, MatchBody};
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{ProcessId, ShardId};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_transport::RequestError;
 
+use crate::GlobalOptions;
 use crate::fields::{convert_to_json, format_contents};
 use crate::payloads::{load_tuples, load_whole_tuple};
+use crate::report::escape_lines;
+use crate::stored_file::StoredFile;
 
 /// One take, read or `record`, or a run of calls that have no result.
 #[derive(Serialize)]
@@ -28,6 +33,16 @@ pub struct HistoryRow {
     /// With [`Detail::Json`], the fields of each match.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     tuples: Vec<serde_json::Value>,
+    /// In the order of their matches.
+    #[serde(skip)]
+    files: Vec<OmittedFile>,
+}
+
+/// The last field of a match, which may not fit in memory. The row has random bytes instead.
+struct OmittedFile {
+    placeholder: [u8; 16],
+    body: MatchBody,
+    length: u64,
 }
 
 /// How much of each result a history has.
@@ -53,6 +68,52 @@ struct ShardHistory {
     checkpoint_sequence: u64,
     last_sequence: u64,
     rows: Vec<HistoryRow>,
+}
+
+/// Prints `rows`, which have `detail`, and streams each omitted file in place of its placeholder.
+pub async fn print_history(
+    global: &GlobalOptions,
+    admin: &Admin,
+    rows: &[HistoryRow],
+    detail: Detail,
+) -> anyhow::Result<()> {
+    let text = match detail {
+        Detail::Summary => return Ok(global.print_rows(rows)?),
+        // A table would break a cell that is wider than 65,535 columns.
+        Detail::Text => {
+            escape_lines(&Vec::from_iter(rows.iter().map(ToString::to_string)).join("\n"))
+        }
+        Detail::Json => serde_json::to_string_pretty(rows)?,
+    };
+    let (mut output, mut remainder) = (io::stdout(), &text[..]);
+    for OmittedFile { placeholder, body, length } in rows.iter().flat_map(|row| &row.files) {
+        let (start, end) = remainder.split_once(&hex::encode(placeholder)).expect("the row has it");
+        output.write_all(start.as_bytes())?;
+        let file = StoredFile::from_body(admin, body).expect("it was omitted as such");
+        file.write_contents(*length, |piece| output.write_all(hex::encode(piece).as_bytes()))
+            .await?;
+        remainder = end;
+    }
+    Ok(writeln!(output, "{remainder}")?)
+}
+
+/// Returns the tuple of `matched`, and adds its last field to `files` if that is omitted.
+async fn load_match(
+    admin: &Admin,
+    shard: ShardId,
+    matched: &Match,
+    files: &mut Vec<OmittedFile>,
+) -> anyhow::Result<Tuple> {
+    let Some(file) = StoredFile::from_body(admin, &matched.body) else {
+        return load_whole_tuple(admin, shard, matched).await;
+    };
+    let Some((mut tuple, length)) = file.find_fields().await? else {
+        return load_whole_tuple(admin, shard, matched).await;
+    };
+    let placeholder = fastrand::u128(..).to_le_bytes();
+    *tuple.0.last_mut().expect("the file is a field") = placeholder.to_vec().into();
+    files.push(OmittedFile { placeholder, body: matched.body.clone(), length });
+    Ok(tuple)
 }
 
 /// Gathers the log of `process` without fencing it. A live process may be ahead of the result.
@@ -103,9 +164,9 @@ async fn gather_shard(
                     |tuple| tuple.to_string(),
                 )
             })];
-            let mut whole_tuples = Vec::new();
+            let (mut whole_tuples, mut files) = (Vec::new(), Vec::new());
             for matched in matches.iter().filter(|_| detail != Detail::Summary) {
-                whole_tuples.push(load_whole_tuple(admin, shard, matched).await?);
+                whole_tuples.push(load_match(admin, shard, matched, &mut files).await?);
             }
             if detail == Detail::Text && !matches.is_empty() {
                 result = whole_tuples.drain(..).map(|tuple| format_contents(&tuple)).collect();
@@ -120,6 +181,7 @@ async fn gather_shard(
                 shard,
                 result: result.join(" "),
                 tuples: whole_tuples.iter().map(convert_to_json).collect(),
+                files,
             });
         }
         next_page = page.next_page;
@@ -141,6 +203,7 @@ fn insert_calls_without_result(history: ShardHistory) -> Vec<HistoryRow> {
             shard: None,
             result: text.into(),
             tuples: Vec::new(),
+            files: Vec::new(),
         })
     };
     let (mut rows, mut next_sequence) = (Vec::new(), checkpoint_sequence + 1);
@@ -168,6 +231,7 @@ mod tests {
             shard: None,
             result: String::new(),
             tuples: Vec::new(),
+            files: Vec::new(),
         });
         let history = ShardHistory { checkpoint_sequence: 2, last_sequence: 10, rows: rows.into() };
         let rows = insert_calls_without_result(history);

@@ -1,5 +1,7 @@
 //! Reads a large tuple whose last field is bytes, one chunk at a time.
 
+use std::io;
+
 use anyhow::{Context, ensure};
 use futures_util::stream::LocalBoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -8,7 +10,7 @@ use tuplelog_admin::Admin;
 use tuplelog_protocol::call::{Match, MatchBody};
 use tuplelog_protocol::chunk::ChunkedValue;
 use tuplelog_protocol::codec;
-use tuplelog_protocol::ids::DigestBuilder;
+use tuplelog_protocol::ids::{Digest, DigestBuilder};
 use tuplelog_protocol::key::{Fields, TupleKey};
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{FetchMode, Request};
@@ -24,34 +26,66 @@ const CONCURRENT_CHUNK_COUNT: usize = 4;
 pub struct StoredFile<'a> {
     admin: &'a Admin,
     value: ChunkedValue,
-    /// Its fields are empty until [`Self::load_fields`].
-    tuple: StreamedTuple,
+    digest: Digest,
+    /// `None` without the key of the tuple.
+    contents_digest: Option<Digest>,
 }
 
 impl<'a> StoredFile<'a> {
     pub fn from_match(admin: &'a Admin, (key, matched): &(TupleKey, Match)) -> Option<Self> {
-        let MatchBody::Chunked(value) = &matched.body else { return None };
-        let tuple = StreamedTuple {
-            fields: Tuple(Vec::new()),
-            contents_digest: Fields::new(key.as_bytes()).last()?.get_bytes_digest()?,
-            length: value.length,
-            digest: value.owner.get_put()?.digest,
-        };
-        (value.length >= MIN_STREAMED_BYTES).then_some(Self { admin, value: **value, tuple })
+        let contents_digest = Some(Fields::new(key.as_bytes()).last()?.get_bytes_digest()?);
+        Some(Self { contents_digest, ..Self::from_body(admin, &matched.body)? })
+    }
+
+    /// Only [`Self::find_fields`] then shows whether the last field is bytes.
+    pub fn from_body(admin: &'a Admin, body: &MatchBody) -> Option<Self> {
+        let MatchBody::Chunked(value) = body else { return None };
+        let digest = value.owner.get_put()?.digest;
+        let file = Self { admin, value: **value, digest, contents_digest: None };
+        (value.length >= MIN_STREAMED_BYTES).then_some(file)
     }
 
     /// Returns the tuple with an empty last field, and the length of what that has.
     pub async fn load_fields(&self) -> anyhow::Result<(StreamedTuple, u64)> {
+        let ((fields, file_length), contents_digest) = (self.find_fields().await?)
+            .zip(self.contents_digest)
+            .context("a stored tuple does not end with bytes")?;
+        let (length, digest) = (self.value.length, self.digest);
+        Ok((StreamedTuple { fields, contents_digest, length, digest }, file_length))
+    }
+
+    /// Like [`Self::load_fields`], but returns `None` if the last field has another type.
+    pub async fn find_fields(&self) -> anyhow::Result<Option<(Tuple, u64)>> {
         let (mut chunks, mut prefix) = (self.fetch_chunks(), Vec::new());
         loop {
             let chunk_count = prefix.len().max(1);
             let new_chunks: Vec<Bytes> = chunks.by_ref().take(chunk_count).try_collect().await?;
-            ensure!(!new_chunks.is_empty(), "a stored tuple does not end with bytes");
+            if new_chunks.is_empty() {
+                return Ok(None);
+            }
             prefix.extend(new_chunks);
-            if let Some((fields, file_length)) = decode_fields(prefix.concat().into()) {
-                return Ok((StreamedTuple { fields, ..self.tuple.clone() }, file_length));
+            match decode_fields(prefix.concat().into()) {
+                Some((fields, FieldHeader::Bytes { length })) => return Ok(Some((fields, length))),
+                Some(_) => return Ok(None),
+                None => {}
             }
         }
+    }
+
+    /// Passes the last field, which has `file_length` bytes, to `write_piece`.
+    pub async fn write_contents(
+        &self,
+        file_length: u64,
+        mut write_piece: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        let (mut chunks, mut skipped_bytes) =
+            (self.fetch_chunks(), self.value.length - file_length);
+        while let Some(chunk) = chunks.try_next().await? {
+            let start = skipped_bytes.min(chunk.len() as u64);
+            skipped_bytes -= start;
+            write_piece(&chunk[start as usize..])?;
+        }
+        Ok(())
     }
 
     /// Returns the chunks of the encoded tuple. The last is returned only if all match the digest.
@@ -67,7 +101,7 @@ impl<'a> StoredFile<'a> {
             let chunk = payload?.0;
             digest.update(&chunk);
             length += chunk.len() as u64;
-            let is_valid = length < self.tuple.length || digest.finish() == self.tuple.digest;
+            let is_valid = length < self.value.length || digest.finish() == self.digest;
             ensure!(is_valid, "a stored file of {length} bytes fails its digest");
             Ok(chunk)
         };
@@ -76,7 +110,7 @@ impl<'a> StoredFile<'a> {
 }
 
 /// Returns `None` unless `prefix` has every field before the contents of the last.
-fn decode_fields(prefix: Bytes) -> Option<(Tuple, u64)> {
+fn decode_fields(prefix: Bytes) -> Option<(Tuple, FieldHeader)> {
     let (field_count, mut remainder) = codec::decode_prefix::<usize>(&prefix).ok()?;
     let mut fields = Vec::new();
     for _ in 1..field_count {
@@ -84,9 +118,7 @@ fn decode_fields(prefix: Bytes) -> Option<(Tuple, u64)> {
         fields.push(field);
         remainder = rest;
     }
-    let (FieldHeader::Bytes { length }, _) = codec::decode_prefix(&remainder).ok()? else {
-        return None;
-    };
+    let (header, _) = codec::decode_prefix(&remainder).ok()?;
     fields.push(Bytes::new().into());
-    Some((Tuple(fields), length))
+    Some((Tuple(fields), header))
 }

@@ -40,6 +40,21 @@ pub fn kill_processes_with_variable(name: &str, value: &str) -> ! {
     std::process::abort()
 }
 
+/// Returns how many other OS processes of this session were started with `value` in the variable `name`, and how
+/// many of those are runnable. The variables of one that has not completed an `exec` may be about to change.
+pub fn count_processes_with_variable(name: &str, value: &str) -> (usize, usize) {
+    let Ok(Some(own)) = ProcessStat::read(getpid().as_raw_pid()) else { return (0, 0) };
+    let processes = list_process_trees(|process| {
+        process.session == own.session
+            && process.identity.start_ticks >= own.identity.start_ticks
+            && process.identity != own.identity
+            && (!process.has_completed_exec
+                || has_variables(process.identity.pid, &[(name, value)]))
+    });
+    let others = processes.iter().filter(|process| process.identity != own.identity);
+    (others.clone().count(), others.filter(|process| process.is_runnable).count())
+}
+
 /// Kills what could start a next stage after the exit of the program `pid`, or of a rank beside it: every
 /// descendant that has a child, except the programs of `stream_pids` and their own descendants. A filter such
 /// as `| tee log` has none, and still copies the output. A machine of a gang may have no program, and keeps its

@@ -15,7 +15,7 @@ use tuplelog_protocol::job::{environment, is_shell_process_name};
 
 use crate::GlobalOptions;
 use crate::export::{CheckpointFormat, export_checkpoint};
-use crate::history::{Detail, gather_history};
+use crate::history::{Detail, gather_history, print_history};
 use crate::replay::replay_process;
 use crate::report::{print_notice, report_pending_shards};
 
@@ -183,13 +183,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 (true, true) => Detail::Json,
             };
             let rows = gather_history(&admin, &process, detail).await?;
-            if detail == Detail::Text {
-                // A table would break a cell that is wider than 65,535 columns.
-                let lines = Vec::from_iter(rows.iter().map(ToString::to_string));
-                global.print_report(&rows, &lines.join("\n"))?;
-            } else {
-                global.print_rows(&rows)?;
-            }
+            print_history(global, &admin, &rows, detail).await?;
         }
         Arguments::Export { reference, file, format } => {
             let process = reference.process.find_stream(&admin, reference.stream).await?;

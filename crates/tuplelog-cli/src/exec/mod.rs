@@ -3,6 +3,7 @@
 //! The `tuplelog` commands that it starts send their [`Call`]s here, one at a time. Whatever could make the
 //! script continue without the result of a logged call ends the incarnation, whose successor replays that.
 
+mod background;
 mod calls;
 mod change_order;
 mod connection;
@@ -28,12 +29,14 @@ use tuplelog::{AsyncProcess, OpenOptions, SUSPENDED_EXIT_CODE, Script, Sequence}
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::timing::POLLING;
 
+use self::background::wait_for_background_processes;
 pub use self::calls::{Call, CheckpointMode};
 use self::connection::{Caller, Listener, Request};
 pub use self::connection::{is_in_exec, send_call};
 use self::machines::{Machines, Parts};
 pub use self::machines::{PART_SUBCOMMAND, serve_part};
 use self::marker::Marker;
+use self::paths::UmaskGuard;
 use self::scratch::ScratchDirectory;
 use self::state_path::StatePath;
 use self::workspace::{Cluster, REMEDY, Workspace};
@@ -180,7 +183,13 @@ impl Supervisor {
                         return Ok(None);
                     }
                 }
-                status = child.wait() => return Ok(Some(status?)),
+                status = child.wait() => {
+                    let status = status?;
+                    if status.success() {
+                        wait_for_background_processes(listener).await?;
+                    }
+                    return Ok(Some(status));
+                }
                 () = tokio::time::sleep_until(poll_at) => {
                     let started_at = tokio::time::Instant::now();
                     self.process.check_failure()?;
@@ -213,6 +222,7 @@ impl Supervisor {
         } else if let Err(message) = call.check_paths(caller.get_pid()) {
             Err(message)
         } else {
+            let _umask = UmaskGuard::adopt_umask(&call, caller.get_pid());
             let result = tokio::select! {
                 biased;
                 _ = listener.accept_caller() => bail!(

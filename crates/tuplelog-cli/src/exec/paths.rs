@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Context;
+use rustix::fs::Mode;
+use rustix::process::umask;
 use tuplelog::restart_file::resolve_destination;
 
 use super::Call;
@@ -64,6 +66,25 @@ impl Call {
             }
         }
         Ok(())
+    }
+}
+
+/// Has the umask of `exec`, which a drop restores.
+pub(super) struct UmaskGuard(Mode);
+
+impl UmaskGuard {
+    /// Applies the umask of the process `caller_pid`, if `call` creates a file for that.
+    pub fn adopt_umask(call: &Call, caller_pid: Option<i32>) -> Option<Self> {
+        let Call::Match(MatchCall { file: Some(_), .. }) = call else { return None };
+        let status = fs::read_to_string(format!("/proc/{}/status", caller_pid?)).ok()?;
+        let text = status.lines().find_map(|line| line.strip_prefix("Umask:"))?;
+        Some(Self(umask(Mode::from_raw_mode(u32::from_str_radix(text.trim(), 8).ok()?))))
+    }
+}
+
+impl Drop for UmaskGuard {
+    fn drop(&mut self) {
+        umask(self.0);
     }
 }
 

@@ -216,20 +216,32 @@ impl AsyncProcess {
             && files.incarnation > Incarnation(1)
             && files.cleaned_directories.insert(destination.directory.clone());
         let (process_prefix, incarnation) = (files.process_prefix.clone(), files.incarnation);
-        let is_renamed = !is_live_call && {
-            let logged_path = logged_path.clone();
-            let result = run_blocking(move || logged_path.try_exists()).await;
-            !result.map_err(|cause| self.fail_publication(path, &cause))?
+        let (is_renamed, needs_copy) = if is_live_call {
+            (false, false)
+        } else {
+            let (logged_path, markers, target) =
+                (logged_path.clone(), markers.clone(), destination.get_path());
+            let inspect_paths = move || {
+                let is_renamed = !logged_path.try_exists()?;
+                Ok((is_renamed, is_renamed && markers.may_need_copy(&target)?))
+            };
+            run_blocking(inspect_paths)
+                .await
+                .map_err(|cause| self.fail_publication(path, &cause))?
         };
+        if needs_copy && self.is_standby() {
+            // It may be killed before it has recreated the last version.
+            return Err(self.end_standby());
+        }
         let complete_publication = move || {
-            if is_renamed {
+            if needs_copy {
                 let copy_path = staging_directory.path().join(&destination.file_name);
                 ignore_not_found(markers.recreate_file(
                     &destination.get_path(),
                     &copy_path,
                     sequence,
                 ))?;
-            } else {
+            } else if !is_renamed {
                 destination.rename_logged_file(&logged_path, &markers)?;
             }
             sync_directory(&destination.directory)?;

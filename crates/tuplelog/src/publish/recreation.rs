@@ -23,6 +23,7 @@ const COPY_NAME: &str = "copy";
 const MAX_REMOVAL_COUNT: u32 = 100;
 
 /// The markers of one destination.
+#[derive(Clone)]
 pub(super) struct RecreationMarkers {
     /// The directory with the markers of all processes of this user, beside the destination.
     pub root: PathBuf,
@@ -56,6 +57,11 @@ impl RecreationMarkers {
         Err(ErrorKind::DirectoryNotEmpty.into())
     }
 
+    /// Returns whether `path` is missing, or may be a copy of this process.
+    pub fn may_need_copy(&self, path: &Path) -> io::Result<bool> {
+        Ok(read_identity(path)?.is_none() || !self.list_markers()?.is_empty())
+    }
+
     /// Makes `copy_path`, the file of the replayed call `sequence`, the file at `path`, if that is missing
     /// or the copy of an earlier call. Fails with `NotFound` if the copy has become obsolete meanwhile.
     pub fn recreate_file(
@@ -64,9 +70,6 @@ impl RecreationMarkers {
         copy_path: &Path,
         sequence: Sequence,
     ) -> io::Result<()> {
-        if read_identity(path)?.is_some() && self.list_markers()?.is_empty() {
-            return Ok(());
-        }
         let identity = format_identity(&copy_path.metadata()?);
         let marker = self.parent.join(format!("{}{}-{identity}", self.process_prefix, sequence.0));
         self.create_marker(&marker)?;

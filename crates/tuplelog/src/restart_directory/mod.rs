@@ -12,7 +12,7 @@ mod tests;
 
 use std::fs::File;
 use std::io::{self, BufRead, Read};
-use std::os::fd::IntoRawFd;
+use std::os::fd::{AsRawFd, IntoRawFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -112,7 +112,7 @@ impl AsyncProcess {
         }
         let snapshot = self.create_snapshot(capture).await?.map_err(&describe)?;
         self.create_streamed_checkpoint(length, move |offset, length| {
-            create_chunk(length, |chunk| snapshot.read_exact_at(chunk, offset))
+            create_chunk(length, |chunk| read_snapshot(&snapshot, chunk, offset))
                 .map_err(|cause| describe(cause).to_string())
         })
     }
@@ -329,4 +329,16 @@ impl<I: Iterator<Item = io::Result<Bytes>>> Read for ConcatenatedChunks<I> {
         self.consume(length);
         Ok(length)
     }
+}
+
+/// The snapshot is not synced, so a page whose writeback has failed may be evicted, and then reads as zeros.
+fn read_snapshot(snapshot: &File, chunk: &mut [u8], offset: u64) -> io::Result<()> {
+    snapshot.read_exact_at(chunk, offset)?;
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE;
+    // SAFETY: the descriptor is open. This starts no write, and reports each failed one of the file.
+    if unsafe { libc::sync_file_range(snapshot.as_raw_fd(), 0, 1, flags) } == 0 {
+        return Ok(());
+    }
+    let cause = io::Error::last_os_error();
+    if cause.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(cause) }
 }

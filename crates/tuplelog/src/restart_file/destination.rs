@@ -1,6 +1,8 @@
-//! Finds the file that a download or a publication would replace.
+//! Finds the file that a download or a publication would replace, and prepares its replacement.
 
+use std::fs::{File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use super::resolve_links;
@@ -30,4 +32,24 @@ fn check_not_in_procfs(directory: &Path) -> io::Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Gives `file`, which is to replace `original`, the group and the mode of that. If this user is not in
+/// that group, the group that `file` has instead gets no more access than all other users.
+pub(crate) fn copy_access(original: &Metadata, file: &File) -> io::Result<()> {
+    let mut mode = original.mode() & 0o7777;
+    if file.metadata()?.gid() != original.gid() && fchown(file, None, Some(original.gid())).is_err()
+    {
+        mode &= !0o2070 | (mode & 0o7) << 3;
+    }
+    file.set_permissions(Permissions::from_mode(mode))
+}
+
+/// Makes `path`, the new name of `file`, durable.
+pub fn sync_name(file: &File, path: &Path) -> io::Result<()> {
+    match File::open(path.parent().unwrap_or(path)) {
+        // A user may be allowed to write a directory, but not to read it.
+        Err(cause) if cause.kind() == ErrorKind::PermissionDenied => Ok(rustix::fs::syncfs(file)?),
+        directory => directory?.sync_all(),
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::session_driver::report_warning;
@@ -15,6 +16,30 @@ pub(crate) fn displace_foreign_path(destination: &Path, staged_path: &Path) -> i
         return Ok(());
     }
     displace_with_warning(destination)
+}
+
+/// Returns whether `path` is a symbolic link to a file that was last written before the link was made. No program has
+/// written it through that link, so it may be an input that others share.
+pub(super) fn is_link_to_input(path: &Path) -> bool {
+    let (Ok(link), Ok(file)) = (path.symlink_metadata(), path.metadata()) else { return false };
+    link.is_symlink()
+        && file.is_file()
+        && (file.mtime(), file.mtime_nsec()) < (link.mtime(), link.mtime_nsec())
+}
+
+/// Refuses to replace `destination` through such a link, unless `staged_path` has its contents.
+pub(super) fn check_not_linked_input(
+    path: &Path,
+    destination: &Path,
+    staged_path: &Path,
+) -> io::Result<()> {
+    if !is_link_to_input(path) || is_contained(destination, staged_path).unwrap_or(false) {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "it links to {destination:?}, which is older than the link and may be a shared input; copy an initial \
+         file instead of linking it, or remove that file if it is an old restart file"
+    )))
 }
 
 pub(super) fn displace_with_warning(destination: &Path) -> io::Result<()> {

@@ -14,14 +14,13 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
-use tuplelog_protocol::ids::Incarnation;
 
 use super::displacement::{displace_foreign_path, displace_with_warning};
 use super::replay_paths::resolve_missing_path;
-use super::{RestartFiles, StableReader, describe_error};
+use super::{RestartFiles, StableReader, copy_access, describe_error};
 use crate::host_program::run_blocking;
 use crate::restart_directory::{close_file, replace_tree, write_tree};
-use crate::{AsyncProcess, Error, Result};
+use crate::{AsyncProcess, Result};
 
 const FILE_TAG: u8 = b'F';
 
@@ -79,11 +78,7 @@ impl AsyncProcess {
             Some(record) => {
                 if self.is_standby() && target.exists() {
                     // The original has no lock if it has created the parent of `path` itself.
-                    let (process, incarnation) = (self.identity.name.clone(), self.incarnation());
-                    self.fail_session(Error::Fenced {
-                        process,
-                        current: Incarnation(incarnation.0 - 1),
-                    });
+                    self.end_standby();
                 }
                 self.confirm_incarnation().await?;
                 let restore = move || restore_record(&record, &target).map(|()| Some(record));
@@ -152,7 +147,7 @@ fn create_record(target: &Path, name: &str) -> io::Result<Option<PathBuf>> {
         file.write_all(&[FILE_TAG])?;
         let result = io::copy(&mut &reader.file, file.as_file_mut());
         reader.check_unchanged().and(result)?;
-        file.as_file().set_permissions(reader.file.metadata()?.permissions())?;
+        copy_access(&reader.file.metadata()?, file.as_file())?;
     }
     file.as_file().sync_all()?;
     // A predecessor that was paused until now may have copied what its successor has written.
@@ -169,7 +164,7 @@ fn restore_record(record: &Path, target: &Path) -> io::Result<()> {
         Some(&FILE_TAG) => {
             reader.consume(1);
             let mut file = NamedTempFile::new_in(target.parent().unwrap_or(target))?;
-            file.as_file().set_permissions(record.metadata()?.permissions())?;
+            copy_access(&record.metadata()?, file.as_file())?;
             io::copy(&mut reader, file.as_file_mut())?;
             close_file(file.as_file().try_clone()?)?;
             displace_foreign_path(target, file.path())?;

@@ -30,7 +30,9 @@ use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_protocol::job::AssignmentId;
 
 use self::claim::{Claimant, DirectoryClaim};
-pub use self::destination::resolve_destination;
+pub(crate) use self::destination::copy_access;
+pub use self::destination::{resolve_destination, sync_name};
+use self::displacement::{check_not_linked_input, is_link_to_input};
 pub(crate) use self::displacement::{displace_foreign_path, displace_path};
 use self::lock_list::LockList;
 pub(crate) use self::lock_list::SHARED_LIST_DIRECTORY;
@@ -150,8 +152,9 @@ impl RestartFiles {
         use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
         match resolve_links(path, |_| Ok(()))
             .and_then(|target| self.claim_target(&target, is_restore))
-            .and_then(|()| self.record_owner(is_restore))
-        {
+            .and_then(
+                |()| if is_link_to_input(path) { Ok(()) } else { self.record_owner(is_restore) },
+            ) {
             // No restore can replace a file in such a directory either.
             Err(cause)
                 if matches!(cause.kind(), NotFound | PermissionDenied | ReadOnlyFilesystem) =>
@@ -183,11 +186,12 @@ impl RestartFiles {
             let target = self.claim_destination(path)?;
             let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
             if let Ok(metadata) = fs::metadata(&target) {
-                file.as_file().set_permissions(metadata.permissions())?;
+                copy_access(&metadata, file.as_file())?;
             }
             file.write_all(data)?;
             crate::restart_directory::close_file(file.as_file().try_clone()?)?;
             if !self.is_owner()? {
+                check_not_linked_input(path, &target, file.path())?;
                 displace_foreign_path(&target, file.path())?;
             }
             self.record_restore(file.path())?;

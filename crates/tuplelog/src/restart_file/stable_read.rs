@@ -17,6 +17,8 @@ use crate::{ArgumentError, CheckpointBuffer, Error, Result};
 
 /// The child of a fork has the descriptors of its parent until it executes a program.
 const WRITER_TIMEOUT: Duration = Duration::from_millis(200);
+/// A file of another user counts as complete once it has not changed for this long.
+const MIN_FOREIGN_FILE_AGE: Duration = Duration::from_secs(1);
 const COMPARED_BLOCK_BYTES: usize = 1 << 20;
 /// The magic numbers of NFS, SMB2 and CIFS, which also refuse a lease when the server has delegated
 /// nothing to this machine.
@@ -106,6 +108,18 @@ impl StableReader {
                 return Err(create_change_error());
             }
         }
+    }
+
+    /// Neither a lease nor `/proc` shows the descriptors of another user. So this waits until a file of one has
+    /// `MIN_FOREIGN_FILE_AGE`, and fails if it changes meanwhile.
+    pub fn wait_for_other_user(&self) -> io::Result<()> {
+        let metadata = self.file.metadata()?;
+        if self.has_lease || metadata.uid() == rustix::process::geteuid().as_raw() {
+            return Ok(());
+        }
+        let age = metadata.modified()?.elapsed().unwrap_or_default();
+        std::thread::sleep(MIN_FOREIGN_FILE_AGE.saturating_sub(age));
+        self.check_unchanged()
     }
 
     /// Returns the length at the open.

@@ -130,6 +130,27 @@ fn restore_that_records_no_owner_ends_the_ownership() {
 }
 
 #[test]
+fn restore_never_replaces_an_input_that_its_path_links_to() {
+    let directory = tempfile::tempdir().unwrap();
+    let [input, link] = ["input", "restart"].map(|name| directory.path().join(name));
+    fs::write(&input, "initial").unwrap();
+    fs::File::open(&input).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    std::os::unix::fs::symlink(&input, &link).unwrap();
+    open_incarnation(1).claim_restore_file(&link).unwrap();
+
+    let error = open_incarnation(2).write_file(&link, b"saved").unwrap_err();
+
+    assert!(error.to_string().contains("may be a shared input"), "{error}");
+    assert_eq!(fs::read(&input).unwrap(), b"initial");
+    // The process owns a file that it has used under its own name, also behind a new link.
+    let mut files = open_incarnation(3);
+    files.claim_restore_file(&input).unwrap();
+    drop(files);
+    open_incarnation(4).write_file(&link, b"saved").unwrap();
+    assert_eq!(fs::read(&input).unwrap(), b"saved");
+}
+
+#[test]
 fn restore_creates_the_directory_of_its_file() {
     let directory = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink("scratch/run/restart", directory.path().join("link")).unwrap();

@@ -5,16 +5,25 @@
 
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::ids::Incarnation;
 use tuplelog_session::{Call, Transfer};
 
 use super::expect_transfer;
 use crate::host_program::run_blocking;
-use crate::{AsyncProcess, Result};
+use crate::{AsyncProcess, Error, Result};
 
 /// A cancellation and the start of another job take longer than this.
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(50);
 
 impl AsyncProcess {
+    /// Fails a hot standby that would have to change a file of the original, and returns its error.
+    pub(crate) fn end_standby(&mut self) -> Error {
+        let current = Incarnation(self.identity.incarnation.0 - 1);
+        let error = Error::Fenced { process: self.identity.name.clone(), current };
+        self.fail_session(error.clone());
+        error
+    }
+
     /// Starts the blocking `rename` at most `MAX_CONFIRMATION_AGE` after the start of a request that a shard
     /// would have refused to a finished process. `confirmed_at` is the start of the last such request, if any.
     pub(crate) async fn rename_unless_finished<T: Send + 'static>(

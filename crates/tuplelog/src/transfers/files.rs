@@ -28,7 +28,7 @@ use super::ActiveTransfer;
 use super::match_reader::{MatchReader, MatchWait};
 use crate::host_program::run_blocking;
 use crate::limits::{CHUNK_BYTES, MAX_FIELD_COUNT};
-use crate::restart_file::{StableReader, resolve_destination};
+use crate::restart_file::{StableReader, copy_access, resolve_destination, sync_name};
 use crate::{ArgumentError, AsyncProcess, Bytes, Error, FieldType, Result, Template, Tuple};
 
 /// A block that is hashed stays in the cache of the processor.
@@ -98,8 +98,8 @@ struct StagingFile {
 impl StagingFile {
     fn create(path: &Path, name_prefix: String, has_successor: bool) -> io::Result<Self> {
         let destination = resolve_destination(path)?;
-        let permissions = fs::metadata(&destination).map(|metadata| metadata.permissions()).ok();
-        let mode = permissions.as_ref().map_or(0o666, PermissionsExt::mode);
+        let original = fs::metadata(&destination).ok();
+        let mode = if original.is_some() { 0o600 } else { 0o666 };
         let directory = destination.parent().expect("a file has a directory");
         let mut options = File::options();
         options.write(true).mode(mode).custom_flags(libc::O_TMPFILE);
@@ -113,8 +113,7 @@ impl StagingFile {
                 (file, Some(name))
             }
         };
-        // The creation has applied the umask.
-        permissions.map_or(Ok(()), |permissions| file.set_permissions(permissions))?;
+        original.map_or(Ok(()), |original| copy_access(&original, &file))?;
         Ok(Self { file, name, name_prefix, destination })
     }
 
@@ -172,7 +171,7 @@ impl StagingFile {
     /// The file is durable before its name is, and both before the tuple can be freed.
     fn replace_destination(self, name: TempPath) -> io::Result<()> {
         name.persist(&self.destination)?;
-        File::open(self.get_directory())?.sync_all()
+        sync_name(&self.file, &self.destination)
     }
 }
 
@@ -187,6 +186,7 @@ impl AsyncProcess {
         let (mut prefix, source_path) = (Vec::from(fields.encode()), path.clone());
         let open_file = move || {
             let reader = StableReader::open(&source_path)?;
+            reader.wait_for_other_user()?;
             let is_short = reader.get_length() <= CHUNK_BYTES as u64;
             Ok((is_short.then(|| reader.read_to_end()).transpose()?, reader))
         };
@@ -319,8 +319,7 @@ impl AsyncProcess {
         };
         if self.is_standby() && !self.lock_restart_files()?.is_private(&file.destination) {
             // The original may be using a later file with this name.
-            let (process, current) = (self.identity.name.clone(), Incarnation(incarnation.0 - 1));
-            self.fail_session(Error::Fenced { process, current });
+            self.end_standby();
         }
         self.inspect_session(|session: &Session| session.failure().cloned()).map_or(Ok(()), Err)?;
         let directory = file.get_directory().to_owned();

@@ -1,0 +1,180 @@
+"""What tuplelog writes for a user is durable, complete and as private as what it replaces."""
+
+import contextlib
+import json
+import os
+import re
+import subprocess
+import sys
+import time
+from typing import Any
+
+import numpy
+import pytest
+
+from testbed.cluster import Cluster
+from testbed.processes import is_running, pause_processes
+from testbed.regressions.scripts import (
+    IN_SCRATCH,
+    create_arguments,
+    read_file,
+    run_script,
+    write_file,
+)
+from testbed.regressions.test_user_files import create_client, stop_after_system_call
+from testbed.space import MIB, SERVER_OPTIONS, Space, create_command
+from testbed.waiting import wait_until
+
+OTHER_ID = 65533
+MEMORY_PROGRAM = """
+import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024, file=sys.stderr)
+"""
+
+
+def run_with_prefix(
+    space: Space, prefix: str, *arguments: object
+) -> subprocess.CompletedProcess[str]:
+    command = [*prefix.split(), "tuplelog", *map(str, arguments), "--space", space.name]
+    environment = space.cluster.get_environment()
+    return subprocess.run(command, env=environment, capture_output=True, text=True, check=True)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "tuple export",
+        "process export main",
+        "process export main --format raw",
+        "tuple read data --file",
+    ],
+)
+def test_directory_is_synced_after_the_file_has_its_name(space: Space, command: str) -> None:
+    with contextlib.closing(space.open()) as process:
+        process.put(("data", b"contents"))
+        process.checkpoint({"step": 1}, wait=True)
+    path, trace = space.create_directory() / "result", write_file(space, "trace", "")
+    prefix = f"strace -f -y -o {trace} -e trace=/^rename,fsync"
+    run_with_prefix(space, prefix, *command.split(), path)
+    directory = re.escape(str(path.parent))
+    pattern = rf'fsync\(\d+<{directory}/.*"{directory}/result".*fsync\(\d+<{directory}>'
+    assert re.search(pattern, trace.read_text(), re.DOTALL), trace.read_text()
+
+
+@pytest.mark.parametrize("may_change_group", [True, False])
+def test_replaced_file_is_readable_by_no_other_group(space: Space, may_change_group: bool) -> None:
+    with space.open() as process:
+        process.put(("data", b"contents"))
+    path = space.create_directory() / "input"
+    prefix = "" if may_change_group else "setpriv --bounding-set=-chown"
+    for mode, narrowed_mode in [(0o640, 0o600), (0o664, 0o644), (0o604, 0o604), (0o755, 0o755)]:
+        path.touch()
+        os.chown(path, -1, OTHER_ID)
+        path.chmod(mode)
+        run_with_prefix(space, prefix, "tuple", "read", "data", "--file", path)
+        expected = (OTHER_ID, mode) if may_change_group else (os.getegid(), narrowed_mode)
+        assert (path.stat().st_gid, path.stat().st_mode & 0o7777) == expected
+
+
+def test_put_file_refuses_a_file_that_another_user_extends(space: Space) -> None:
+    path = write_file(space, "forcing", "first half")
+    os.chown(path, OTHER_ID, OTHER_ID)
+    # The file stays recent, however late the command starts.
+    os.utime(path, (time.time() + 3600,) * 2)
+    command = f"setpriv --bounding-set=-lease tuplelog tuple put --space {space.name} --file {path}"
+    options = ["-e", "inject=/nanosleep:signal=STOP:when=1"]
+    with stop_after_system_call(space, options, [*command.split(), "forcing"]):
+        path.write_text("first half, second half")
+    assert space.read_all(("forcing", bytes)) == []
+
+
+def test_history_streams_a_taken_file(space: Space) -> None:
+    """A file may exceed the memory, and the log of a killed `tuple take` has its only copy."""
+    contents = numpy.random.default_rng(1).bytes(64 * MIB)
+    last_fields: dict[str, Any] = {"file": contents, "array": numpy.zeros(17 * MIB, "u1")}
+    for name, last_field in last_fields.items():
+        with contextlib.closing(space.open(name)) as process:
+            process.put(("data", last_field))
+            process.take(("data", type(last_field)))
+    prefix = f"{sys.executable} {write_file(space, 'measure.py', MEMORY_PROGRAM)}"
+    command = ["process", "history", "--contents"]
+    text = run_with_prefix(space, prefix, *command, "file")
+    rows = json.loads(run_with_prefix(space, "", *command, "file", "--json").stdout)
+    expected = [f'2 ("data", hex:{contents.hex()})', [["data", {"hex": contents.hex()}]]]
+    # pytest would compare the long strings line by line.
+    is_equal = [text.stdout.splitlines()[1], rows[1]["tuples"]] == expected
+    assert is_equal
+    assert int(text.stderr) < 3 * len(contents)
+    rows = json.loads(run_with_prefix(space, "", *command, "array", "--json").stdout)
+    assert rows[1]["tuples"][0][1]["shape"] == [17 * MIB]
+
+
+def test_hot_standby_recreates_no_published_file(cluster: Cluster) -> None:
+    """It could be killed between two versions of the file."""
+    cluster.start("--servers", "1", "--agents", "2", "--", *SERVER_OPTIONS)
+    space, directory = Space(cluster, "standby"), cluster.working_directory
+    program = """
+    import os, tuplelog
+    from pathlib import Path
+    Path(f"started-{os.getpid()}").touch()
+    with tuplelog.open() as process:
+        for version in "12":
+            process.create_staging_path("forecast").write_text(version)
+            process.publish("forecast")
+            if len(list(Path().glob("started-*"))) == 2:
+                os._exit(1)
+        process.put(("published",))
+        process.take(("stop",))
+    """
+    space.submit_job("--standby=hot", "--env=TUPLELOG_SYNC_OUTPUT=false", *create_command(program))
+    space.wait_for_tuples(("published",), 1)
+    (directory / "forecast").unlink()
+    (original,) = directory.glob("started-*")
+    (agent,) = [node for node in cluster.get_nodes("agent") if node.list_worker_pids()]
+    with pause_processes([agent.pid, *agent.list_worker_pids()]):
+        (standby, *_) = wait_until(lambda: set(directory.glob("started-*")) - {original})
+        wait_until(lambda: not is_running(int(standby.name.split("-")[1])))
+    with space.open() as process:
+        process.put(("stop",))
+    space.wait_for_job()
+    # A successor has recreated the last version if the pause has outlasted the lease.
+    assert not (directory / "forecast").exists() or (directory / "forecast").read_text() == "2"
+
+
+def test_download_in_exec_has_the_umask_of_its_command(space: Space) -> None:
+    script = """
+        echo contents > source; tuplelog tuple put --file source data
+        for mask in 077 002 027; do
+            (umask $mask; tuplelog tuple read --file copy-$mask data; touch own-$mask)
+            [ $(stat -c %a copy-$mask) = $(stat -c %a own-$mask) ]
+        done
+    """
+    run_script(space, f"--max-failures 1 {IN_SCRATCH}", script)
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    ["", "while kill -0 $$ 2> /dev/null; do :; done; seq 300000 | gzip > /dev/null;"],
+    ids=["at_once", "later"],
+)
+def test_script_that_leaves_a_command_in_the_background_fails(space: Space, prefix: str) -> None:
+    script = f'echo result > history; ({prefix} tuplelog publish history "$home/history") &'
+    result = space.run_job(*create_arguments(space, f"--max-failures 1 {IN_SCRATCH}", script))
+    assert (
+        read_file(space, "history") == "result\n"
+        or "wait for that" in result.stdout + result.stderr
+    )
+
+
+def test_script_that_leaves_a_monitor_in_the_background_finishes(space: Space) -> None:
+    run_script(space, f"--max-failures 1 {IN_SCRATCH}", "sleep 1000 &")
+
+
+def test_snapshot_whose_writeback_has_failed_is_no_checkpoint(space: Space) -> None:
+    (state := space.create_directory() / "state").mkdir()
+    (state / "ocean").write_bytes(bytes(65 * MIB))
+    program = f"process.checkpoint_directory({str(state)!r}); process.finish()"
+    options = ["-f", "-o", os.devnull, "-e", "inject=sync_file_range:error=EIO"]
+    command = ["strace", *options, *create_client(space, program)]
+    assert "Input/output error" in subprocess.run(command, capture_output=True, text=True).stderr
