@@ -22,6 +22,20 @@ These figures are those of a prototype on one busy machine with capped links, mo
 
 With all of them, the prototype recovered the 6,400 workers in 13.2 s (one run).
 
+## Links that lose packets
+
+With 96 workers on links of 100 Mbit/s and queues of 10 ms, TCP loses 3 to 7% of its packets, and pauses for seconds. That showed three more faults. Each row adds one change; the figures are from debug builds.
+
+| Change | 96 `put_many` of 4 MB | 96 `read_all` of 12 MB |
+|---|---|---|
+| None | 25 and 73 leaderships lost, a server blamed | 58 and 31 lost; 1.45 and 1.40 times the bytes |
+| Moving bytes and back-pressure restart a probe | 0 and 0 | 23 and 23; 1.30 and 1.34 |
+| The connections of heartbeats do not double their retransmission timeout | 0 and 0 | 0 and 16; 1.34 and 1.40 |
+| That timeout is 50 ms, which needs Linux 6.15 | 0 and 0 | 0 and 0; 1.37 and 1.36 |
+| A transfer may pause for twice its age | not run | 0 in three runs; 1.09 to 1.12 |
+
+The duplicates were first taken for an effect of the elections, and stayed without those. A fetch was sent again after any pause of 750 ms. A fixed longer timeout would have delayed every survivor whose server dies.
+
 ## What failed
 
 - Renewing an upload permit while bytes arrive changed neither time nor memory, and did not end the burst.

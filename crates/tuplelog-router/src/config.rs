@@ -24,10 +24,13 @@ pub struct RouterConfig {
     /// While bytes move between the router and a server, the timeouts of its requests restart, for up
     /// to this long after each was sent.
     pub max_transfer_time: Duration,
+    /// The longest pause of such a transfer after which its request is not yet repeated.
+    pub max_transfer_pause: Duration,
     /// A call, a chunk or a slice of this length is a *large upload*. It costs more to repeat than a round trip.
     pub large_upload_bytes: usize,
-    /// The backoff of a large upload that a busy leader has refused is this many times as long.
-    pub large_upload_backoff_factor: u32,
+    /// The upper limit of the backoff of a large upload or a fetch that a busy server has refused. A
+    /// download has over a hundred fetches.
+    pub max_busy_backoff: Duration,
 
     /// The lower limit of the interval between route queries, and of their timeout.
     pub min_query_interval: Duration,
@@ -93,8 +96,9 @@ impl Default for RouterConfig {
             retransmit_timeout: Duration::from_secs(4),
             max_timeout: Duration::from_secs(30),
             max_transfer_time: Duration::from_secs(300),
+            max_transfer_pause: Duration::from_secs(8),
             large_upload_bytes: 64 << 10,
-            large_upload_backoff_factor: 8,
+            max_busy_backoff: Duration::from_secs(2),
             min_query_interval: Duration::from_millis(250),
             max_query_interval: Duration::from_secs(2),
             max_first_query_delay: Duration::from_millis(750),
@@ -126,6 +130,7 @@ impl RouterConfig {
     pub(crate) fn assert_valid(&self) {
         assert!(self.min_backoff <= self.max_backoff, "{self:?}");
         assert!(self.failover_timeout.max(self.retransmit_timeout) <= self.max_timeout, "{self:?}");
+        assert!(self.failover_timeout <= self.max_transfer_pause, "{self:?}");
         assert!(self.max_timeout <= self.max_transfer_time, "{self:?}");
         assert!(self.min_query_interval <= self.max_query_interval, "{self:?}");
         // Otherwise the deadline of a blocked take could expire on a healthy shard.

@@ -269,6 +269,13 @@ impl LinkMonitor {
         }
     }
 
+    /// Restarts the window of the pending probe of `store`, which waits behind other bytes.
+    pub fn restart_probe(&mut self, now: Instant, store: StoreId) {
+        if let Some(probe) = self.links.get_mut(&store).and_then(|link| link.probe.as_mut()) {
+            probe.started_at = now;
+        }
+    }
+
     /// Forgets the link to `store`, whose failures have a known cause, and does not probe it before `end`.
     pub fn ignore_server(&mut self, store: StoreId, end: Instant) {
         self.links.insert(store, Link { ignored_until: Some(end), ..Link::default() });

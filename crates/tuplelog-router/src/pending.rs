@@ -64,6 +64,8 @@ pub(crate) struct PendingRequest {
     /// When a healthy leader last refused it for the sake of another client, or bytes last moved between
     /// the router and its server.
     pub postponed_at: Option<Instant>,
+    /// Until then its reply may be in transit, so a timeout of another request at its server does not move it.
+    pub in_transit_until: Option<Instant>,
     /// The connections that have failed after `postponed_at`.
     pub interruption_count: u32,
     pub failure_count: u32,
@@ -89,6 +91,7 @@ impl PendingRequest {
         };
         Self {
             upload_bytes,
+            in_transit_until: None,
             interruption_count: 0,
             message: Arc::new(message),
             target: None,
@@ -263,8 +266,15 @@ impl PendingRequest {
     }
 
     /// Notes that bytes moved between the router and the server of the request at `time`.
+    ///
+    /// A transfer that has been slow so far is on a congested link, where TCP pauses for seconds. So the
+    /// pause that it may make grows with its age, and a dead server still delays a young one by little.
     pub fn record_progress(&mut self, config: &RouterConfig, time: Instant) {
         self.restart_timeout(config, time);
+        let pause =
+            (2 * (time - self.sent_at)).clamp(config.failover_timeout, config.max_transfer_pause);
+        let end = (time + pause).min(self.sent_at + config.max_transfer_time);
+        (self.in_transit_until, self.send_at) = (Some(end), self.send_at.max(end));
         if self.busy_cause.is_none() && self.interruption_count < MAX_INTERRUPTION_COUNT {
             (self.healthy_at, self.postponed_at) = (self.healthy_at.max(time), Some(time));
         }
@@ -317,13 +327,12 @@ impl PendingRequest {
     }
 
     pub fn back_off(&mut self, config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) {
-        let mut backoff =
-            (config.min_backoff * (1 << self.failure_count.min(10))).min(config.max_backoff);
-        if self.busy_cause.is_some() && self.is_large_upload(config) {
-            backoff *= config.large_upload_backoff_factor;
-        }
+        let is_fetch = self.get_shard().is_some() && !self.needs_leader();
+        let is_costly = self.busy_cause.is_some() && (is_fetch || self.is_large_upload(config));
+        let max_backoff = if is_costly { config.max_busy_backoff } else { config.max_backoff };
+        let backoff = (config.min_backoff * (1 << self.failure_count.min(10))).min(max_backoff);
         self.failure_count = self.failure_count.saturating_add(1);
-        self.target = None;
+        (self.target, self.in_transit_until) = (None, None);
         self.send_at = now + backoff.mul_f64(0.5 + random.f64() / 2.0);
         self.query_at = self.query_at.min(self.send_at);
     }

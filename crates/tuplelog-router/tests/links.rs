@@ -213,6 +213,19 @@ fn small_replies_do_not_excuse_a_stuck_probe() {
 }
 
 #[test]
+fn worker_reports_neither_a_link_nor_a_stall_while_its_server_announces_back_pressure() {
+    let mut fixture = Fixture::start_worker(1);
+    fixture.inject_fault(0, Fault::DropsLargeMessages);
+    let start_time = fixture.now;
+    for _ in 0..40 {
+        fixture.router.handle_back_pressure(fixture.now, StoreId(0), Channel::Interactive);
+        fixture.router.set_stall(fixture.now, fixture.now - start_time);
+        fixture.run_for(500);
+    }
+    assert_eq!((fixture.reports.len(), fixture.isolation_count), (0, 0));
+}
+
+#[test]
 fn starved_client_reports_a_link_only_after_it_has_run_for_a_window() {
     let mut fixture = Fixture::start_worker(3);
     fixture.inject_fault(0, Fault::Disconnects);

@@ -225,6 +225,22 @@ fn request_is_neither_repeated_nor_stalled_while_bytes_of_its_server_move() {
 }
 
 #[test]
+fn fetch_outlasts_a_pause_of_its_transfer_in_proportion_to_its_age() {
+    for (age_ms, pause_ms) in [(100, 750), (1_000, 2_000), (10_000, 8_000)] {
+        let mut fixture = Fixture::new();
+        fixture.send(Request::FetchTuples(vec![TupleId(1)], FetchMode::Mandatory));
+        let [store] = fixture.advance(1)[..] else { panic!("expected one transmission") };
+        fixture.silent_store = Some(store);
+        for _ in 0..age_ms / 100 {
+            fixture.advance(100);
+            fixture.router.handle_partial_message(fixture.now, store);
+        }
+        assert_eq!(fixture.advance(pause_ms - 10), []);
+        assert_eq!(fixture.advance(20).len(), 1);
+    }
+}
+
+#[test]
 fn request_whose_transfers_keep_failing_is_stalled_although_bytes_move() {
     let mut fixture = Fixture::with_chunk_shard();
     let (id, started_at) = (fixture.send(Request::StoreChunk(create_chunk())), fixture.now);

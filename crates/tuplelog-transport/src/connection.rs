@@ -185,7 +185,7 @@ impl Connection {
     }
 
     /// Returns how many bytes of the next frame are still to come, if it has begun.
-    pub(crate) fn get_missing_bytes(&self) -> Option<usize> {
+    pub fn get_missing_bytes(&self) -> Option<usize> {
         self.decoder.get_missing_bytes()
     }
 
@@ -218,6 +218,16 @@ impl Connection {
     /// the network, whether or not the peer is busy.
     pub fn measure_queue_delay(&self) -> Result<std::time::Duration, ConnectionError> {
         Ok(crate::socket::measure_queue_delay(&self.socket)?)
+    }
+
+    /// Returns the bytes that the TCP of the peer has acknowledged, or 0 if the socket has failed.
+    pub fn count_acknowledged_bytes(&self) -> u64 {
+        crate::socket::read_tcp_info(&self.socket).map_or(0, |info| info.tcpi_bytes_acked)
+    }
+
+    /// Tunes the connection for a few small messages that must survive the losses of a congested link.
+    pub fn hasten_retransmissions(&self) {
+        crate::socket::hasten_retransmissions(&self.socket)
     }
 
     pub(crate) fn socket(&self) -> &TcpStream {

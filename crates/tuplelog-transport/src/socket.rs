@@ -164,17 +164,29 @@ fn create_socket(
 /// share one. Otherwise a source address has only about 28,000 connections in all.
 #[cfg(target_os = "linux")]
 fn defer_port_choice(socket: &TcpSocket) -> io::Result<()> {
-    let enabled: libc::c_int = 1;
-    // SAFETY: the descriptor is open, and the pointer and the length describe `enabled`.
-    let status = unsafe {
-        libc::setsockopt(
-            socket.as_raw_fd(),
-            libc::IPPROTO_IP,
-            libc::IP_BIND_ADDRESS_NO_PORT,
-            (&raw const enabled).cast(),
-            size_of_val(&enabled) as libc::socklen_t,
-        )
-    };
+    set_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)
+}
+
+/// Makes TCP repeat a lost segment of a sparse stream soon, and without doubling the delay. Two losses
+/// otherwise take 600 ms, which is an election timeout. A kernel that lacks an option keeps its default.
+pub(crate) fn hasten_retransmissions(socket: &TcpStream) {
+    /// Since Linux 6.15.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// Above the 40 ms by which Linux usually delays an acknowledgement.
+    const MIN_TIMEOUT_MICROSECONDS: libc::c_int = 50_000;
+    let _ = set_option(socket, libc::IPPROTO_TCP, libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
+    let _ = set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, MIN_TIMEOUT_MICROSECONDS);
+}
+
+fn set_option(
+    socket: &impl AsRawFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and `pointer` and `length` describe `value`.
+    let status = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 

@@ -9,13 +9,14 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 import tuplelog
 from testbed.cluster import Cluster
 from testbed.network import drop_packets, run_shell
-from testbed.space import Space, create_command
+from testbed.space import MIB, Space, create_command, fork_client
 from testbed.waiting import wait_until
 
 #: The source address of a client without `TUPLELOG_SOURCE_IP`.
@@ -116,6 +117,48 @@ def test_replay_downloads_its_tuples_once(
     with cap_links([CLIENT_IP], "30mbit") as sum_bytes:
         read_fields().close()
         assert sum_bytes() <= MAX_BYTE_RATIO * tuple_count * SMALL_TUPLE_BYTES
+
+
+def measure_peak_bytes(pid: int) -> int:
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) * 1024
+
+
+def test_simultaneous_readers_share_one_budget_of_replies(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """64 processes each read 24 MB, or 1.5 GB in all."""
+    space, tuple_count = start_cluster(cluster, monkeypatch, "--servers", "1"), 1500
+    put_fields(space, tuple_count)
+    pid = cluster.get_nodes("server")[0].pid
+    first_bytes = measure_peak_bytes(pid)
+    expected = [("field", key, bytes(SMALL_TUPLE_BYTES)) for key in range(tuple_count)]
+
+    def read_fields(process: tuplelog.Process, rank: int) -> None:
+        assert sorted(process.read_all(("field", int, bytes))) == expected
+
+    with cap_links([CLIENT_IP], "1gbit") as sum_bytes:
+        run_together(space, 64, read_fields)
+        assert sum_bytes() <= MAX_BYTE_RATIO * 64 * tuple_count * SMALL_TUPLE_BYTES
+    assert measure_peak_bytes(pid) - first_bytes < 768 * MIB
+
+
+def test_throttled_readers_do_not_starve_another(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Their replies exceed the budget, and would take 20 minutes."""
+    space, tuple_count = start_cluster(cluster, monkeypatch, "--servers", "1"), 1500
+    put_fields(space, tuple_count)
+    slow_ip = "127.0.9.1"
+
+    def read_slowly() -> None:
+        os.environ["TUPLELOG_SOURCE_IP"] = slow_ip
+        run_together(space, 16, lambda process, _: process.read_all(("field", int, bytes)))
+
+    with cap_links([slow_ip], "2mbit") as sum_bytes, fork_client(read_slowly):
+        wait_until(lambda: sum_bytes() > MIB)
+        with space.open(deadline=60) as process:
+            assert len(process.read_all(("field", int, bytes))) == tuple_count
 
 
 def start_workers(space: Space, count: int, call: str) -> None:

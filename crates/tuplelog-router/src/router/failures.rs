@@ -12,13 +12,12 @@ impl Router {
         let silent_stores: Vec<_> = (self.pending.values())
             .filter(|request| request.send_at <= now && !request.needs_leader())
             .filter_map(|request| request.target)
-            .filter(|(store, _)| !self.transfers.is_moving(&self.config, now, *store))
             .collect();
         silent_stores.into_iter().for_each(|(store, _)| self.abandon_server(now, store));
     }
 
     /// Suspects `store`, and moves its fetches and fan-outs elsewhere: no query tests a suspected server, so
-    /// they would wait for their full timeout.
+    /// they would wait for their full timeout. A fetch whose reply may be in transit stays until that has paused.
     pub(super) fn abandon_server(&mut self, now: Instant, store: StoreId) {
         self.detector.suspect_server(&self.config, now, store);
         self.relays.exclude_relay(store);
@@ -27,7 +26,7 @@ impl Router {
             if request.is_fanned_out() {
                 (request.target, request.send_at) = (None, now);
             } else if !request.needs_leader() {
-                request.send_at = now;
+                request.send_at = request.in_transit_until.map_or(now, |end| end.max(now));
             }
         }
     }

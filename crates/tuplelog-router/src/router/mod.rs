@@ -29,7 +29,6 @@ use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 
 use self::links::{FailureReports, PROBE_NUMBER};
 use self::queries::RouteQueries;
-use self::transfers::Transfers;
 use crate::config::RouterConfig;
 use crate::endpoint::{Endpoint, Transmit};
 use crate::failure_detector::FailureDetector;
@@ -66,7 +65,8 @@ pub struct Router {
     gateways: Gateways,
     /// When a relay last delivered the reply to a fence or a gather, if no timeout reflects that yet.
     fan_out_reply_at: Option<Instant>,
-    transfers: Transfers,
+    /// When bytes of a long message last moved to or from each server, if no timeout reflects that yet.
+    progress_times: BTreeMap<StoreId, Instant>,
     homes: Homes,
     links: LinkMonitor,
     failure_reports: Option<FailureReports>,
@@ -103,7 +103,7 @@ impl Router {
             detector: FailureDetector::default(),
             gateways: Gateways::default(),
             fan_out_reply_at: None,
-            transfers: Transfers::default(),
+            progress_times: BTreeMap::new(),
             homes: Homes::new(seed),
             links: LinkMonitor::new(config.probes),
             failure_reports: None,
@@ -322,7 +322,7 @@ impl Router {
             return;
         }
         let is_redirected = request.target.is_none() && request.busy_cause.is_none();
-        request.relay = None;
+        (request.relay, request.in_transit_until) = (None, None);
         request.target = match request.get_shard() {
             Some(shard) if request.needs_leader() => self.routes.get_leader(shard),
             Some(shard) => (request
@@ -531,7 +531,7 @@ impl Endpoint for Router {
     }
 
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
-        self.extend_transfer_timeouts(now);
+        self.extend_transfer_timeouts();
         self.abandon_server(now, store);
         self.record_failed_connection(now, store);
         self.homes.record_failure(now, store);
@@ -561,7 +561,7 @@ impl Endpoint for Router {
 
     fn handle_timeout(&mut self, now: Instant) {
         self.extend_fan_out_timeouts();
-        self.extend_transfer_timeouts(now);
+        self.extend_transfer_timeouts();
         self.expire_query(now);
         self.abandon_silent_servers(now);
         self.handle_link_timeout(now);

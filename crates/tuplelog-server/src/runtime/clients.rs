@@ -4,6 +4,7 @@
 //! each, and writes the replies with one system call for each connection.
 
 mod back_pressure;
+mod reply_budget;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use tuplelog_transport::{
 };
 
 use self::back_pressure::BackPressureTimer;
+use self::reply_budget::ReplyAccount;
+pub(super) use self::reply_budget::ReplyBudget;
 use super::call_rate::CallRateMeter;
 use super::handshakes::admit_connection;
 use super::intake::{Intake, Submission};
@@ -61,6 +64,7 @@ struct Client {
     /// A request that waits for capacity at its destination. The connection is not read meanwhile.
     blocked_request: Option<BoxFuture<'static, ()>>,
     back_pressure: BackPressureTimer,
+    reply_account: ReplyAccount,
     has_new_replies: bool,
     /// Its requests less its replies. Some requests get no reply, so this can be too high.
     unanswered_count: usize,
@@ -69,6 +73,11 @@ struct Client {
 impl Client {
     fn is_interactive_client(&self) -> bool {
         (self.role, self.channel) == (Role::Client, Channel::Interactive)
+    }
+
+    fn update_reply_charge(&mut self, budget: &ReplyBudget) {
+        let context = &mut Context::from_waker(&self.waker);
+        self.reply_account.update_charge(context, &self.connection, budget);
     }
 
     /// Returns whether to tell the client now that its connection is unread.
@@ -143,8 +152,11 @@ impl Clients {
             let Some(id) = self.ready_ids.pop_front() else { break };
             if let Poll::Ready(Err(cause)) = self.poll_client(id) {
                 self.close_connection(id, &cause);
-            } else if self.clients.get_mut(&id).is_some_and(Client::poll_back_pressure) {
-                self.replies.push((id, ServerMessage::Path(PathNotice::BackPressure)));
+            } else if let Some(client) = self.clients.get_mut(&id) {
+                client.update_reply_charge(&self.mailboxes.reply_budget);
+                if client.poll_back_pressure() {
+                    self.replies.push((id, ServerMessage::Path(PathNotice::BackPressure)));
+                }
             }
         }
         if let Some(meter) = &mut self.call_rate_meter {
@@ -176,6 +188,7 @@ impl Clients {
                 continue;
             }
             client.has_new_replies = true;
+            self.mailboxes.reply_budget.limit_reply(message, client.connection.queued_bytes());
             if client.connection.queued_bytes() > MAX_UNSENT_BYTES
                 || client.connection.queue(message).is_err()
             {
@@ -183,6 +196,8 @@ impl Clients {
                 // The next pass hands over the disconnect.
                 client.waker.wake_by_ref();
                 self.close_connection(*id, &ConnectionError::Closed);
+            } else {
+                client.update_reply_charge(&self.mailboxes.reply_budget);
             }
         }
         self.datagrams.iter_mut().for_each(DatagramServer::flush_replies);
@@ -192,6 +207,7 @@ impl Clients {
             {
                 let was_paused = client.connection.queued_bytes() >= READ_PAUSE_BYTES;
                 let result = client.connection.poll_flush(&mut Context::from_waker(&client.waker));
+                client.update_reply_charge(&self.mailboxes.reply_budget);
                 if was_paused || matches!(result, Poll::Ready(Err(_))) {
                     client.waker.wake_by_ref();
                 }
@@ -251,6 +267,7 @@ impl Clients {
             upload: Upload::default(),
             blocked_request: None,
             back_pressure: BackPressureTimer::default(),
+            reply_account: ReplyAccount::default(),
             has_new_replies: false,
             unanswered_count: 0,
         };
@@ -263,7 +280,8 @@ impl Clients {
     }
 
     fn close_connection(&mut self, id: ConnectionId, cause: &ConnectionError) {
-        let Some(client) = self.clients.remove(&id) else { return };
+        let Some(mut client) = self.clients.remove(&id) else { return };
+        client.reply_account.set_charge(&self.mailboxes.reply_budget, 0);
         self.mailboxes
             .client_count
             .fetch_sub(client.is_interactive_client().into(), Ordering::Relaxed);
@@ -324,10 +342,14 @@ impl Clients {
         }
         let mut received_bytes = 0;
         while received_bytes < PASS_CONNECTION_BYTES && blocked_request.is_none() {
-            let (frame, upload_permit) = match client.channel {
-                Channel::Interactive => (ready!(connection.poll_receive(context))?, None),
-                Channel::Bulk => {
-                    ready!(upload.poll_receive(context, connection, &self.mailboxes.upload_budget))?
+            let (frame, upload_permit) = match (client.channel, client.role) {
+                // Their heartbeats and reports must not wait behind the calls of clients.
+                (Channel::Interactive, Role::Server | Role::Agent) => {
+                    (ready!(connection.poll_receive(context))?, None)
+                }
+                (channel, _) => {
+                    let budget = &self.mailboxes.upload_budgets[channel as usize];
+                    ready!(upload.poll_receive(context, connection, budget))?
                 }
             };
             received_bytes += frame.len();

@@ -13,16 +13,18 @@ use tuplelog_protocol::message::{Channel, ForwardedRequest, Role, ServerMessage,
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_transport::{Connection, Incoming};
 
+use super::clients::ReplyBudget;
 use super::error::ServerError;
 use super::stall_gate::StallGate;
 use super::thread_layout::ThreadLayout;
+use super::upload::UploadBudget;
 use crate::coordinator::Audience;
 use crate::engine::{EngineInput, EngineLayout, EngineReport};
 
 /// The bytes of requests that may wait for one engine. Beyond it, connections are not read.
 const REQUEST_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
-/// The bytes of large requests that the server receives at a time. Other senders wait in TCP.
-const UPLOAD_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
+/// A request on an interactive connection that lacks at most this does not wait for the upload budget.
+const EXEMPT_UPLOAD_BYTES: usize = 128 << 10;
 /// The bytes of forwarded calls that may wait for their replies.
 const FORWARD_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// The number of urgent requests that may wait for one engine.
@@ -109,7 +111,9 @@ pub(super) struct Mailboxes {
     coordinator: UnboundedSender<CoordinatorMessage>,
     /// The number of requests that may wait for the coordinator.
     pub coordinator_budget: Arc<Semaphore>,
-    pub upload_budget: Arc<Semaphore>,
+    /// Indexed by `Channel`, so that no call waits behind chunks.
+    pub upload_budgets: [UploadBudget; 2],
+    pub reply_budget: ReplyBudget,
     pub forwarder: UnboundedSender<ForwarderMessage>,
     pub forward_budget: Arc<Semaphore>,
     pub stall_gate: StallGate,
@@ -145,8 +149,9 @@ impl Mailboxes {
             assigned_counts: Default::default(),
             coordinator,
             coordinator_budget: Arc::new(Semaphore::new(1024)),
-            upload_budget: Arc::new(Semaphore::new(UPLOAD_BUDGET_BYTES)),
+            upload_budgets: [EXEMPT_UPLOAD_BYTES, 0].map(UploadBudget::new),
             forwarder,
+            reply_budget: ReplyBudget::default(),
             forward_budget: Arc::new(Semaphore::new(FORWARD_BUDGET_BYTES)),
             stall_gate: StallGate::default(),
             is_stopped: watch::Sender::new(false),

@@ -49,6 +49,10 @@ pub(super) fn decode_lane(lane: u32) -> ShardId {
     }
 }
 
+fn has_heartbeats(engine: EngineId, lane: Lane) -> bool {
+    lane == if engine.kind == ShardKind::Tuple { Lane::Liveness } else { Lane::Main }
+}
+
 enum Link {
     Connecting {
         attempt: BoxFuture<'static, Result<Connection, ConnectError>>,
@@ -69,7 +73,15 @@ enum Link {
 
 impl Link {
     /// Replaces the link by `connection`, which also takes the messages that waited for one.
-    fn set_connection(&mut self, mut connection: Connection, dialer: StoreId) {
+    fn set_connection(
+        &mut self,
+        mut connection: Connection,
+        dialer: StoreId,
+        has_heartbeats: bool,
+    ) {
+        if has_heartbeats {
+            connection.hasten_retransmissions();
+        }
         if let Self::Connecting { waiting_messages, .. } = self {
             waiting_messages.iter().for_each(|message| queue_message(&mut connection, message));
         }
@@ -77,11 +89,16 @@ impl Link {
             Self::Connected { connection: Box::new(connection), dialer, opened_at: Instant::now() };
     }
 
-    fn flush(&mut self, context: &mut Context<'_>, own_store: StoreId) -> Result<(), ConnectError> {
+    fn flush(
+        &mut self,
+        context: &mut Context<'_>,
+        own_store: StoreId,
+        has_heartbeats: bool,
+    ) -> Result<(), ConnectError> {
         if let Self::Connecting { attempt, .. } = self
             && let Poll::Ready(connection) = attempt.poll_unpin(context)
         {
-            self.set_connection(connection?, own_store);
+            self.set_connection(connection?, own_store, has_heartbeats);
         }
         match self {
             Self::Connected { connection, .. } => drop(connection.poll_flush(context)?),
@@ -137,7 +154,8 @@ impl Peers {
         if has_dialed && self.store < from {
             return self.receive_only.push((from, connection));
         }
-        self.links.entry((from, lane)).or_insert(Link::Closed).set_connection(connection, from);
+        let link = self.links.entry((from, lane)).or_insert(Link::Closed);
+        link.set_connection(connection, from, has_heartbeats(self.engine, lane));
     }
 
     /// Queues `message` for the next [`Self::flush`], or drops it.
@@ -171,8 +189,8 @@ impl Peers {
     /// Writes the queued messages, and returns the stores whose connections failed.
     pub fn flush(&mut self, context: &mut Context<'_>, now: Instant) -> Vec<StoreId> {
         let mut unreachable_stores = Vec::new();
-        self.links.retain(|&(store, _), link| {
-            if let Err(cause) = link.flush(context, self.store) {
+        self.links.retain(|&(store, lane), link| {
+            if let Err(cause) = link.flush(context, self.store, has_heartbeats(self.engine, lane)) {
                 tracing::debug!(%store, %cause, "replication connection failed");
                 *link = Link::Failed { retry_at: now + SERVERS.raft_heartbeat_interval };
                 unreachable_stores.push(store);

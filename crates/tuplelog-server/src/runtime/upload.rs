@@ -9,13 +9,36 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::Sleep;
+use tokio::time::{Sleep, sleep};
+use tuplelog_protocol::limits::MAX_FRAME_BYTES;
 use tuplelog_protocol::timing::CALLS;
 use tuplelog_transport::{Connection, ConnectionError};
 
 use super::intake::acquire_budget;
 
-/// The state of the next frame of a bulk connection.
+/// The bytes of large requests that start to arrive at a time. Other senders wait in TCP.
+const PROMPT_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
+/// The bytes of those that take longer than `CALLS.grant_timeout`. They leave the first budget, so that a few
+/// slow senders delay no others.
+const SLOW_BUDGET_BYTES: usize = 4 * MAX_FRAME_BYTES;
+
+/// The budget of the connections of one channel.
+pub(super) struct UploadBudget {
+    prompt: Arc<Semaphore>,
+    slow: Arc<Semaphore>,
+    /// A frame that lacks at most this needs no permit.
+    exempt_bytes: usize,
+}
+
+impl UploadBudget {
+    pub fn new(exempt_bytes: usize) -> Self {
+        let [prompt, slow] =
+            [PROMPT_BUDGET_BYTES, SLOW_BUDGET_BYTES].map(|length| Arc::new(Semaphore::new(length)));
+        Self { prompt, slow, exempt_bytes }
+    }
+}
+
+/// The state of the next frame of a connection.
 #[derive(Default)]
 pub(super) enum Upload {
     #[default]
@@ -24,8 +47,10 @@ pub(super) enum Upload {
     Granted {
         permit: OwnedSemaphorePermit,
         timeout: Pin<Box<Sleep>>,
+        /// What the frame lacked when `timeout` started.
+        missing_bytes: usize,
     },
-    /// The frame is complete already, or its permit has timed out.
+    /// The frame is nearly complete already, or its sender has paused or died.
     Unbudgeted,
 }
 
@@ -35,32 +60,54 @@ impl Upload {
         &mut self,
         context: &mut Context<'_>,
         connection: &mut Connection,
-        budget: &Arc<Semaphore>,
+        budget: &UploadBudget,
     ) -> Poll<Result<(Bytes, Option<OwnedSemaphorePermit>), ConnectionError>> {
         if let Self::Idle = self {
-            *self = match ready!(connection.poll_missing_bytes(context))? {
-                0 => Self::Unbudgeted,
-                missing_bytes => {
-                    Self::Waiting(acquire_budget(Arc::clone(budget), missing_bytes).boxed())
+            let missing_bytes = ready!(connection.poll_missing_bytes(context))?;
+            *self = match missing_bytes <= budget.exempt_bytes {
+                true => Self::Unbudgeted,
+                false => {
+                    Self::Waiting(acquire_budget(Arc::clone(&budget.prompt), missing_bytes).boxed())
                 }
             };
         }
         if let Self::Waiting(permit) = self {
             let permit = ready!(permit.poll_unpin(context));
-            *self = Self::Granted {
-                permit,
-                timeout: Box::pin(tokio::time::sleep(CALLS.grant_timeout)),
-            };
+            let timeout = Box::pin(sleep(CALLS.grant_timeout));
+            *self = Self::Granted { missing_bytes: permit.num_permits(), permit, timeout };
         }
-        if let Self::Granted { timeout, .. } = self
-            && timeout.poll_unpin(context).is_ready()
-        {
-            *self = Self::Unbudgeted;
-        }
-        let frame = ready!(connection.poll_receive(context))?;
+        let Poll::Ready(frame) = connection.poll_receive(context)? else {
+            self.poll_timeout(context, connection, budget);
+            return Poll::Pending;
+        };
         Poll::Ready(Ok(match std::mem::take(self) {
             Self::Granted { permit, .. } => (frame, Some(permit)),
             _ => (frame, None),
         }))
+    }
+
+    /// A frame keeps a permit for as long as its bytes arrive.
+    fn poll_timeout(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: &Connection,
+        budget: &UploadBudget,
+    ) {
+        while let Self::Granted { permit, timeout, missing_bytes } = self
+            && timeout.poll_unpin(context).is_ready()
+        {
+            let remaining_bytes = connection.get_missing_bytes().unwrap_or(0);
+            if std::mem::replace(missing_bytes, remaining_bytes) == remaining_bytes {
+                *self = Self::Unbudgeted;
+                return;
+            }
+            *timeout = Box::pin(sleep(CALLS.grant_timeout));
+            if Arc::ptr_eq(permit.semaphore(), &budget.prompt)
+                && let Ok(slow_permit) =
+                    Arc::clone(&budget.slow).try_acquire_many_owned(permit.num_permits() as u32)
+            {
+                *permit = slow_permit;
+            }
+        }
     }
 }

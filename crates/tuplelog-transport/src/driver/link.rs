@@ -293,6 +293,9 @@ impl Link {
         }
         activity.has_partial_message =
             link.connection.get_missing_bytes().is_some_and(|bytes| Some(bytes) != missing_bytes);
+        if activity.has_partial_message {
+            link.outage = OutageMonitor::Idle;
+        }
         // The notice of a server that has too many unsent replies waits behind those.
         if activity.has_back_pressure
             || activity.has_partial_message && link.connection.queued_bytes() > 0
