@@ -26,6 +26,12 @@ never finishes, but a stalled flush suspends the job, which resumes once there i
 crash before that repeats the computation, and loses no state.
 
 **Cost.** A job whose last checkpoints do not fit is suspended instead of finished. A hot standby that saves checkpoints needs a second buffer.
+A Python worker saved 20 MB 15 times and finished, on three servers of 0.9.0 and three cores of a loaded machine. The clients alternated, with 15 runs each:
+
+| Client | Pause of `checkpoint`, median (range of the runs) | `finish`, median (range) |
+|---|---|---|
+| 0.9.0, release build | 3.99 ms (3.52 to 5.16) | 139 ms (108 to 407) |
+| With the fix, development build | 3.96 ms (2.96 to 5.37) | 148 ms (91 to 291) |
 
 **Tests.** `last_checkpoints.rs` and `finish_waits_for_the_capacity_of_its_flush` in the scripted tests of the session have each state. The simulator compares the
 committed digest with the program's at every `finish`, and abandons a buffer before a third of them. `test_last_checkpoints.py` has a replay on real processes.

@@ -296,6 +296,10 @@ impl Process {
         }
         self.executor.located.clear();
         let last_call = self.executor.last_call();
+        if durability == Durability::AtFinish {
+            self.checkpointer.keep_undue_part(context.now, last_call, data);
+            return Ok(None);
+        }
         let has_reported_frontier = !context.is_standby() && !self.is_promoting_in_background();
         if !self.can_checkpoint(context) || !has_reported_frontier {
             self.has_unflushed_wait |= durability == Durability::Immediate;
@@ -320,7 +324,7 @@ impl Process {
                 && self.restored.is_some_and(|(_, restored)| restored == digest.finish())
         };
         match durability {
-            Durability::Final => false,
+            Durability::Final | Durability::AtFinish => false,
             Durability::Eventual | Durability::Immediate => {
                 self.executor.last_call().sequence == self.saved_sequence
                     && self.checkpointer.is_flushed()

@@ -35,6 +35,8 @@ enum PartRequest {
     Save,
     Suspend,
     Finish,
+    /// Like `Save`, for a part that is not due, and that only `Finish` stores.
+    Keep,
 }
 
 /// An error is a refusal of `Prepare`. Any other failure ends the part server.
@@ -177,7 +179,8 @@ impl Parts {
         Ok(try_join_all(requests).await?.into_iter().collect())
     }
 
-    /// Saves `state_directory` on every machine. Several streams may do so only when it is due, or to suspend.
+    /// Saves `state_directory` on every machine. Several streams store it only when it is due, to suspend, or if it
+    /// is the last before their `finish`.
     pub async fn save_checkpoint(
         &mut self,
         process: &mut AsyncProcess,
@@ -191,7 +194,8 @@ impl Parts {
             }
             CheckpointMode::Suspend => PartRequest::Suspend,
             _ if process.is_checkpoint_due() => PartRequest::Save,
-            _ => return Ok(()),
+            CheckpointMode::IfDue => return Ok(()),
+            _ => PartRequest::Keep,
         };
         let (checkpoint, reply) = tokio::join!(
             process.prepare_directory_checkpoint(state_directory.into(), None),
@@ -205,10 +209,13 @@ impl Parts {
             }
         };
         let is_final = matches!(request, PartRequest::Suspend);
-        let (result, reply) = tokio::join!(
-            process.save_prepared_checkpoint(checkpoint, is_final),
-            self.broadcast_request(request)
-        );
+        let save_part = async {
+            match request {
+                PartRequest::Keep => process.keep_prepared_checkpoint(checkpoint).await,
+                _ => process.save_prepared_checkpoint(checkpoint, is_final).await,
+            }
+        };
+        let (result, reply) = tokio::join!(save_part, self.broadcast_request(request));
         // Other parts may have been saved, so the script must not continue.
         result.map_err(|error| match error.is_fatal() {
             true => error,
@@ -261,13 +268,18 @@ pub async fn serve_part(global: &GlobalOptions) -> anyhow::Result<ExitCode> {
             (PartRequest::Save, Some(checkpoint)) => {
                 process.save_prepared_checkpoint(checkpoint, false).await?
             }
+            (PartRequest::Keep, Some(checkpoint)) => {
+                process.keep_prepared_checkpoint(checkpoint).await?
+            }
             (PartRequest::Suspend, Some(checkpoint)) => {
                 // The commit stops the worker, and the checkpoint has a copy of the state.
                 scratch.remove_directories();
                 process.save_prepared_checkpoint(checkpoint, true).await?;
                 break SUSPENDED_EXIT_CODE;
             }
-            (PartRequest::Save | PartRequest::Suspend, None) => bail!("no checkpoint is prepared"),
+            (PartRequest::Save | PartRequest::Keep | PartRequest::Suspend, None) => {
+                bail!("no checkpoint is prepared")
+            }
             (PartRequest::Finish, _) => {
                 process.finish().await?;
                 scratch.remove_directories();

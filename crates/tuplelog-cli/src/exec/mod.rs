@@ -12,6 +12,7 @@ mod marker;
 mod owner_file;
 mod paths;
 mod scratch;
+mod setup_errors;
 mod state_path;
 mod workspace;
 
@@ -38,6 +39,7 @@ pub use self::machines::{PART_SUBCOMMAND, serve_part};
 use self::marker::Marker;
 use self::paths::UmaskGuard;
 use self::scratch::ScratchDirectory;
+use self::setup_errors::{check_launch, report_setup_error};
 use self::state_path::StatePath;
 use self::workspace::{Cluster, REMEDY, Workspace};
 use crate::GlobalOptions;
@@ -90,22 +92,20 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
         "--marker needs a --scratch-dir that all machines share, and a stream_count of 1: their \
          clocks cannot show that a file on one precedes the marker on another"
     );
-    let program = find_program(command[0].as_ref())?;
+    let program = check_launch(find_program(command[0].as_ref()), scratch_dir.as_deref())?;
     let script = Script { path: Some(program.clone()), modules: Vec::new() };
     let options = OpenOptions::new().cluster(&cluster.path).stream(0).script(script);
     let mut process = options.fixed_intervals().open_async().await?;
-    let (workspace, parts) = match scratch_dir {
-        Some(parent) => {
-            let scratch =
-                ScratchDirectory::create(&process, &cluster, &parent, state_dir.as_ref())?;
-            let parts = machines.restore_state(&scratch, &mut process, &cluster).await?;
-            (Workspace::from_scratch_directory(scratch), parts)
-        }
-        None => {
+    let prepare_workspace = async {
+        let Some(parent) = scratch_dir else {
             let workspace = Workspace::prepare_in_place(&mut process, &cluster, state_dir.as_ref());
-            (workspace.await?, Parts::default())
-        }
+            return anyhow::Ok((workspace.await?, Parts::default()));
+        };
+        let scratch = ScratchDirectory::create(&process, &cluster, &parent, state_dir.as_ref())?;
+        let parts = machines.restore_state(&scratch, &mut process, &cluster).await?;
+        Ok((Workspace::from_scratch_directory(scratch), parts))
     };
+    let (workspace, parts) = prepare_workspace.await.inspect_err(report_setup_error)?;
     let marker = match marker {
         Some(path) => Some(Marker::new(workspace.working_directory.join(path), &workspace).await),
         None => None,
@@ -119,7 +119,8 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
         launch.env(environment::RANK, rank.to_string()).env(environment::SIZE, size.to_string());
     }
     workspace.configure_command(&mut launch)?;
-    let mut child = launch.spawn().with_context(|| format!("cannot start {program:?}"))?;
+    let child = launch.spawn().with_context(|| format!("cannot start {program:?}"));
+    let mut child = child.inspect_err(report_setup_error)?;
     let (state_directory, restart_sequence) =
         (workspace.state_directory.clone(), process.sequence());
     let scratch_directory = workspace.get_scratch_directory();

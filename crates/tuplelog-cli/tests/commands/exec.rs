@@ -13,7 +13,10 @@ use std::time::Duration;
 use serde_json::json;
 use tempfile::TempDir;
 use tuplelog::{ANY, Tuple, template, tuple};
+use tuplelog_admin::Admin;
 use tuplelog_local::{LocalOptions, Signal};
+use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::message::{Request, Response};
 
 use crate::support::{Background, EXECUTABLE, TestCluster, wait_until};
 
@@ -203,6 +206,27 @@ fn members_exchange_files_and_continue_without_one_that_is_retired() {
     let expected =
         [tuple!["result", 0, "state 2, 3, 0 2, 0 2"], tuple!["result", 2, "state 0, 3, 0 2, 0 2"]];
     assert_eq!(fixture.list_results(), expected);
+}
+
+#[test]
+fn retired_member_is_fenced_on_every_tuple_shard() {
+    let fixture = Fixture::create(1, "[ $TUPLELOG_RANK = 0 ]");
+    let options = "-n 2 --min-count 1 --on-failure retire --max-failures 1";
+    fixture.start_job(options, "--scratch-dir scratch").expect_exit(0);
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let admin = Admin::connect(&fixture.cluster.0.cluster_file()).unwrap();
+    let admin = admin.with_timeout(Duration::from_secs(120));
+    let retired = runtime.block_on(admin.describe_process("test", "member-1", 0)).unwrap();
+    for shard in (0..retired.space.tuple_shard_count).map(ShardId::tuple) {
+        wait_until("the shard has raised the incarnation", || {
+            let request = Request::Gather { process: retired.process, start: Default::default() };
+            let response = runtime.block_on(admin.request(shard, request)).unwrap();
+            matches!(response, Response::Gathered(row) if row.incarnation > retired.incarnation)
+                .then_some(())
+        });
+    }
 }
 
 #[test]
@@ -526,6 +550,32 @@ fn gang_with_local_disks_restores_the_part_of_a_lost_machine_and_is_suspended() 
     let starts = fixture.read_file("starts");
     assert!(starts.contains("1\n1\n") && starts.ends_with("3\n"), "{starts}");
     assert!(fixture.read_file("refusal").contains("on machine"));
+}
+
+#[test]
+fn finished_gang_with_local_disks_keeps_its_last_checkpoint_also_after_a_replay() {
+    let script = r#"for step in 1 2; do
+        for host in $(cat "$TUPLELOG_HOST_FILE"); do
+            "$TUPLELOG_LAUNCH" $host "echo $step > RESTART/step" < /dev/null
+        done
+        tuplelog checkpoint
+    done
+    rm RESTART/step
+    tuplelog tuple put result 0 done
+    if is_first crash; then kill -9 $$; fi"#;
+    let fixture = Fixture::create(0, script);
+    let _machines = start_machines(&fixture, 3);
+    fixture.write_file("RESTART/step", "0");
+
+    fixture.start_job(GANG_OPTIONS, "--scratch-dir scratch").expect_exit(0);
+
+    for index in 0..3 {
+        let path = fixture.get_path(&format!("part-{index}"));
+        fixture
+            .cluster
+            .get_json(&format!("process export member-0 --stream {index} {}", path.display()));
+        assert_eq!(fixture.read_file(&format!("part-{index}/step")), "2\n");
+    }
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub(super) struct Coordinator {
     pub solicited_counter: u64,
     /// See [`PartDirective::pause_counter`].
     pub pause_counter: Option<u64>,
+    /// Whether the streams have kept a part that their `finish` may adopt as the next checkpoint.
+    pub has_undue_part: bool,
     complete_counter: u64,
     /// The checkpoint whose completion is being logged.
     completing_counter: Option<u64>,
@@ -43,6 +45,7 @@ impl Coordinator {
             reports: vec![PartReport::default(); stream_count as usize],
             solicited_counter: 0,
             pause_counter: None,
+            has_undue_part: false,
             complete_counter: 0,
             completing_counter: None,
             durable_counter: 0,
@@ -65,7 +68,8 @@ impl Coordinator {
         let Some(known) = self.reports.get_mut(index as usize) else {
             return Err(Error::InvalidResponse(format!("a report names stream {index}")));
         };
-        if report.parts.iter().any(|part| !part.is_final && part.counter > self.solicited_counter) {
+        let max_counter = self.solicited_counter + u64::from(self.has_undue_part);
+        if report.parts.iter().any(|part| !part.is_final && part.counter > max_counter) {
             return Err(reject_unsolicited_part(context, index));
         }
         if report.version > known.version {

@@ -12,6 +12,7 @@ impl Checkpointer {
     /// Starts to flush the last checkpoint that the program has saved or restored, which the cluster keeps
     /// after the `finish` (R31). The program waits for that flush, also on full disks.
     pub fn start_finish(&mut self, context: &mut Context) {
+        self.replayed = self.undue_part.take().or(self.replayed.take());
         if self.replayed.is_some() {
             self.adopt_replayed(context);
         }

@@ -57,6 +57,9 @@ pub enum Durability {
     Immediate,
     /// Like `Immediate`, for `suspend`: after the commit the session fails with `Error::Suspended`.
     Final,
+    /// It does not, and no checkpoint is due. The part stays in its process, and is flushed by the `finish` unless
+    /// another follows. Only `tuplelog exec` uses it, which saves such a part in all streams or in none.
+    AtFinish,
 }
 
 #[derive(Clone)]
@@ -100,6 +103,8 @@ pub(crate) struct Checkpointer {
     restored: Option<(CheckpointCopy, Usage)>,
     /// The last checkpoint of the replay, until the program saves a newer one.
     replayed: Option<ReplayedCheckpoint>,
+    /// The last part, if that has [`Durability::AtFinish`].
+    undue_part: Option<ReplayedCheckpoint>,
     /// The last call that the restored checkpoint includes, or the durable one at a promotion.
     restore_point: Sequence,
     /// Whether the program has waited for a checkpoint of the replay, whose flush is yet to be requested.
@@ -149,6 +154,7 @@ impl Checkpointer {
             sharing: context.options.peer_checkpoints.map(|_| PeerReplication::default()),
             restored: None,
             replayed: None,
+            undue_part: None,
             restore_point: opened_trim_point.sequence,
             has_replay_waited: false,
             standby_usages: Vec::new(),
@@ -192,7 +198,7 @@ impl Checkpointer {
         durability: Durability,
     ) -> CheckpointId {
         assert!(self.restored.is_none(), "a live process has adopted its restored checkpoint");
-        self.replayed = None;
+        (self.replayed, self.undue_part) = (None, None);
         // Data in the memory of the program is yet to be copied into a buffer.
         self.release_newest(context);
         let is_urgent =

@@ -78,6 +78,10 @@ impl Parts {
         self.coordinator.iter_mut().for_each(Coordinator::record_restored);
     }
 
+    pub fn record_undue_part(&mut self) {
+        self.coordinator.iter_mut().for_each(|coordinator| coordinator.has_undue_part = true);
+    }
+
     pub fn keep_part(&mut self, part: SavedCheckpoint) {
         self.older.push_back(part);
     }
@@ -218,7 +222,7 @@ impl Checkpointer {
             Durability::Eventual if !is_solicited => {
                 Err(reject_unsolicited_part(context, context.options.stream_index))
             }
-            Durability::Eventual | Durability::Final => Ok(()),
+            Durability::Eventual | Durability::Final | Durability::AtFinish => Ok(()),
         }
     }
 

@@ -86,6 +86,15 @@ impl Checkpointer {
         }
     }
 
+    /// Keeps `data`, the part after `last_call`, for the `finish` alone.
+    pub fn keep_undue_part(&mut self, now: Instant, last_call: LastCall, data: CheckpointData) {
+        let (part_counts, usage) = (self.part_counts, self.schedule.get_usage(now));
+        let durability = Durability::Eventual;
+        self.undue_part =
+            Some(ReplayedCheckpoint { durability, last_call, part_counts, data, usage });
+        self.parts.iter_mut().for_each(|parts| parts.record_undue_part());
+    }
+
     /// Makes `replayed` the newest checkpoint of this incarnation.
     pub(super) fn adopt_replayed(&mut self, context: &mut Context) {
         let ReplayedCheckpoint { durability, last_call, part_counts, data, usage } =

@@ -324,6 +324,39 @@ fn finish_waits_for_capacity_and_for_no_checkpoint_that_lacks_a_part() {
     }
 }
 
+#[test]
+fn finish_flushes_the_last_parts_that_were_not_due_unless_a_checkpoint_has_followed() {
+    for (first_index, is_followed) in
+        (0..STREAM_COUNT).flat_map(|index| [(index, false), (index, true)])
+    {
+        let mut worker = Worker::open();
+        worker.save_complete_checkpoint(LARGE_LENGTH);
+        for (stream, length) in worker.streams.iter_mut().zip(1..) {
+            let data = vec![0; length].into();
+            assert_eq!(
+                stream.session.start_checkpoint(stream.now, data, Durability::AtFinish),
+                Ok(None)
+            );
+        }
+        if is_followed {
+            worker.save_complete_checkpoint(LARGE_LENGTH);
+        }
+
+        for index in (0..STREAM_COUNT).map(|offset| (first_index + offset) % STREAM_COUNT) {
+            worker.streams[index].start_call(Call::Finish);
+            worker.exchange_messages();
+        }
+
+        assert!(worker.streams.iter().all(|stream| stream.session.is_finished()));
+        let lengths =
+            worker.commits.last().unwrap().0.iter().map(|manifest| manifest.length as usize);
+        assert_eq!(
+            Vec::from_iter(lengths),
+            if is_followed { [LARGE_LENGTH; 3] } else { [1, 2, 3] }
+        );
+    }
+}
+
 /// Starts the second incarnation of a stream, and answers its query for the part of checkpoint 1.
 fn restore_stream(index: usize, copy: Option<CheckpointCopy>) -> Script {
     let opened =

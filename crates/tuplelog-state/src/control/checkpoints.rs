@@ -131,8 +131,8 @@ impl ControlState {
         }
     }
 
-    /// Forgets a complete checkpoint of the worker `id` that a `finish` has not flushed, for lack of disk
-    /// space. A successor that restored it would flush it in that `finish`, behind a replay barrier that may
+    /// Forgets a complete checkpoint of the worker `id` that a `finish` of release 0.9.0 has not flushed, for
+    /// lack of disk space. A successor that restored it would flush it in that `finish`, behind a replay barrier that may
     /// await a later call (R31).
     pub(super) fn abandon_unflushed_checkpoint(&mut self, id: ProcessId) {
         let durable_id = self.tables.logs[&id].checkpoint.map(|manifest| manifest.mark.id);

@@ -81,6 +81,15 @@ impl AsyncProcess {
         self.confirm_restores()
     }
 
+    /// The other half, for a part that is not due. Only a `finish` stores it, unless another follows.
+    #[doc(hidden)]
+    pub async fn keep_prepared_checkpoint(
+        &mut self,
+        PreparedCheckpoint(data): PreparedCheckpoint,
+    ) -> Result<()> {
+        self.run_checkpoint(data, Durability::AtFinish).await
+    }
+
     async fn capture_directory(
         &mut self,
         path: PathBuf,
