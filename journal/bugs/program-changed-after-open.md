@@ -9,6 +9,8 @@ imported module and one crash.
 
 **Fix.** `ProgramMonitor` [compares it later too](../pinned-program.md#after-the-open), with the same request, so the servers are unchanged.
 
+A library of the program whose name began with `libtuplelog` was taken for the client, and never pinned. Now only the exact names are.
+
 **Cost.** The first call after an import waits for the control shard.
 
-**Test.** The last five tests of `bindings/python/tests/test_program.py`.
+**Test.** The last six tests of `bindings/python/tests/test_program.py`.

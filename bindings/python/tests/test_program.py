@@ -327,3 +327,14 @@ def test_script_under_exec_makes_no_call_after_a_change(
     result = run_program(job_cluster, space, "--program-file=input.nml", "--", *command)
     assert result.returncode == exit_code, result.stderr
     assert len(list_tuples(job_cluster, space, "result", int)) == 1 - exit_code
+
+
+def test_library_whose_name_begins_like_the_client_is_pinned(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    name = "libtuplelog_solver.so"
+    Path("libsolver.so").rename(name)
+    program = write_program(tmp_path, EDITING_WORKER.replace("libsolver.so", name))
+    edit = COMPILE.format(2, "sha1", name)
+    result = run_program(job_cluster, space, "--", sys.executable, program, edit)
+    assert f"library {name}" in result.stderr

@@ -22,7 +22,7 @@ pub(crate) use self::versions::FileVersions;
 const SYSTEM_DIRECTORIES: [&str; 6] = ["/bin", "/lib", "/lib32", "/lib64", "/sbin", "/usr"];
 const LOCAL_DIRECTORY: &str = "/usr/local";
 /// The client changes with the release of the cluster.
-const CLIENT_LIBRARY_PREFIX: &str = "libtuplelog";
+const CLIENT_LIBRARIES: [&str; 3] = ["libtuplelog", "libtuplelog_c", "libtuplelog_python"];
 const CLIENT_PACKAGE: &str = "tuplelog";
 /// The name of a main script without a file, which is a part of the command.
 const INLINE_SCRIPT_NAME: &str = "an inline script";
@@ -39,6 +39,12 @@ pub struct Script {
 fn is_system_file(path: &Path) -> bool {
     SYSTEM_DIRECTORIES.iter().any(|directory| path.starts_with(directory))
         && !path.starts_with(LOCAL_DIRECTORY)
+}
+
+/// A version or a hash may follow its name.
+fn is_client_library(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.split(['.', '-']).next().is_some_and(|stem| CLIENT_LIBRARIES.contains(&stem))
 }
 
 fn name_declared_file(path: &Path) -> String {
@@ -97,7 +103,7 @@ pub(crate) fn identify_program(
     libraries.retain(|library| !is_system_file(&library.path) && !is_generated(library));
     for library in &libraries {
         let name = name_library(library, &libraries);
-        if !name.starts_with(CLIENT_LIBRARY_PREFIX) && name != CLIENT_PACKAGE {
+        if !is_client_library(&library.path) && name != CLIENT_PACKAGE {
             add_loaded_file(format!("library {name}"), library.compute_digest(&mut hasher))?;
         }
     }

@@ -23,7 +23,7 @@ use tuplelog_transport::{ClusterClient, Dialer, RequestError};
 use super::file_digest::{FileHasher, hash_current_file, is_in_new_temporary_directory};
 use super::libraries::list_libraries;
 use super::versions::{Version, read_version};
-use super::{CLIENT_LIBRARY_PREFIX, CLIENT_PACKAGE, Script, is_system_file, name_declared_file};
+use super::{CLIENT_PACKAGE, Script, is_client_library, is_system_file, name_declared_file};
 use crate::host_program::run_blocking;
 use crate::{AsyncProcess, Error, Process, Result};
 
@@ -140,12 +140,9 @@ fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 /// Libraries generate code in temporary and cache directories, with other bytes at each start or on each machine.
 fn is_pinnable(path: &Path) -> bool {
     let is_cached = path.parent().is_some_and(|parent| parent.to_string_lossy().contains("cache"));
-    let is_client = path
-        .file_name()
-        .is_some_and(|name| name.to_string_lossy().starts_with(CLIENT_LIBRARY_PREFIX));
     let is_temporary =
         path.parent() == Some(&env::temp_dir()) || is_in_new_temporary_directory(path);
-    !(is_system_file(path) || is_cached || is_client || is_temporary)
+    !(is_system_file(path) || is_cached || is_client_library(path) || is_temporary)
         && path.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
 }
 
