@@ -12,7 +12,7 @@ syncs for a peer checkpoint. Exit code 0 is reported once all is written, and a 
 After 5 minutes a waiting checkpoint or exit ends the worker with a fault of its machine, whose text names the file and the error. A shim has no other way to tell the operator. A worker that only waits for its pipe is left alone,
 because it may have no checkpoint to restart from.
 
-**Cost.** A full output disk now stalls a job. A daemon that reads a pipe and ignores its end delays the finish by 20 s.
+**Cost.** The median call of a background checkpoint of one byte took 286, 356 and 321 µs in a debug build, against 21, 12 and 20 µs in the release build of 0.9.0, in alternating runs on a loaded machine. A full output disk now stalls a job. A daemon that reads a pipe and ignores its end delays the finish by 20 s.
 
 **Not covered.** Output that is still in a filter or an MPI launcher at a checkpoint.
 
