@@ -71,6 +71,7 @@ pub struct OpenOptions {
     has_fixed_intervals: bool,
     stream_index: Option<u32>,
     script: Option<Script>,
+    program_file: Option<PathBuf>,
     copy_target: Option<CopyTarget>,
     interrupt_hook: Option<InterruptHook>,
     dialer: Arc<OnceLock<ProcessLocal<Dialer>>>,
@@ -177,6 +178,13 @@ impl OpenOptions {
         Self { script: Some(script), ..self }
     }
 
+    /// Makes the job pin `path` as if it were a `--program-file`.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn program_file(self, path: Option<PathBuf>) -> Self {
+        Self { program_file: path, ..self }
+    }
+
     /// For `tuplelog exec`: declares that checkpoints do not follow `is_checkpoint_due`.
     #[doc(hidden)]
     #[must_use]
@@ -229,8 +237,10 @@ impl OpenOptions {
             return self.resolve_session(&read_environment, false);
         }
         let versions = self.is_worker_stream().then(|| {
-            let versions =
-                FileVersions::read(self.script.as_ref(), list_declared_paths(&read_environment));
+            let versions = FileVersions::read(
+                self.script.as_ref(),
+                self.list_declared_paths(&read_environment),
+            );
             // It keeps the digests, and repeats an error after the wait. The cluster file is read only then, because
             // its credentials may be renewed meanwhile.
             let _ = self.identify_program(&read_environment);
@@ -347,8 +357,13 @@ impl OpenOptions {
         Ok(StreamPosition { index, count })
     }
 
+    fn list_declared_paths(&self, variables: &Variables<'_>) -> Vec<PathBuf> {
+        let text = variables(environment::PROGRAM_FILES).unwrap_or_default();
+        text.lines().map(PathBuf::from).chain(self.program_file.clone()).collect()
+    }
+
     fn identify_program(&self, variables: &Variables<'_>) -> Result<Arc<Program>> {
-        let declared_paths = list_declared_paths(variables);
+        let declared_paths = self.list_declared_paths(variables);
         let cache_directory = get_digest_directory();
         let program =
             identify_program(self.script.as_ref(), &declared_paths, cache_directory.as_deref());
@@ -408,7 +423,7 @@ impl OpenOptions {
         let program_snapshot = assignment.map(|_| {
             ProgramSnapshot::read(
                 self.script.as_ref(),
-                list_declared_paths(variables),
+                self.list_declared_paths(variables),
                 get_digest_directory(),
             )
         });
@@ -463,10 +478,6 @@ fn check_machine_variables(variables: &Variables<'_>) -> Result<()> {
 
 fn get_digest_directory() -> Option<PathBuf> {
     get_agent_directory().map(|path| path.join(DIGEST_DIRECTORY))
-}
-
-fn list_declared_paths(variables: &Variables<'_>) -> Vec<PathBuf> {
-    variables(environment::PROGRAM_FILES).unwrap_or_default().lines().map(PathBuf::from).collect()
 }
 
 /// Returns what the environment would have, if the program had been started for `identity`.

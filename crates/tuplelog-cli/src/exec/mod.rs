@@ -7,6 +7,7 @@ mod background;
 mod calls;
 mod change_order;
 mod connection;
+mod interpreter;
 mod machines;
 mod marker;
 mod owner_file;
@@ -34,6 +35,7 @@ use self::background::wait_for_background_processes;
 pub use self::calls::{Call, CheckpointMode};
 use self::connection::{Caller, Listener, Request};
 pub use self::connection::{is_in_exec, send_call};
+use self::interpreter::find_interpreted_script;
 use self::machines::{Machines, Parts};
 pub use self::machines::{PART_SUBCOMMAND, serve_part};
 use self::marker::Marker;
@@ -95,6 +97,7 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
     let program = check_launch(find_program(command[0].as_ref()), scratch_dir.as_deref())?;
     let script = Script { path: Some(program.clone()), modules: Vec::new() };
     let options = OpenOptions::new().cluster(&cluster.path).stream(0).script(script);
+    let options = options.program_file(find_interpreted_script(&command));
     let mut process = options.fixed_intervals().open_async().await?;
     let prepare_workspace = async {
         let Some(parent) = scratch_dir else {
