@@ -84,7 +84,7 @@ The difficulty is a path that is published repeatedly. The replay supplies its f
 | Keep the last copy of each path, and link it at the frontier | A checkpoint of the replay would cover files that were never supplied. |
 | A marker directory, named by the sequence number, through which each copy is renamed | Chosen. It outlasts a crash, and its own rename or removal fences a slower replay. A live call costs three more lookups. |
 
-The creation of a marker and the first link are two steps. An older version can therefore remain if the file is missing, its path is reused, and two incarnations publish it within those steps. No test shows that.
+The creation of a marker and the first link are two steps. An older version can therefore remain if the file is missing, its path is reused, and two incarnations publish it within those steps. [A marker for each copy](bugs/replay-replaces-newer-publication.md) has since ended that.
 
 ## Tests
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use tuplelog_protocol::ensemble::EnsemblePosition;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
 use tuplelog_protocol::job::environment;
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_session::{
     Call, CallOutput, CheckpointData, Durability, OpenMode, Session, SessionOptions,
 };
@@ -376,11 +377,11 @@ impl AsyncProcess {
     pub(crate) async fn read_restart_file(&mut self, path: PathBuf) -> Result<CheckpointBuffer> {
         self.claim_checkpoint_path(&path).await?;
         let open_file = move || RestartFileReader::open(path);
-        let reader = run_blocking(open_file).await?;
+        let reader = self.run_file_operation(open_file).await?;
         // This may drop the previous checkpoint, so the file has been checked first.
         let mut buffer = self.reuse_checkpoint_buffer();
         let read_file = move || reader.append_contents(&mut buffer).map(|()| buffer);
-        run_blocking(read_file).await
+        self.run_file_operation(read_file).await
     }
 
     /// Returns the fatal error of the handle, if it has one.
@@ -426,9 +427,12 @@ impl AsyncProcess {
             |session: &mut Session| session.start_checkpoint_from(Instant::now(), data, durability);
         let get_result = |id: &Option<CheckpointId>, progress: &mut Progress| {
             let is_committed = id.is_none_or(|id| id <= progress.committed_checkpoint);
-            (is_committed || durability == Durability::Eventual).then_some(())
+            let has_durable_checkpoint = progress.committed_checkpoint != CheckpointId::default();
+            (is_committed || durability == Durability::Eventual).then_some(has_durable_checkpoint)
         };
-        self.driver.get()?.run(start, get_result).await?;
+        if self.driver.get()?.run(start, get_result).await? {
+            self.lock_restart_files()?.delete_initial_states();
+        }
         self.has_saved_checkpoint = true;
         Ok(())
     }
@@ -462,6 +466,26 @@ impl AsyncProcess {
         let is_computing = self.exchange_start.is_some();
         self.driver.get()?.lock().session_mut().set_computing(Instant::now(), is_computing);
         Ok(())
+    }
+
+    /// Runs the blocking `work` between two calls of the session, as [`Self::wait_for_file_system`] does.
+    pub(crate) async fn run_file_operation<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.wait_for_file_system(run_blocking(work)).await
+    }
+
+    /// The program is inside a call during this wait, so that does not count toward the progress timeout.
+    pub(crate) async fn wait_for_file_system<T>(&self, operation: impl Future<Output = T>) -> T {
+        let mut operation = std::pin::pin!(operation);
+        loop {
+            match tokio::time::timeout(POLLING.retry_interval, &mut operation).await {
+                Ok(output) => return output,
+                // It fails only after a fork, which the next call reports.
+                Err(_) => _ = self.record_activity(),
+            }
+        }
     }
 
     pub(crate) fn has_background_work(&self) -> bool {

@@ -75,6 +75,7 @@ def test_successor_without_a_checkpoint_finds_the_initial_state(space: Space) ->
             if index % 2:
                 write_state(path, crashed_state)
                 getattr(process, f"checkpoint_{kind}")(path, wait=True)
+                assert list_records(directory) == []
         assert list_records(directory) == []
 
 

@@ -309,6 +309,27 @@ def test_finished_process_replaces_no_newer_file(space: Space, call: str, ending
     assert path.read_text() == "new"
 
 
+@pytest.mark.parametrize(
+    "call",
+    [
+        "process.create_staging_path('result').write_text('1'); process.publish('result')",
+        "process.put(('input', b'1')); process.take_file(('input',), 'input')",
+        "process.restore_directory('RESTART')",
+    ],
+    ids=["publish", "take_file", "restore_directory"],
+)
+def test_slow_file_system_does_not_count_toward_the_progress_timeout(
+    space: Space, call: str
+) -> None:
+    """Only the first `fsync` of each thread is slow."""
+    tracer = f"strace -f --seccomp-bpf -o {os.devnull} -e trace=fsync"
+    tracer += " -e inject=fsync:delay_enter=9s:when=1"
+    program = f"import tuplelog; process = tuplelog.open(); {call}; process.finish()"
+    options = "--progress-timeout 6s --max-failures 1 --env TUPLELOG_SYNC_OUTPUT=false --"
+    result = space.run_job(*options.split(), *tracer.split(), sys.executable, "-c", program)
+    assert result.returncode == 0, result
+
+
 def test_launch_command_delivers_all_its_input_or_fails(cluster: Cluster) -> None:
     cluster.start("--servers", "1", "--agents", "2", "--", *SERVER_OPTIONS)
     space = Space(cluster, "gang")

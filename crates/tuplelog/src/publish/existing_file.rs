@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use crate::host_program::run_blocking;
 use crate::restart_directory::close_file;
 use crate::restart_file::{StableReader, describe_error};
 use crate::{AsyncProcess, Result};
@@ -15,10 +14,10 @@ impl AsyncProcess {
     #[doc(hidden)]
     pub async fn publish_existing_file(&mut self, source: PathBuf, path: &Path) -> Result<()> {
         let (source_path, destination) = (source.clone(), path.to_owned());
-        let reader = run_blocking(move || open_source(&source_path, &destination)).await;
+        let reader = self.run_file_operation(move || open_source(&source_path, &destination)).await;
         let reader = reader.map_err(|cause| describe_error("publish", &source, &cause))?;
         let staging_path = self.stage_file(path)?;
-        (run_blocking(move || move_file(&reader, &source, &staging_path)).await)
+        (self.run_file_operation(move || move_file(&reader, &source, &staging_path)).await)
             .map_err(|cause| self.fail_publication(path, &cause))?;
         self.publish_staged_file(path).await
     }

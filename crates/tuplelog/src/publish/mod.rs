@@ -21,7 +21,6 @@ use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_session::DivergenceCause;
 
 use self::recreation::{RecreationMarkers, remove_process_markers};
-use crate::host_program::run_blocking;
 use crate::restart_file::{StableReader, resolve_destination};
 use crate::{AsyncProcess, Bytes, Error, Result, Value};
 
@@ -183,16 +182,19 @@ impl AsyncProcess {
         let files = self.staged_files.get_mut()?;
         let is_read_only = files.is_read_only;
         let staging_directory = files.staging_directories.remove(&destination.get_path());
-        let (destination, mut staging_directory) = run_blocking(move || {
-            let message = "it is not staged; write it to the result of `create_staging_path` first";
-            let staging_directory = staging_directory.ok_or_else(|| io::Error::other(message))?;
-            if !is_read_only {
-                destination.sync_staged_file(staging_directory.path())?;
-            }
-            Ok((destination, staging_directory))
-        })
-        .await
-        .map_err(|cause| self.fail_publication(path, &cause))?;
+        let (destination, mut staging_directory) = self
+            .run_file_operation(move || {
+                let message =
+                    "it is not staged; write it to the result of `create_staging_path` first";
+                let staging_directory =
+                    staging_directory.ok_or_else(|| io::Error::other(message))?;
+                if !is_read_only {
+                    destination.sync_staged_file(staging_directory.path())?;
+                }
+                Ok((destination, staging_directory))
+            })
+            .await
+            .map_err(|cause| self.fail_publication(path, &cause))?;
 
         // A call that fails may be logged all the same, and a successor then needs the file.
         staging_directory.disable_cleanup(!is_read_only);
@@ -225,7 +227,7 @@ impl AsyncProcess {
                 let is_renamed = !logged_path.try_exists()?;
                 Ok((is_renamed, is_renamed && markers.may_need_copy(&target)?))
             };
-            run_blocking(inspect_paths)
+            self.run_file_operation(inspect_paths)
                 .await
                 .map_err(|cause| self.fail_publication(path, &cause))?
         };
@@ -253,7 +255,7 @@ impl AsyncProcess {
             Ok(())
         };
         let result = if is_renamed {
-            run_blocking(complete_publication).await
+            self.run_file_operation(complete_publication).await
         } else {
             let confirmed_at = is_live_call.then_some(started_at);
             self.rename_unless_finished(confirmed_at, complete_publication).await?

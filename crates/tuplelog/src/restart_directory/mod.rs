@@ -101,12 +101,13 @@ impl AsyncProcess {
         let mut targets = self.lock_restart_files()?.link_targets.clone();
         let start_capture =
             move || Ok((Capture::start(&scanned_path)?.check_links(&mut targets)?, targets));
-        let (capture, targets) = run_blocking(start_capture).await.map_err(&describe)?;
+        let (capture, targets) = self.run_file_operation(start_capture).await.map_err(&describe)?;
         self.lock_restart_files()?.link_targets = targets;
         marked_at.map_or(Ok(()), |time| capture.check_not_newer(time)).map_err(&describe)?;
         let length = capture.get_length();
         if length <= MAX_MEMORY_BYTES {
-            let data = run_blocking(move || capture.read_range(0, length as usize)).await;
+            let data =
+                self.run_file_operation(move || capture.read_range(0, length as usize)).await;
             return Ok(data.map_err(describe)?.into());
         }
         // Only then has the upload ended when the program gets the directory back.
@@ -185,15 +186,17 @@ impl AsyncProcess {
         let tree = self.extract_restored_tree(destination.clone()).await?.map_err(describe)?;
         let mut targets = self.lock_restart_files()?.link_targets.clone();
         let check_links = move || tree.check_links(&mut targets).map(|()| (tree, targets));
-        let (tree, targets) = run_blocking(check_links).await.map_err(describe)?;
+        let (tree, targets) = self.run_file_operation(check_links).await.map_err(describe)?;
         self.lock_restart_files()?.link_targets = targets;
         if !self.lock_restart_files()?.is_owner().map_err(describe)? {
             let staged_path = tree.path().to_owned();
-            (run_blocking(move || displace_foreign_path(&destination, &staged_path)).await)
+            (self
+                .run_file_operation(move || displace_foreign_path(&destination, &staged_path))
+                .await)
                 .map_err(describe)?;
         }
         self.lock_restart_files()?.record_restore(tree.path()).map_err(describe)?;
-        run_blocking(|| tree.replace_destination()).await.map_err(describe)?;
+        self.run_file_operation(|| tree.replace_destination()).await.map_err(describe)?;
         Ok(true)
     }
 

@@ -18,7 +18,6 @@ use tempfile::NamedTempFile;
 use super::displacement::{displace_foreign_path, displace_with_warning};
 use super::replay_paths::resolve_missing_path;
 use super::{RestartFiles, StableReader, copy_access, describe_error};
-use crate::host_program::run_blocking;
 use crate::restart_directory::{close_file, replace_tree, write_tree};
 use crate::{AsyncProcess, Result};
 
@@ -74,7 +73,10 @@ impl AsyncProcess {
         };
         let record = match find_record(&target, &name).map_err(describe)? {
             record if self.restored_checkpoint().is_some() || self.has_saved_checkpoint => record,
-            None => run_blocking(move || create_record(&target, &name)).await.map_err(describe)?,
+            None => self
+                .run_file_operation(move || create_record(&target, &name))
+                .await
+                .map_err(describe)?,
             Some(record) => {
                 if self.is_standby() && target.exists() {
                     // The original has no lock if it has created the parent of `path` itself.
@@ -82,7 +84,7 @@ impl AsyncProcess {
                 }
                 self.confirm_incarnation().await?;
                 let restore = move || restore_record(&record, &target).map(|()| Some(record));
-                run_blocking(restore).await.map_err(describe)?
+                self.run_file_operation(restore).await.map_err(describe)?
             }
         };
         self.lock_restart_files()?.initial_records.extend(record);

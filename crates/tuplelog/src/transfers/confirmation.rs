@@ -9,7 +9,6 @@ use tuplelog_protocol::ids::Incarnation;
 use tuplelog_session::{Call, Transfer};
 
 use super::expect_transfer;
-use crate::host_program::run_blocking;
 use crate::{AsyncProcess, Error, Result};
 
 /// A cancellation and the start of another job take longer than this.
@@ -36,7 +35,8 @@ impl AsyncProcess {
             let deadline = confirmed_at.map(|time| time + max_age);
             let is_read_only = self.is_read_only;
             let is_confirmed = move || is_read_only || Some(Instant::now()) < deadline;
-            match run_blocking(move || if is_confirmed() { Ok(rename()) } else { Err(rename) })
+            match self
+                .run_file_operation(move || if is_confirmed() { Ok(rename()) } else { Err(rename) })
                 .await
             {
                 Ok(output) => return Ok(output),

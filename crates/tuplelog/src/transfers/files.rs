@@ -26,14 +26,14 @@ use tuplelog_transport::{ChunkRecycler, create_chunk};
 
 use super::ActiveTransfer;
 use super::match_reader::{MatchReader, MatchWait};
-use crate::host_program::run_blocking;
+use crate::host_program::{run_blocking, spawn_work};
 use crate::limits::{CHUNK_BYTES, MAX_FIELD_COUNT};
 use crate::restart_file::{StableReader, copy_access, resolve_destination, sync_name};
 use crate::{ArgumentError, AsyncProcess, Bytes, Error, FieldType, Result, Template, Tuple};
 
 /// A block that is hashed stays in the cache of the processor.
 const HASHED_BLOCK_BYTES: usize = 256 << 10;
-/// The hash of a file can be interrupted, and counts as progress, after this many bytes.
+/// The hash of a file can be interrupted after this many bytes.
 const HASHED_RANGE_BYTES: u64 = 256 << 20;
 
 /// The chunks that may wait between the session and the thread of the file.
@@ -190,7 +190,7 @@ impl AsyncProcess {
             let is_short = reader.get_length() <= CHUNK_BYTES as u64;
             Ok((is_short.then(|| reader.read_to_end()).transpose()?, reader))
         };
-        let (contents, mut reader) = run_blocking(open_file).await.map_err(reject)?;
+        let (contents, mut reader) = self.run_file_operation(open_file).await.map_err(reject)?;
         if let Some(contents) = contents {
             drop(reader);
             *fields.0.last_mut().expect("the placeholder is last") = contents.into();
@@ -206,8 +206,7 @@ impl AsyncProcess {
         digests[0].update(&prefix);
         for start in (0..file_length).step_by(HASHED_RANGE_BYTES as usize) {
             let hash = move || hash_range(&reader, start, &mut digests).map(|()| (reader, digests));
-            (reader, digests) = run_blocking(hash).await.map_err(reject)?;
-            self.record_activity()?;
+            (reader, digests) = self.run_file_operation(hash).await.map_err(reject)?;
         }
         let encoding =
             FileEncoding { prefix, file: reader.into_file().map_err(reject)?, file_length };
@@ -234,7 +233,8 @@ impl AsyncProcess {
             ActiveTransfer::start(self, Transfer::Put(Box::new(tuple))).await?;
         let upload = async {
             while request.is_some() {
-                let chunk = poll_fn(&mut poll_chunk).await.map_err(Error::Configuration)?;
+                let chunk = transfer.process.wait_for_file_system(poll_fn(&mut poll_chunk)).await;
+                let chunk = chunk.map_err(Error::Configuration)?;
                 request = transfer.run_call(Transfer::Supply(chunk)).await?;
             }
             Ok(())
@@ -276,19 +276,27 @@ impl AsyncProcess {
             }
             reader.request_last_field().await?;
             let (sender, pieces) = mpsc::channel(QUEUED_CHUNK_COUNT);
+            let writer = spawn_work(move || staging_file.write_pieces(pieces));
+            let writer = writer.expect("the OS starts a thread for a file operation");
             let send_pieces = async {
                 let (sender, _recycler) = (sender, ChunkRecycler::start());
                 while let Some(piece) = reader.read_piece().await?
-                    && sender.send(piece).await.is_ok()
+                    && reader
+                        .transfer
+                        .process
+                        .wait_for_file_system(sender.send(piece))
+                        .await
+                        .is_ok()
                 {}
                 Ok::<_, Error>(())
             };
-            let writer = run_blocking(move || staging_file.write_pieces(pieces));
-            let (staging_file, download) = tokio::join!(writer, send_pieces);
+            let download = send_pieces.await;
+            let staging_file = reader.transfer.process.wait_for_file_system(writer).await;
             let mut staging_file = download.and(staging_file.map_err(fail))?;
             let complete_file =
                 move || staging_file.complete_file().map(|name| (staging_file, name));
-            let (staging_file, name) = run_blocking(complete_file).await.map_err(fail)?;
+            let (staging_file, name) =
+                reader.transfer.process.run_file_operation(complete_file).await.map_err(fail)?;
             if is_replayed {
                 confirmed_at = Instant::now();
                 reader.transfer.run_call(Transfer::CheckIncarnation).await?;
@@ -313,7 +321,7 @@ impl AsyncProcess {
         let name_prefix = format!("{process_prefix}{incarnation}-");
         let has_successor = !is_shell_process_name(&self.identity.name);
         let create_file = move || StagingFile::create(&path, name_prefix, has_successor);
-        let file = match run_blocking(create_file).await {
+        let file = match self.run_file_operation(create_file).await {
             Ok(file) => file,
             Err(cause) => return Ok(Err(cause)),
         };
@@ -330,7 +338,7 @@ impl AsyncProcess {
             return Ok(Ok(file));
         }
         let delete = move || file.delete_predecessors(&process_prefix, incarnation).map(|()| file);
-        let result = run_blocking(delete).await;
+        let result = self.run_file_operation(delete).await;
         self.staged_files
             .get_mut()?
             .download_directories
