@@ -22,12 +22,7 @@ impl Admin {
         process: &Opened,
     ) -> Result<Option<(CheckpointCopy, Duration)>, AdminError> {
         let query = process.build_copy_query(process.incarnation.next());
-        // Nothing shows that the part of a further stream belongs with one that was read earlier.
-        if process.stream.index > 0
-            || process.is_finished
-            || process.job.is_none()
-            || query.min_id >= query.end_id
-        {
+        if process.is_finished || process.job.is_none() || query.min_id >= query.end_id {
             return Ok(None);
         }
         let request = ControlRequest::LocateCopies { process: process.process };

@@ -126,8 +126,18 @@ pub async fn export_checkpoint<'a>(
 ) -> anyhow::Result<ExportedCheckpoint<'a>> {
     let ProcessSummary { space, name, stream, checkpoint_time, .. } = process;
     let output = OutputFile::create(file)?;
-    if process.state != ProcessState::Finished
-        && let opened = admin.describe_process(space, name, stream.index).await?
+    let opened = match process.state {
+        ProcessState::Finished => None,
+        _ => Some(admin.describe_process(space, name, stream.index).await?),
+    };
+    // Each part is exported by a command of its own, and another checkpoint could commit between two.
+    ensure!(
+        opened.as_ref().is_none_or(|opened| opened.stream.count <= 1 || opened.is_stopped()),
+        "{name:?} has {} streams and is running, so their exports could be parts of different \
+         checkpoints; suspend its job first",
+        stream.count
+    );
+    if let Some(opened) = opened
         && let Some((copy, age)) = admin.fetch_peer_checkpoint(&opened).await?
     {
         write_checkpoint(output, name, &copy.data, format)?;

@@ -94,7 +94,7 @@ impl Process {
             opened_part: OpenedPart {
                 stream: opened.stream,
                 checkpoint: opened.checkpoint.map(|manifest| manifest.mark.id),
-                is_worker_stopped: opened.min_peer_checkpoint.incarnation > opened.incarnation,
+                is_worker_stopped: opened.is_stopped(),
             },
             checkpointer: Checkpointer::new(context, opened),
             supervision,

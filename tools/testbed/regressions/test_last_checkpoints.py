@@ -123,7 +123,10 @@ def test_reader_gets_no_parts_of_different_checkpoints(space: Space) -> None:
     space.control_job("suspend")
     space.control_job("resume")
     space.wait_for_output("started", 2)
-    assert "suspend its job" in space.cluster.run(*export).stderr
+    for option in ("--stream=0", "--stream=1"):
+        assert "suspend its job" in space.cluster.run(*export[:-1], option).stderr
+    with pytest.raises(tuplelog.Error, match="read stream 0 first"):
+        read_checkpoint(space, "worker-0", 1)
     assert [read_checkpoint(space, "worker-0", index) for index in (0, 1, 0)] == [b"1"] * 3
 
     space.control_job("suspend")

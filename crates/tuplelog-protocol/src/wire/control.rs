@@ -334,6 +334,11 @@ pub struct Opened {
 }
 
 impl Opened {
+    /// Returns whether the process has finished, or has not opened since the last stop of its job.
+    pub fn is_stopped(&self) -> bool {
+        self.min_peer_checkpoint.incarnation > self.incarnation
+    }
+
     /// Returns the peer checkpoints that `incarnation` may restore (R19). One of several streams has only
     /// its part of the newest complete checkpoint (R34).
     pub fn build_copy_query(&self, incarnation: Incarnation) -> CopyQuery {
