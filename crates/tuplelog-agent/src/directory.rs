@@ -13,7 +13,7 @@ use tuplelog_protocol::context::SubmitterContext;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AgentEpoch, AssignmentId, Launch, StandbyMode, environment};
 use tuplelog_protocol::timing::{SERVERS, SUPERVISION};
-use tuplelog_transport::DirectoryLock;
+use tuplelog_transport::{Dialer, DirectoryLock};
 
 use crate::error::AgentError;
 use crate::gang::{GangFiles, GangMetadata};
@@ -356,6 +356,10 @@ impl DataDirectory {
 
     pub(crate) fn path(&self) -> &Path {
         self.root.path()
+    }
+
+    pub(crate) fn get_address_path(&self) -> PathBuf {
+        self.path().join(Dialer::ADDRESS_FILE_NAME)
     }
 
     /// Returns where the output of `space` goes if its job names no directory.

@@ -1,5 +1,7 @@
 //! Finding stores and connecting to them.
 
+mod address_file;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -87,8 +89,12 @@ impl Dialer {
     pub fn export_addresses(&self) -> Option<String> {
         let mut addresses = self.book().list_addresses();
         fastrand::shuffle(&mut addresses);
-        let entries = addresses.iter().take(MAX_EXPORTED_ADDRESS_COUNT);
-        let entries = entries.map(|(store, address)| format!(" {store}={address}"));
+        addresses.truncate(MAX_EXPORTED_ADDRESS_COUNT);
+        self.format_addresses(&addresses)
+    }
+
+    fn format_addresses(&self, addresses: &[(StoreId, SocketAddr)]) -> Option<String> {
+        let entries = addresses.iter().map(|(store, address)| format!(" {store}={address}"));
         Some(self.format_export_prefix()? + &entries.collect::<String>())
     }
 
@@ -104,10 +110,20 @@ impl Dialer {
         }
     }
 
-    /// Calls [`Self::import_addresses`] with what an agent has passed to this process, if anything.
+    /// Adds the addresses that an agent has passed to this process, if any.
     #[must_use]
     pub fn with_inherited_addresses(self) -> Self {
-        self.import_addresses(&std::env::var(environment::SERVER_ADDRESSES).unwrap_or_default());
+        self.with_worker_addresses(|name| std::env::var(name).ok())
+    }
+
+    /// Adds the addresses from the environment of a worker: the current ones of its agent, and else those at
+    /// its start.
+    #[must_use]
+    pub fn with_worker_addresses(self, get_variable: impl Fn(&str) -> Option<String>) -> Self {
+        if let Some(path) = get_variable(environment::SERVER_ADDRESS_FILE) {
+            self.import_address_file(path.as_ref());
+        }
+        self.import_addresses(&get_variable(environment::SERVER_ADDRESSES).unwrap_or_default());
         self
     }
 
@@ -119,6 +135,11 @@ impl Dialer {
     /// Returns the number of stores whose address is known, without any I/O.
     pub fn count_known_stores(&self) -> usize {
         self.book().list_stores().len()
+    }
+
+    /// Returns whether it knows an address that has not failed, and is not only a saved one.
+    pub fn has_found_store(&self) -> bool {
+        self.book().clone_entries().values().any(|entry| !entry.has_failed)
     }
 
     /// Returns whether this is the dialer of a server that gets the addresses from the control leader.

@@ -156,8 +156,10 @@ impl Launcher {
             (environment::PEER_CHECKPOINTS, self.has_peer_checkpoints.to_string()),
         ];
         let source_ip = self.source_ip.map(|ip| (environment::SOURCE_IP, ip.to_string()));
-        let addresses =
-            self.dialer.export_addresses().map(|text| (environment::SERVER_ADDRESSES, text));
+        let addresses = self.dialer.export_addresses().into_iter().flat_map(|text| {
+            let path = self.directory.get_address_path().to_string_lossy().into_owned();
+            [(environment::SERVER_ADDRESSES, text), (environment::SERVER_ADDRESS_FILE, path)]
+        });
         let variables = variables.into_iter().chain(identity).chain(source_ip).chain(addresses);
         let environment = (defaults.into_iter())
             .filter(|(name, _)| context.environment.iter().all(|(other, _)| other != name))

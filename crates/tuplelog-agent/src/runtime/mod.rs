@@ -72,7 +72,8 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     );
     let client_file = cluster_file.get_client_file_path();
     let agent_cluster_id = cluster_file.cluster_id().to_owned();
-    let dialer = Dialer::new(cluster_file, options.source_ip);
+    let address_path = directory.get_address_path();
+    let dialer = Dialer::new(cluster_file, options.source_ip).with_saved_addresses(&address_path);
     dialer.versions().set_own_agent(descriptor.id);
     let store_options = options.build_store_options(&descriptor);
     let watchdog = Arc::new(watchdog);
@@ -106,6 +107,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         }
         tokio::spawn(warn_until_discovery(dialer.clone()));
         tokio::spawn(repeat_first_discovery(dialer.clone()));
+        tokio::spawn(dialer.clone().keep_address_file(address_path));
         let workers = (records.iter().map(|record| &record.metadata))
             .chain(unlinked_shims.iter().map(|(metadata, _)| metadata))
             .map(|worker| (worker.get_assignment_id(), worker.placement_token));
@@ -140,7 +142,7 @@ async fn warn_until_discovery(dialer: Dialer) {
     let mut delay = COMMANDS.warning_delay;
     loop {
         tokio::time::sleep(delay).await;
-        if dialer.count_known_stores() > 0 {
+        if dialer.has_found_store() {
             return;
         }
         let cluster = dialer.cluster();
@@ -159,7 +161,7 @@ async fn repeat_first_discovery(dialer: Dialer) {
     if dialer.cluster().seeds().is_empty() {
         return;
     }
-    while dialer.count_known_stores() == 0 {
+    while !dialer.has_found_store() {
         tokio::time::sleep(POLLING.reconnect_delay).await;
     }
     for exponent in 0..REDISCOVERY_COUNT {

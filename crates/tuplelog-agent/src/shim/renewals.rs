@@ -219,9 +219,8 @@ async fn exchange_messages(driver: &mut Option<Driver<Router>>, end: Instant) {
 fn create_driver(metadata: &WorkerMetadata) -> Option<Driver<Router>> {
     let cluster = ClusterFile::load(metadata.get_variable(environment::CLUSTER)?).ok()?;
     let source_ip = metadata.get_variable(environment::SOURCE_IP).and_then(|ip| ip.parse().ok());
-    let dialer = Dialer::new(cluster, source_ip);
-    dialer
-        .import_addresses(metadata.get_variable(environment::SERVER_ADDRESSES).unwrap_or_default());
+    let dialer = Dialer::new(cluster, source_ip)
+        .with_worker_addresses(|name| metadata.get_variable(name).map(String::from));
     let mut router = Router::new(fastrand::u64(..));
     router.handle_servers(Instant::now(), dialer.list_known_stores());
     Some(Driver::new(dialer, router))

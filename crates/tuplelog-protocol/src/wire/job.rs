@@ -22,6 +22,8 @@ pub mod environment {
     pub const AGENT_CLUSTER_ID: &str = "TUPLELOG_AGENT_CLUSTER_ID";
     /// The servers that the agent knew at the start of the worker, for when every seed is down.
     pub const SERVER_ADDRESSES: &str = "TUPLELOG_SERVER_ADDRESSES";
+    /// The path of the file in which the agent keeps the current value of [`SERVER_ADDRESSES`].
+    pub const SERVER_ADDRESS_FILE: &str = "TUPLELOG_SERVER_ADDRESS_FILE";
     /// The name of the space.
     pub const SPACE: &str = "TUPLELOG_SPACE";
     /// The name of the process.
@@ -91,6 +93,7 @@ pub mod environment {
         CLUSTER,
         AGENT_CLUSTER_ID,
         SERVER_ADDRESSES,
+        SERVER_ADDRESS_FILE,
         SPACE,
         PROCESS,
         WORKER_SPACE,

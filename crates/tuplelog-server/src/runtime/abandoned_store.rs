@@ -37,7 +37,7 @@ pub(super) fn refuse_abandoned_store(
         return Ok(());
     }
     let status = run_future(async {
-        let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
+        let dialer = config.create_dialer(cluster);
         let client = ClusterClient::new(dialer.clone());
         tokio::select! {
             status = wait_for_status(&client) => Some(status),

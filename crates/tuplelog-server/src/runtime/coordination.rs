@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
+use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,7 +17,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::time::sleep_until;
 use tuplelog_protocol::cluster::ClusterMap;
-use tuplelog_protocol::ids::{PlacementVersion, ShardId};
+use tuplelog_protocol::ids::{PlacementVersion, ShardId, StoreId};
 use tuplelog_protocol::message::{Channel, Response, ServerRequest};
 use tuplelog_protocol::timing::{POLLING, SERVERS};
 use tuplelog_router::Endpoint;
@@ -60,12 +62,13 @@ impl Coordination<'_> {
         let catch = |kind| signal(kind).map_err(ServerError::from_io("handle signals"));
         let (mut terminate, mut interrupt) =
             (catch(SignalKind::terminate())?, catch(SignalKind::interrupt())?);
-        let listener = Listener::bind(&self.dialer, store, *listen_address)
+        let listener = bind_listener(&self.dialer, store, *listen_address)
             .map_err(ServerError::from_io(format!("listen on {listen_address}")))?;
         let address = listener.local_address();
         let mut publication = Publication::publish(&self.dialer, store, address)
             .map_err(ServerError::from_io("publish the address"))?;
         self.stop_record.record_start(self.directory)?;
+        tokio::spawn(self.dialer.clone().keep_address_file(self.config.get_address_path()));
         tracing::info!(name, rack, %store, %address, %memory_limit, "serving");
         let (refusal_counter, mut refusal_count) = (listener.get_refusal_counter(), 0);
         let connection_count = Rc::new(Cell::new(0));
@@ -278,6 +281,18 @@ impl Coordination<'_> {
             }
         });
     }
+}
+
+/// If `address` allows any port, it prefers the saved one of `store`. While the seeds are down, servers that
+/// restart together know only those ports of each other.
+fn bind_listener(dialer: &Dialer, store: StoreId, address: SocketAddr) -> io::Result<Listener> {
+    let is_of_seed =
+        |port| dialer.cluster().seeds().iter().any(|seed| seed.ends_with(&format!(":{port}")));
+    (dialer.get_address(store))
+        .filter(|saved| address.port() == 0 && saved.ip() == address.ip())
+        .filter(|saved| !is_of_seed(saved.port()))
+        .and_then(|saved| Listener::bind(dialer, store, saved).ok())
+        .map_or_else(|| Listener::bind(dialer, store, address), Ok)
 }
 
 async fn accept_connections(listener: Listener, mailboxes: Arc<Mailboxes>, count: Rc<Cell<u32>>) {

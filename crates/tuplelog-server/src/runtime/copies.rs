@@ -36,9 +36,9 @@ pub(super) fn refuse_copy(
     let seeds = run_future(compare_seeds(cluster, own_address))?;
     let own_seed = seeds.iter().find(|(_, is_own)| *is_own == Some(true)).map(|(seed, _)| *seed);
     let last_seed = seeds.iter().find(|(seed, _)| Some(*seed) == directory.get_seed());
-    let dialer = Dialer::new(cluster.clone(), Some(own_address.ip()));
+    let dialer = config.create_dialer(cluster);
     if let (None, Some((seed, Some(false)))) = (own_seed, last_seed)
-        && !run_future(is_served_without(cluster, own_address, store))?
+        && !run_future(is_served_without(config.create_dialer(cluster), store))?
     {
         return Err(refuse(format!(
             "has served as the seed {seed}, which {:?} still lists, but --listen is {own_address}, \
@@ -63,8 +63,8 @@ pub(super) fn refuse_copy(
 }
 
 /// Returns whether every shard of `store` has a leader without it, within `COMMANDS.unavailable_timeout`.
-async fn is_served_without(cluster: &ClusterFile, own_address: SocketAddr, store: StoreId) -> bool {
-    let client = ClusterClient::new(Dialer::new(cluster.clone(), Some(own_address.ip())));
+async fn is_served_without(dialer: Dialer, store: StoreId) -> bool {
+    let client = ClusterClient::new(dialer);
     timeout(COMMANDS.unavailable_timeout, wait_for_other_leaders(client, store)).await.is_ok()
 }
 
@@ -99,7 +99,7 @@ pub(super) fn wait_until_replaceable(
     config: &ServerConfig,
     store: StoreId,
 ) -> Result<bool, ServerError> {
-    let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
+    let dialer = config.create_dialer(cluster);
     run_future(async {
         let catch = |kind| signal(kind).map_err(ServerError::from_io("handle signals"));
         let (mut terminate, mut interrupt) =

@@ -3,6 +3,7 @@
 //! ```text
 //! lock, lock-probe       held while a server runs, so that a second one does not supersede it
 //! EPOCH.fence            empty while the server that created it owns the directory
+//! server-addresses       the last known addresses, in a cluster with seeds
 //! store.json             the identity of the current store
 //! store-ID/cluster-id    the cluster of the store, in case `store.json` is damaged
 //! store-ID/uncommitted   exists until `store.json` names the store

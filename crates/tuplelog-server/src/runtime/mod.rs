@@ -56,7 +56,7 @@ use tuplelog_protocol::timing::{COMMANDS, POLLING};
 use tuplelog_replication::{HostConfig, RecoveryAction, StoreFailure};
 use tuplelog_storage::fs::{Ballast, BulkQueue, LogTraffic, RealFileSystem};
 use tuplelog_storage::{OpenError, PreviousStop, read_trusted_mark};
-use tuplelog_transport::{ClusterFile, DatagramServer, Dialer};
+use tuplelog_transport::{ClusterFile, DatagramServer};
 
 use self::busy_poll::BusyPoller;
 use self::call_rate::CallRateMeter;
@@ -195,7 +195,7 @@ fn run_store(
         directory.commit_store()?;
     }
     let (store, layout) = (directory.store(), directory.layout());
-    let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
+    let dialer = config.create_dialer(cluster);
     dialer.versions().activate_version(directory.get_active_version());
     let (mailboxes, inboxes) =
         Mailboxes::new(layout, ThreadLayout::new(config.thread_count, layout));

@@ -13,7 +13,7 @@ use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::timing::SERVERS;
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
 use tuplelog_replication::HostConfig;
-use tuplelog_transport::ClusterFile;
+use tuplelog_transport::{ClusterFile, Dialer};
 
 use super::busy_poll::BusyPollConfig;
 use super::drives::DriveConfig;
@@ -139,6 +139,16 @@ pub(super) struct ServerConfig {
 }
 
 impl ServerConfig {
+    pub fn get_address_path(&self) -> PathBuf {
+        self.data_directory.join(Dialer::ADDRESS_FILE_NAME)
+    }
+
+    /// Returns a dialer that also tries the addresses that the last server of the data directory knew.
+    pub fn create_dialer(&self, cluster: &ClusterFile) -> Dialer {
+        Dialer::new(cluster.clone(), Some(self.listen_address.ip()))
+            .with_saved_addresses(&self.get_address_path())
+    }
+
     pub fn resolve(cluster: &ClusterFile, options: ServerOptions) -> Result<Self, ServerError> {
         let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let name = options.name.unwrap_or_else(|| host_name.clone());

@@ -14,7 +14,7 @@ use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::inspect::{ClusterStatus, ShardSummary};
 use tuplelog_protocol::timing::{NETWORK, SERVERS};
-use tuplelog_transport::{ClusterClient, ClusterFile, Dialer};
+use tuplelog_transport::{ClusterClient, ClusterFile};
 
 use super::copies::{run_future, wait_for_status};
 use super::data_directory::DataDirectory;
@@ -53,7 +53,7 @@ pub(super) fn handle_read_error(
         return Ok(false);
     }
     let status = run_future(async {
-        let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
+        let dialer = config.create_dialer(cluster);
         timeout(NETWORK.reply_timeout, wait_for_status(&ClusterClient::new(dialer))).await
     })?;
     if status.is_ok_and(|status| is_only_missing_store(&status, store)) {
