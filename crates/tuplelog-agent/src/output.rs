@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str};
 use tuplelog_protocol::ids::{AssignmentEpoch, Digest};
+use tuplelog_transport::{ClusterFile, ClusterPaths};
 
 /// The parent of the default output directories, beside the cluster file.
 pub const DEFAULT_PARENT: &str = "output";
@@ -51,17 +52,39 @@ pub fn parse_file_name(file_name: &str) -> Option<(String, AssignmentEpoch)> {
 }
 
 /// Returns the path beside `cluster_path` of `stored`, a default output directory of `space`, if it
-/// exists there and is another directory. The cluster directory has then been copied or moved, or this
-/// machine has another mount point for it. The result is valid only on this machine.
+/// exists there and is another directory, or if `stored` is beside the files of another cluster. The cluster
+/// directory has then been copied or moved, or this machine has another mount point for it. The result is
+/// valid only on this machine.
 pub fn find_moved_default_directory(
     cluster_path: &Path,
     space: &str,
     stored: &Path,
 ) -> Option<PathBuf> {
+    let moved = move_default_directory(cluster_path, space, stored)?;
+    let is_moved = match moved.canonicalize() {
+        Ok(canonical_path) => stored.canonicalize().ok() != Some(canonical_path),
+        Err(_) => moved != stored && is_beside_own_cluster(cluster_path, stored) == Some(false),
+    };
+    is_moved.then_some(moved)
+}
+
+/// Returns the path that `stored` has beside `cluster_path`, if it has the form of a default output
+/// directory of `space`.
+pub(crate) fn move_default_directory(
+    cluster_path: &Path,
+    space: &str,
+    stored: &Path,
+) -> Option<PathBuf> {
     let suffix = Path::new(DEFAULT_PARENT).join(escape_file_name(space)).join(stored.file_name()?);
-    let moved = cluster_path.parent().filter(|_| stored.ends_with(&suffix))?.join(suffix);
-    let canonical_path = moved.canonicalize().ok()?;
-    (stored.canonicalize().ok() != Some(canonical_path)).then_some(moved)
+    Some(cluster_path.parent().filter(|_| stored.ends_with(&suffix))?.join(suffix))
+}
+
+/// Returns whether the client file beside the default output directory `stored` is of the cluster of
+/// `cluster_path`, or `None` if it is not readable.
+pub(crate) fn is_beside_own_cluster(cluster_path: &Path, stored: &Path) -> Option<bool> {
+    let other =
+        ClusterFile::load(ClusterPaths::new(stored.ancestors().nth(3)?).client_file).ok()?;
+    Some(other.cluster_id() == ClusterFile::load(cluster_path).ok()?.cluster_id())
 }
 
 /// Opens the output file at `path` for appending, and creates it and its directory if needed. The

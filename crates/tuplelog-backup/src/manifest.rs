@@ -19,6 +19,9 @@ pub(crate) const FILES_NAME: &str = "files";
 pub(crate) struct Manifest {
     pub settings: ClusterSettings,
     pub seeds: Vec<String>,
+    /// As in the server file. A backup of 0.9.0 or earlier lacks it.
+    #[serde(default)]
+    pub initial_wire_version: Option<u32>,
     /// The token of the last start or stop of each store, as the rendezvous directory had it.
     pub run_records: BTreeMap<StoreId, String>,
     pub stores: Vec<StoreCopy>,
@@ -64,6 +67,7 @@ impl Manifest {
         Self {
             settings: cluster.settings().expect("a server file has settings").clone(),
             seeds: cluster.seeds().to_vec(),
+            initial_wire_version: cluster.get_stored_wire_version(),
             run_records: read_run_records(cluster),
             stores: Vec::new(),
             unreadable_stores: Vec::new(),

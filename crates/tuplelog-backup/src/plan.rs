@@ -88,6 +88,7 @@ pub(crate) fn plan_restore(parts: &[&Manifest]) -> Result<RestorePlan> {
     let describe_store = |id, copy: &StoreCopy| RestoredStore {
         id,
         layout: copy.summary.layout,
+        format_version: copy.summary.format_version,
         history: None,
         edits: Vec::new(),
     };
@@ -197,6 +198,16 @@ fn has_recorded_token((copy, part): (&StoreCopy, &Manifest)) -> Option<bool> {
     part.run_records.get(&copy.summary.id).map(|token| copy.summary.run_tokens.contains(token))
 }
 
+/// With `replica_count` 1, returns whether every start that `later` knows and `copy` lacks is one that a store in
+/// `copies` has recorded as its own. The store of `copy` has then not started since, and was merely down.
+fn has_stayed_down(copy: &StoreCopy, later: &StoreCopy, copies: &Copies<'_>) -> bool {
+    let histories = copy.summary.get_served_history().zip(later.summary.get_served_history());
+    let tokens = histories.and_then(|(own, later)| later.get_tokens_after(own.get_length()));
+    let is_recorded =
+        |token| copies.values().any(|(other, _)| other.summary.start_tokens.contains(token));
+    tokens.is_some_and(|tokens| tokens.iter().all(is_recorded))
+}
+
 /// Returns the stores that may have run between their copy and that of another, each with the evidence.
 fn find_older_copies(
     copies: &Copies<'_>,
@@ -220,7 +231,9 @@ fn find_older_copies(
                 && [own, other].map(has_recorded_token) == [Some(true); 2];
             let lengths = [copy, other_copy]
                 .map(|copy| copy.summary.get_served_history().map(ClusterHistory::get_length));
+            let was_down = replica_count == 1 && has_stayed_down(copy, other_copy, copies);
             if !is_proven_current
+                && !was_down
                 && matches!(lengths, [Some(length), Some(other_length)] if length < other_length)
             {
                 newer_stores.entry(copy.summary.id).or_insert(other_copy.summary.id);

@@ -11,9 +11,7 @@ use tuplelog_protocol::message::Role;
 use tuplelog_server::RestoredStore;
 use tuplelog_storage::fs::ignore_not_found;
 use tuplelog_storage::map_in_parallel;
-use tuplelog_transport::{
-    ClusterFile, ClusterPaths, INCOMPLETE_RESTORE_NAME, create_cluster_files, list_entries,
-};
+use tuplelog_transport::{ClusterFile, ClusterPaths, INCOMPLETE_RESTORE_NAME, list_entries};
 
 use crate::backup::resolve_server_name;
 use crate::cluster_directory::{add_local_servers, iter_free_server_paths};
@@ -89,8 +87,14 @@ pub fn restore_cluster(
         if !problems.is_empty() && !options.accepts_data_loss {
             return Err(describe_refusal(&problems, &losses));
         }
-        let seeds = if options.seeds.is_empty() { &manifests[0].seeds } else { &options.seeds };
-        let paths = create_cluster_files(&identity_path, manifests[0].settings.clone(), seeds)?;
+        let Manifest { settings, seeds, initial_wire_version, .. } = manifests[0];
+        let seeds = if options.seeds.is_empty() { seeds } else { &options.seeds };
+        let paths = ClusterFile::create_files(
+            &identity_path,
+            settings.clone(),
+            seeds,
+            *initial_wire_version,
+        )?;
         ignore_not_found(fs::remove_file(&paths.bootstrap_token))
             .map_err(describe_io("remove", &paths.bootstrap_token))?;
         let mut report = RestoreReport {

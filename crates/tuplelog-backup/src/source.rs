@@ -14,7 +14,7 @@ use crate::manifest::{FILES_NAME, MANIFEST_NAME, Manifest};
 
 pub(crate) enum Source {
     /// A cluster directory at `root`, or the copy of one.
-    Directory { root: PathBuf, manifest: Manifest, _locks: Vec<StoppedStore> },
+    Directory { root: PathBuf, manifest: Box<Manifest>, _locks: Vec<StoppedStore> },
     /// The manifest of each server. Their files may be on other machines.
     Servers(Vec<Manifest>),
 }
@@ -39,7 +39,7 @@ impl Source {
             }
             return Ok(Self::Directory {
                 root: path.join(FILES_NAME),
-                manifest,
+                manifest: manifest.into(),
                 _locks: Vec::new(),
             });
         }
@@ -61,7 +61,7 @@ impl Source {
 
     fn lock_directory(path: &Path) -> Result<Self> {
         let (manifest, locks) = lock_cluster_directory(path)?;
-        Ok(Self::Directory { root: path.to_owned(), manifest, _locks: locks })
+        Ok(Self::Directory { root: path.to_owned(), manifest: manifest.into(), _locks: locks })
     }
 
     /// Fails if the archive that is unpacked in `root` has only a link to a data directory.

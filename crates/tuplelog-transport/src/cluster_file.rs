@@ -171,41 +171,54 @@ pub fn create_cluster_files(
     settings: ClusterSettings,
     seeds: &[String],
 ) -> Result<ClusterPaths, ClusterFileError> {
-    check_restore_completion(directory)?;
-    let mut files = generate_credential_files(directory, None)?;
-    for role in ROLES {
-        let name = get_role_name(role);
-        let path = directory.join(format!("{name}.toml"));
-        let document = Document {
-            authority: AUTHORITY_FILE.into(),
-            credential: format!("{name}.pem").into(),
-            rendezvous_directory: Some(RENDEZVOUS_DIRECTORY.into()),
-            seeds: seeds.to_vec(),
-            client_file: (role != Role::Client).then(|| CLIENT_FILE.into()),
-            initial_wire_version: (role == Role::Server).then_some(WIRE_VERSION),
-            settings: (role == Role::Server).then(|| SettingsTable(settings.clone())),
-        };
-        document.validate().map_err(|cause| describe_invalid(&path, cause))?;
-        let text = format!(
-            "# The {name} file of a tuplelog cluster. Paths are relative to this file.\n{}",
-            toml::to_string(&document).expect("the document has only strings and integers")
-        );
-        files.push((path, 0o644, text));
-    }
-    if seeds.is_empty() {
-        files.push((directory.join(BOOTSTRAP_TOKEN_FILE), 0o600, String::new()));
-    }
+    ClusterFile::create_files(directory, settings, seeds, Some(WIRE_VERSION))
+}
 
-    if let Some((path, ..)) = files.iter().find(|(path, ..)| path.exists()) {
-        return Err(ClusterFileError::AlreadyExists { path: path.clone() });
+impl ClusterFile {
+    /// Like [`create_cluster_files`], for a cluster whose servers start at `initial_wire_version`, or else at the
+    /// oldest. An earlier release can read the files if it has that version.
+    pub fn create_files(
+        directory: &Path,
+        settings: ClusterSettings,
+        seeds: &[String],
+        initial_wire_version: Option<u32>,
+    ) -> Result<ClusterPaths, ClusterFileError> {
+        check_restore_completion(directory)?;
+        let mut files = generate_credential_files(directory, None)?;
+        for role in ROLES {
+            let name = get_role_name(role);
+            let path = directory.join(format!("{name}.toml"));
+            let document = Document {
+                authority: AUTHORITY_FILE.into(),
+                credential: format!("{name}.pem").into(),
+                rendezvous_directory: Some(RENDEZVOUS_DIRECTORY.into()),
+                seeds: seeds.to_vec(),
+                client_file: (role != Role::Client).then(|| CLIENT_FILE.into()),
+                initial_wire_version: initial_wire_version.filter(|_| role == Role::Server),
+                settings: (role == Role::Server).then(|| SettingsTable(settings.clone())),
+            };
+            document.validate().map_err(|cause| describe_invalid(&path, cause))?;
+            let text = format!(
+                "# The {name} file of a tuplelog cluster. Paths are relative to this file.\n{}",
+                toml::to_string(&document).expect("the document has only strings and integers")
+            );
+            files.push((path, 0o644, text));
+        }
+        if seeds.is_empty() {
+            files.push((directory.join(BOOTSTRAP_TOKEN_FILE), 0o600, String::new()));
+        }
+
+        if let Some((path, ..)) = files.iter().find(|(path, ..)| path.exists()) {
+            return Err(ClusterFileError::AlreadyExists { path: path.clone() });
+        }
+        create_trusted_directory(directory, DIRECTORY_MODE)
+            .and_then(|_| {
+                create_trusted_directory(&directory.join(RENDEZVOUS_DIRECTORY), DIRECTORY_MODE)
+            })
+            .and_then(|_| write_files(directory, &files))
+            .map_err(|cause| ClusterFileError::Write { path: directory.to_owned(), cause })?;
+        Ok(ClusterPaths::new(directory))
     }
-    create_trusted_directory(directory, DIRECTORY_MODE)
-        .and_then(|_| {
-            create_trusted_directory(&directory.join(RENDEZVOUS_DIRECTORY), DIRECTORY_MODE)
-        })
-        .and_then(|_| write_files(directory, &files))
-        .map_err(|cause| ClusterFileError::Write { path: directory.to_owned(), cause })?;
-    Ok(ClusterPaths::new(directory))
 }
 
 fn write_files(directory: &Path, files: &[FileContents]) -> io::Result<()> {
@@ -346,6 +359,11 @@ impl ClusterFile {
     /// The settings of the cluster. A server file always has them.
     pub fn settings(&self) -> Option<&ClusterSettings> {
         self.document.settings.as_ref().map(|table| &table.0)
+    }
+
+    /// Returns the `initial_wire_version` of the file. Earlier releases write none.
+    pub fn get_stored_wire_version(&self) -> Option<u32> {
+        self.document.initial_wire_version
     }
 
     pub(crate) fn get_initial_wire_version(&self) -> u32 {

@@ -1,14 +1,17 @@
 """`backup` and `restore` vouch for a log only if it is what its store last acknowledged."""
 
+import json
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import tuplelog
 from testbed.cluster import copy_directory
 from testbed.processes import kill_processes
+from testbed.waiting import wait_until
 
 TUPLE_COUNT = 50
 
@@ -130,3 +133,94 @@ def test_archive_with_only_a_link_to_a_data_directory_is_refused(cluster):
     result = cluster.run("restore", archive_path, "--dir", "new")
 
     assert (result.returncode, "has only a link" in result.stderr) == (1, True), result
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_restore_keeps_the_version_of_the_original(cluster, is_upgraded):
+    cluster.start("--servers", "1")
+    cluster.stop()
+    if not is_upgraded:
+        # The servers of such a file stay at the oldest version until `upgrade finish`.
+        server_file = cluster.directory / "server.toml"
+        server_file.write_text(server_file.read_text().replace("initial_wire_version", "# version"))
+        for name in ("data/server-0", "rendezvous"):
+            shutil.rmtree(cluster.directory / name)
+        for path in cluster.directory.glob("bootstrap-token*"):
+            path.unlink()
+        (cluster.directory / "bootstrap-token").touch()
+        cluster.start()
+        cluster.stop()
+
+    def read_versions(directory):
+        identity = json.loads((directory / "data/server-0/store.json").read_text())
+        lines = (directory / "server.toml").read_text().splitlines()
+        return identity["format_version"], [line for line in lines if "wire_version" in line]
+
+    cluster.run_checked("backup", "--dir", "cluster", "backup")
+    cluster.run_checked("restore", "backup", "--dir", "new")
+
+    assert read_versions(cluster.working_directory / "new") == read_versions(cluster.directory)
+
+
+def test_server_that_stayed_down_is_told_from_an_older_copy(cluster):
+    root, addresses = cluster.working_directory, {"s0": "127.0.0.1:7400", "s1": "127.0.0.1:7401"}
+    options = ["--replicas", "1", "--seed", addresses["s0"], "--data-dir", "cluster/s0"]
+    cluster.run_checked("init", "--dir", "cluster", "--servers", "2", *options)
+    (cluster.directory / "logs").mkdir()
+
+    def list_options(name):
+        paths = [cluster.directory / "server.toml", cluster.directory / name]
+        return ["--cluster", str(paths[0]), "--data-dir", str(paths[1]), "--name", name]
+
+    def run_servers(names, backup_name):
+        """Runs `names` until the history of each has grown, and backs up both servers."""
+        paths = [cluster.directory / name for name in names]
+
+        def read_histories():
+            return [b"".join(map(Path.read_bytes, path.glob("store-*/history"))) for path in paths]
+
+        previous_length = max(map(len, read_histories()))
+        commands = [
+            ["tuplelog", "server", *list_options(n), "--listen", addresses[n]] for n in names
+        ]
+        servers = [subprocess.Popen(command, stderr=subprocess.DEVNULL) for command in commands]
+        if len(names) == len(addresses):
+            cluster.run_checked("upgrade", "wait")
+        wait_until(lambda: min(map(len, read_histories())) > previous_length)
+        for server in servers:
+            server.terminate()
+        for server in servers:
+            server.wait()
+        for name in addresses:
+            cluster.run_checked("backup", *list_options(name), backup_name)
+
+    run_servers(["s0", "s1"], "first")
+    run_servers(["s0"], "second")
+    run_servers(["s0", "s1"], "third")
+
+    cluster.run_checked("restore", "second", "--dir", "complete")
+    copy_directory(root / "second/s1", root / "third/s1")
+    result = cluster.run("restore", "third", "--dir", "mixed")
+    assert (result.returncode, "s1 is an older copy" in result.stderr) == (1, True), result
+
+
+@pytest.mark.parametrize("has_original", [False, True])
+def test_job_that_has_not_started_writes_its_output_to_the_restored_cluster(cluster, has_original):
+    cluster.start("--servers", "1", "--agents", "1", "--slots", "1")
+    options = ["run", "--detach", "--env", "TUPLELOG_SYNC_OUTPUT=false", "--space"]
+    script = "touch started; until [ -e end ]; do sleep 0.05; done"
+    cluster.run_checked(*options, "first", "--", "sh", "-c", script)
+    wait_until((cluster.working_directory / "started").exists)
+    cluster.run_checked(*options, "waiting", "--", "echo", "greeting")
+    cluster.stop()
+    cluster.run_checked("restore", "cluster", "--dir", "new")
+    shutil.rmtree(cluster.working_directory / "new/output/waiting", ignore_errors=True)
+    if not has_original:
+        shutil.rmtree(cluster.directory)
+        cluster.directory.touch()
+    (cluster.working_directory / "end").touch()
+
+    cluster.run_checked("local", "start", "--dir", "new")
+
+    output_directory = cluster.working_directory / "new/output/waiting"
+    wait_until(lambda: any("greeting" in p.read_text() for p in output_directory.glob("*/*.log")))

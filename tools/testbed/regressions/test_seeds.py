@@ -26,7 +26,7 @@ with tuplelog.open() as process:
 
 
 class Site:
-    """Three servers and an agent. Each has its own copy of the cluster files, and s0 is the seed."""
+    """Three servers and an agent. Each has its own cluster files, and s0 is the seed."""
 
     def __init__(self, cluster):
         self.cluster, self.root, self.pids = cluster, cluster.working_directory, {}

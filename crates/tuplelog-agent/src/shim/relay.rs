@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Instant;
@@ -18,7 +18,10 @@ use tuplelog_transport::create_directory_for_user;
 use super::events::wait_until_readable;
 use super::withheld::WithheldOutput;
 use crate::directory::WorkerMetadata;
-use crate::output::{TAIL_BYTES, decode_tail, find_moved_default_directory, open_output_file};
+use crate::output::{
+    TAIL_BYTES, decode_tail, find_moved_default_directory, is_beside_own_cluster,
+    move_default_directory, open_output_file,
+};
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -66,11 +69,21 @@ impl OutputLocation {
 
     /// `run` has checked the directory only on its own machine.
     fn open_file(&self) -> io::Result<File> {
-        let path = self.resolve_path();
-        if let Some((directory, user_id)) = path.parent().zip(self.user_id) {
-            create_directory_for_user(directory, user_id)?;
-        }
-        open_output_file(&path)
+        let open_path = |path: &Path| {
+            if let Some((directory, user_id)) = path.parent().zip(self.user_id) {
+                create_directory_for_user(directory, user_id)?;
+            }
+            open_output_file(path)
+        };
+        // The cluster may have been restored on a site that lacks the directory of its original.
+        let open_moved_path = || {
+            let stored = self.path.parent().filter(|stored| {
+                !stored.exists() && is_beside_own_cluster(&self.cluster_path, stored).is_none()
+            })?;
+            let directory = move_default_directory(&self.cluster_path, &self.space, stored)?;
+            open_path(&directory.join(self.path.file_name()?)).ok()
+        };
+        open_path(&self.resolve_path()).or_else(|error| open_moved_path().ok_or(error))
     }
 
     /// The original of a restored cluster directory may be gone, or belong to a cluster that still runs. This may

@@ -24,6 +24,11 @@ impl ClusterHistory {
         self.tokens.contains(&token)
     }
 
+    /// Returns the tokens after the first `length`, unless it is shorter or has dropped one of them.
+    pub fn get_tokens_after(&self, length: u64) -> Option<&[u32]> {
+        self.tokens.get(length.checked_sub(self.dropped_count)? as usize..)
+    }
+
     /// Appends `token` unless it is present.
     pub fn add_token(&mut self, token: u32) {
         if !self.contains_token(token) {

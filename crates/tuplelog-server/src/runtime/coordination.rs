@@ -45,6 +45,8 @@ pub(super) struct Coordination<'a> {
     pub directory: &'a DataDirectory,
     pub stop_record: &'a StopRecord,
     pub history_file: &'a HistoryFile,
+    /// Stands for this start in the history of the cluster.
+    pub start_token: u32,
     /// The version of the placement that created each replica in `directory`.
     pub creation_versions: BTreeMap<ShardId, PlacementVersion>,
     pub dialer: Dialer,
@@ -92,6 +94,7 @@ impl Coordination<'_> {
         let mut coordinator =
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
         coordinator.address = Some(address);
+        coordinator.history.start_token = Some(self.start_token);
         coordinator.placement_versions = self.creation_versions.clone();
         coordinator.history.is_unknown =
             self.creation_versions.is_empty() || self.history_file.is_damaged;

@@ -167,11 +167,12 @@ fn run_store(
         .filter(|_| config.settings.replica_count > 1)
         .map(TokenFiles::spawn_thread);
     let (history, contact_table) = (history_file.get_history(), Arc::default());
-    let saved_marks = match config.settings.replica_count {
+    let mut saved_marks = match config.settings.replica_count {
         1 => SavedMarks::read(&directory.get_store_path())?,
         // The peers verify each log that no rollback marker vouches for.
         _ => SavedMarks::default(),
     };
+    let start_token = saved_marks.generate_start_token();
     let engines = open_engines(config, directory, |id, host| {
         host.stored_history = history.clone();
         let log_path = directory.get_store_path().join(id.to_string());
@@ -182,7 +183,7 @@ fn run_store(
     })?;
     stop_record.remove_saved_markers()?;
     let logs: Vec<_> = engines.iter().map(|(id, _, log)| (*id, Arc::clone(log))).collect();
-    SavedMarks::write(directory, &logs);
+    saved_marks.write(directory, &logs);
     let replicas = engines.iter().flat_map(|(_, engine, _)| engine.list_creation_versions());
     let creation_versions = replicas.collect();
     abandoned_store::refuse_abandoned_store(
@@ -282,6 +283,7 @@ fn run_store(
             directory,
             stop_record: &stop_record,
             history_file: &history_file,
+            start_token,
             creation_versions,
             dialer,
             metrics,
@@ -292,7 +294,7 @@ fn run_store(
         });
     });
     mailboxes.take_result()?;
-    SavedMarks::write(directory, &logs);
+    saved_marks.write(directory, &logs);
     let marks = logs.iter().map(|(id, log)| Some((id.to_string(), read_trusted_mark(&**log)?)));
     if directory.check_ownership().is_ok()
         && let Some(marks) = marks.collect()

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ClusterHistory;
 use tuplelog_protocol::ids::{ShardId, StoreId};
+use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 use tuplelog_replication::{LogSummary, ReplicaEdit, edit_log};
 use tuplelog_storage::fs::{FenceDirectory, RealFileSystem};
 use tuplelog_storage::marker_directory::{
@@ -21,8 +22,8 @@ use super::data_directory::{format_rollback_marker_name, generate_store_id};
 use super::error::ServerError;
 use super::history_file::{HISTORY_FILE_NAME, encode_history, read_history};
 use super::identity::{
-    CLUSTER_ID_FILE_NAME, FORMAT_VERSION, IDENTITY_FILE_NAME, Identity, UNCOMMITTED_FILE_NAME,
-    get_store_path, list_committed_stores,
+    CLUSTER_ID_FILE_NAME, IDENTITY_FILE_NAME, Identity, UNCOMMITTED_FILE_NAME,
+    convert_to_format_version, get_store_path, list_committed_stores,
 };
 use super::record_file::write_record_file;
 use super::saved_marks::SavedMarks;
@@ -42,8 +43,19 @@ pub struct StoreSummary {
     pub run_tokens: Vec<String>,
     /// The history in which it has served, unless that file is damaged.
     pub history: Option<ClusterHistory>,
+    /// The tokens that its last starts have offered to the history.
+    #[serde(default)]
+    pub start_tokens: Vec<u32>,
+    /// That of its `store.json`.
+    #[serde(default = "get_default_format_version")]
+    pub format_version: u32,
     /// Its logs.
     pub logs: Vec<LogSummary>,
+}
+
+/// Returns the highest format of the releases that do not record it in a backup, which is that of 0.9.0.
+fn get_default_format_version() -> u32 {
+    convert_to_format_version(12)
 }
 
 impl StoreSummary {
@@ -97,7 +109,7 @@ impl StoppedStore {
     /// Reads every log in parallel, and compares it with its saved mark and its rollback marker. It modifies
     /// nothing.
     pub fn read_summary(&self) -> Result<StoreSummary, ServerError> {
-        let Identity { cluster_id, store, layout, .. } = self.identity.clone();
+        let Identity { cluster_id, store, layout, format_version, .. } = self.identity.clone();
         let store_path = get_store_path(&self.path, store);
         let saved_marks = SavedMarks::read(&store_path)?;
         let marker_directories = self.find_marker_directories(&saved_marks)?;
@@ -128,6 +140,8 @@ impl StoppedStore {
             run_tokens: read_run_tokens(&store_path)
                 .map_err(ServerError::from_io(format!("read {store_path:?}")))?,
             history: read_history(&store_path).ok(),
+            start_tokens: saved_marks.start_tokens,
+            format_version,
         })
     }
 
@@ -200,6 +214,9 @@ pub struct RestoredStore {
     pub id: StoreId,
     /// Its engines.
     pub layout: EngineLayout,
+    /// That of the original, so that a restore does not finish an upgrade.
+    #[serde(default = "get_default_format_version")]
+    pub format_version: u32,
     /// `None` lets it join any history.
     pub history: Option<ClusterHistory>,
     /// The changes to its replicas.
@@ -212,6 +229,14 @@ impl RestoredStore {
     pub fn commit(&self, data_path: &Path, cluster_id: &str) -> Result<(), ServerError> {
         let (store_path, layout) = (get_store_path(data_path, self.id), self.layout);
         let describe_io = || ServerError::from_io(format!("write to {store_path:?}"));
+        let mut identity = Identity {
+            format_version: self.format_version,
+            cluster_id: cluster_id.to_owned(),
+            store: self.id,
+            layout,
+            seed: None,
+        };
+        identity.check_format_version(data_path)?;
         create_trusted_directory(&store_path, 0o700).map_err(describe_io())?;
         let engines = Vec::from_iter(layout.engines());
         let results = map_in_parallel(engines.len(), engines, |engine| {
@@ -226,13 +251,11 @@ impl RestoredStore {
                 .map_err(|cause| ServerError::Store { engine, cause })
         });
         results.into_iter().collect::<Result<(), _>>()?;
-        let identity = Identity {
-            format_version: FORMAT_VERSION,
-            cluster_id: cluster_id.to_owned(),
-            store: self.id,
-            layout,
-            seed: None,
-        };
+        if !self.edits.is_empty() {
+            // An edit writes to the log as a start of this release does.
+            identity.format_version =
+                self.format_version.max(convert_to_format_version(OLDEST_WIRE_VERSION));
+        }
         let files = BTreeMap::from([
             (
                 store_path.join(HISTORY_FILE_NAME),
