@@ -31,4 +31,5 @@ What differs from the copy is displaced and never deleted, because a user may ha
 The samples are hashed into the mode of the link, which no release applies. A new format would have failed a worker that moves to an agent of 0.9.0 during an
 upgrade. 16 bits name the canonical target, so that a link that now leads elsewhere is not compared, and 15 its contents.
 
-A link to a directory is not checked: it may hold millions of inputs, and gain more.
+A linked directory may hold millions of inputs, and gain more. So the lengths and times of its first 256 entries are compared between two checkpoints, which shows
+a model that rewrites its state there in the first cycle. A new file there, or a write that a crash follows before any checkpoint, is still not noticed.

@@ -13,5 +13,6 @@ the initial state. A regular file outside the tree must be unchanged at the next
 
 **Cost.** A `realpath` and a `stat` for each link, and a read of up to 1 MiB for each target and incarnation. Not measured.
 
-**Test.** `test_checkpoint_accepts_only_links_that_a_restore_reproduces`, `test_write_through_a_link_is_refused_by_the_next_checkpoint_and_restore` and
+**Test.** `test_checkpoint_accepts_only_links_that_a_restore_reproduces`, `test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint`,
+`test_write_through_a_link_is_refused_by_the_next_checkpoint_and_restore` and
 `test_initial_state_that_a_copy_would_lack_is_refused`.

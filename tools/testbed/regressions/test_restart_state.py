@@ -177,6 +177,21 @@ def test_write_through_a_link_is_refused_by_the_next_checkpoint_and_restore(
         assert process.restore_directory(path)
 
 
+def test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint(space: Space) -> None:
+    target = write_file(space, "spinup/tiles/1", "1")
+    (path := space.create_directory() / "RESTART").mkdir()
+    (path / "ocean").symlink_to(target.parents[1])
+    for text in ("22", "333"):
+        with contextlib.closing(space.open()) as process:
+            if not process.restore_directory(path):
+                process.checkpoint_directory(path, wait=True)
+                write_file(space, "spinup/new-input", "1")
+                process.checkpoint_directory(path, wait=True)
+            target.write_text(text)
+            with pytest.raises(ValueError, match="has changed since the last checkpoint"):
+                process.checkpoint_directory(path, wait=True)
+
+
 def test_other_names_of_an_input_may_change_during_a_checkpoint(space: Space) -> None:
     grid = write_file(space, "grid", "grid")
     (path := space.create_directory() / "RESTART").mkdir()

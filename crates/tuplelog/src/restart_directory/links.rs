@@ -1,9 +1,9 @@
 //! The symbolic links that lead out of a tree. A checkpoint has only their text, so a restore gives the saved
 //! state only if their targets still exist, and are unchanged.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ffi::OsStr;
-use std::fs::{File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -17,6 +17,8 @@ use super::name_path;
 /// A target may have terabytes, and a model that rewrites it changes most of it.
 const SAMPLE_COUNT: u64 = 16;
 const SAMPLE_BYTES: u64 = 64 << 10;
+/// A linked directory may have millions of inputs.
+const MAX_LISTED_COUNT: usize = 256;
 
 /// No restore uses the mode of a link, so that holds the *fingerprint* of a regular file outside the tree: this
 /// flag, a hash of its canonical path and one of its contents. Its time would differ between copies on local disks.
@@ -27,7 +29,7 @@ const CONTENTS_MASK: u32 = (1 << 15) - 1;
 struct Target {
     /// The length and the modification time.
     version: (u64, i64, i64),
-    /// `None` if the file is not readable.
+    /// `None` if the file is below a linked directory, or is not readable.
     fingerprint: Option<u32>,
 }
 
@@ -63,19 +65,23 @@ impl LinkTargets {
                      restore has; copy the file, or link to a permanent path"
                 ));
             }
-            let Some((path, metadata)) = target_path.and_then(read_file_metadata) else { continue };
-            let target = match self.targets.get(&path) {
-                Some(target) if target.version == get_version(&metadata) => *target,
-                Some(_) => {
-                    return refuse(format!(
-                        "its target {path:?} has changed since the last checkpoint, and no checkpoint \
-                         has its contents; replace the link by a copy"
-                    ));
-                }
-                None => read_target(&path, &metadata),
-            };
-            entry.mode = target.fingerprint.unwrap_or(entry.mode);
-            targets.insert(path, target);
+            let mut fingerprint = None;
+            for (path, metadata) in list_target_files(root, target_path.as_deref()) {
+                let is_direct = Some(&path) == target_path.as_ref();
+                let target = match self.targets.get(&path) {
+                    Some(target) if target.version != get_version(&metadata) => {
+                        return refuse(format!(
+                            "it leads to {path:?}, which has changed since the last checkpoint, and \
+                             no checkpoint has its contents; replace the link by a copy"
+                        ));
+                    }
+                    Some(target) if target.fingerprint.is_some() => *target,
+                    _ => read_target(&path, &metadata, is_direct),
+                };
+                fingerprint = target.fingerprint.filter(|_| is_direct);
+                targets.insert(path, target);
+            }
+            entry.mode = fingerprint.unwrap_or(entry.mode);
         }
         self.targets = targets;
         Ok(())
@@ -90,17 +96,19 @@ impl LinkTargets {
     ) -> io::Result<()> {
         for entry in entries {
             let target_path = get_link_text(entry).and_then(|_| find_outside_target(root, entry));
-            let Some((path, metadata)) = target_path.and_then(read_file_metadata) else { continue };
-            let target = read_target(&path, &metadata);
-            let difference = target.fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
-            if (1..=CONTENTS_MASK).contains(&difference) {
-                let message = format!(
-                    "its target {path:?} has changed since the checkpoint, which lacks its contents; \
-                     bring those back, or accept the change by moving the file and leaving a link to it"
-                );
-                return Err(name_path(entry.get_path(), &io::Error::other(message)));
+            for (path, metadata) in list_target_files(root, target_path.as_deref()) {
+                let target = read_target(&path, &metadata, Some(&path) == target_path.as_ref());
+                let difference =
+                    target.fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
+                if (1..=CONTENTS_MASK).contains(&difference) {
+                    let message = format!(
+                        "its target {path:?} has changed since the checkpoint, which lacks its contents; \
+                         bring those back, or accept the change by moving the file and leaving a link to it"
+                    );
+                    return Err(name_path(entry.get_path(), &io::Error::other(message)));
+                }
+                self.targets.insert(path, target);
             }
-            self.targets.insert(path, target);
         }
         Ok(())
     }
@@ -135,18 +143,34 @@ fn find_outside_target(root: &Path, link: &Entry) -> Option<PathBuf> {
     root.join(link.get_path()).canonicalize().ok().filter(|path| !path.starts_with(root))
 }
 
-fn read_file_metadata(path: PathBuf) -> Option<(PathBuf, Metadata)> {
-    path.metadata().ok().filter(Metadata::is_file).map(|metadata| (path, metadata))
+/// Returns `target` if it is a regular file, or else those among its first `MAX_LISTED_COUNT` descendants. A link to
+/// a parent of `root` is a shortcut for the program, and no input.
+fn list_target_files(root: &Path, target: Option<&Path>) -> Vec<(PathBuf, Metadata)> {
+    let target = target.filter(|target| !root.starts_with(target));
+    let (mut paths, mut files) = (VecDeque::from_iter(target.map(Path::to_owned)), Vec::new());
+    let mut remaining_count = MAX_LISTED_COUNT;
+    while let Some(path) = paths.pop_front() {
+        let Ok(metadata) = path.symlink_metadata() else { continue };
+        if metadata.is_file() {
+            files.push((path, metadata));
+        } else if metadata.is_dir() {
+            for entry in fs::read_dir(path).into_iter().flatten().flatten().take(remaining_count) {
+                paths.push_back(entry.path());
+                remaining_count -= 1;
+            }
+        }
+    }
+    files
 }
 
 fn get_version(metadata: &Metadata) -> (u64, i64, i64) {
     (metadata.len(), metadata.mtime(), metadata.mtime_nsec())
 }
 
-fn read_target(path: &Path, metadata: &Metadata) -> Target {
+fn read_target(path: &Path, metadata: &Metadata, is_direct: bool) -> Target {
     let path_hash =
         FINGERPRINT_FLAG | (xxh3_64(path.as_os_str().as_bytes()) as u32 & !CONTENTS_MASK);
-    let contents_hash = hash_samples(path, metadata.len()).ok();
+    let contents_hash = is_direct.then(|| hash_samples(path, metadata.len()).ok()).flatten();
     let fingerprint = contents_hash.map(|hash| path_hash | (hash as u32 & CONTENTS_MASK));
     Target { version: get_version(metadata), fingerprint }
 }
