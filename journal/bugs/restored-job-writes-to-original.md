@@ -8,6 +8,9 @@
 
 **Fix.** It also moves if the stored path is beside the files of another cluster, or is beside none and cannot be created.
 
+**Failed attempt.** The second rule at first went by the form of the path alone, and so hid an unusable `--output-dir`.
+`faults_of_the_machine_are_reported_apart_from_those_of_the_command` showed that.
+
 **Rejected.** Moving every such path in a restored cluster. One from `--output-dir` can have the same form.
 
 **What remains.** If the original is gone and its path can be created, such a job writes there, and `job logs` finds that.

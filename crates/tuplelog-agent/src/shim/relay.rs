@@ -78,7 +78,9 @@ impl OutputLocation {
         // The cluster may have been restored on a site that lacks the directory of its original.
         let open_moved_path = || {
             let stored = self.path.parent().filter(|stored| {
-                !stored.exists() && is_beside_own_cluster(&self.cluster_path, stored).is_none()
+                self.user_id.is_none()
+                    && !stored.exists()
+                    && is_beside_own_cluster(&self.cluster_path, stored).is_none()
             })?;
             let directory = move_default_directory(&self.cluster_path, &self.space, stored)?;
             open_path(&directory.join(self.path.file_name()?)).ok()
