@@ -23,7 +23,6 @@ use tuplelog_protocol::timing::{POLLING, SERVERS};
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
-use super::abandoned_chunks::{Retirements, revoke_retired_members};
 use super::abandoned_store::{describe_abandoned_replica, describe_history_conflict};
 use super::bootstrap::{claim_founding, complete_founding};
 use super::data_directory::DataDirectory;
@@ -32,6 +31,7 @@ use super::history_file::HistoryFile;
 use super::mailboxes::{CoordinatorMessage, EngineMessage, Mailboxes, NetworkMessage};
 use super::metrics::Metrics;
 use super::options::ServerConfig;
+use super::retirements::{Retirements, revoke_retired_members};
 use super::stop_record::StopRecord;
 use crate::coordinator::{Coordinator, StoreRefusal};
 use crate::dispatch::{Delivery, Dispatcher};

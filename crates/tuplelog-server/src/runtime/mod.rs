@@ -8,7 +8,6 @@
 //! Imports point one way: `event_loop` drives `clients` and `engine_driver`, which, like the other
 //! threads, communicate only through `mailboxes`.
 
-mod abandoned_chunks;
 mod abandoned_store;
 mod bootstrap;
 mod busy_poll;
@@ -34,6 +33,7 @@ mod pacing;
 mod peers;
 mod read_errors;
 mod record_file;
+mod retirements;
 mod saved_marks;
 mod space_guard;
 mod stall_gate;
