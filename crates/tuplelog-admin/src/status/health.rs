@@ -1,6 +1,6 @@
 //! Builds a [`StatusReport`] from the answers of the shards.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::{Member, Pressure};
@@ -222,6 +222,8 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
     if let Some(names) = join_names(degraded) {
         problems.push(format!("replicas of {names} are missing or catching up"));
     }
+    problems.extend(describe_lagging_server(&cluster.servers, &cluster.shards));
+    problems.extend(describe_silent_agents(&cluster.agents));
     problems.extend(super::racks::describe_awaited_racks(cluster));
     problems.extend(
         cluster
@@ -230,6 +232,42 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
             .filter_map(|server| describe_server_problem(server, &cluster.shards)),
     );
     problems
+}
+
+/// Names the running server with most voters that are behind their leaders.
+fn describe_lagging_server(servers: &[ServerSummary], shards: &[ShardSummary]) -> Option<String> {
+    let mut counts = BTreeMap::<StoreId, usize>::new();
+    for shard in shards {
+        for voter in shard.voters.iter().filter(|voter| !shard.current_voters.contains(voter)) {
+            *counts.entry(*voter).or_default() += 1;
+        }
+    }
+    let running = servers.iter().filter(|server| server.is_up).map(|server| &server.descriptor);
+    let lagging =
+        Vec::from_iter(running.filter_map(|own| Some((counts.get(&own.store)?, &own.name))));
+    let (count, name) = lagging.iter().max()?;
+    Some(match lagging.len() {
+        1 => format!(
+            "{count} replicas on {name} are behind their leaders; if that lasts, check its link and \
+             its disk, and that another server can take them"
+        ),
+        server_count => format!(
+            "replicas on {server_count} servers are behind their leaders, {count} of them on {name}; \
+             if that lasts, lower the load or add servers"
+        ),
+    })
+}
+
+/// Agents that all fall silent together keep their processes, so no recovery shows the fault.
+fn describe_silent_agents(agents: &[AgentSummary]) -> Option<String> {
+    let process_count: u64 = agents.iter().map(|agent| u64::from(agent.process_count)).sum();
+    (process_count > 0 && agents.iter().all(|agent| !agent.is_up)).then(|| {
+        format!(
+            "none of {} agents is up, and they have {process_count} processes; start the agents, or \
+             check the network between them and the servers",
+            agents.len()
+        )
+    })
 }
 
 fn describe_server_problem(server: &ServerSummary, shards: &[ShardSummary]) -> Option<String> {

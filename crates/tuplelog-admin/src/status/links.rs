@@ -42,7 +42,8 @@ fn describe_eviction(server: &ServerSummary) -> Option<String> {
             "it ran out of disk or memory, and its shards continue without it; free space on it"
         }
         EvictionCause::Unreachable => {
-            "connections to it failed; check routes, firewalls and the MTU"
+            "connections to it failed or timed out; check whether its link is saturated, and then \
+             routes, firewalls and the MTU"
         }
         // The message for `disk_fault` explains it.
         EvictionCause::SlowDisk => return None,

@@ -145,13 +145,25 @@ pub(super) fn describe_awaited_racks(cluster: &ClusterStatus) -> Option<String> 
 }
 
 fn explain_lost_majority(cluster: &ClusterStatus, rack: &str) -> Option<String> {
-    let survivors = (cluster.servers.iter())
+    let survivors: BTreeSet<_> = (cluster.servers.iter())
         .filter(|server| server.is_up && server.descriptor.rack != rack)
         .map(|server| server.descriptor.store)
         .collect();
     let shard_count =
         cluster.shards.iter().filter(|shard| loses_majority(shard, &survivors)).count();
-    (shard_count > 0).then(|| format!("{shard_count} shards would have no majority"))
+    if shard_count > 0 {
+        return Some(format!("{shard_count} shards would have no majority"));
+    }
+    let shard_count =
+        cluster.shards.iter().filter(|shard| needs_lagging_voter(shard, &survivors)).count();
+    (shard_count > 0)
+        .then(|| format!("{shard_count} shards would wait for a replica that is behind its leader"))
+}
+
+/// Such a shard commits nothing until that voter has caught up, and every recovery waits for it.
+fn needs_lagging_voter(shard: &ShardSummary, survivors: &BTreeSet<StoreId>) -> bool {
+    !shard.voters.is_empty()
+        && !shard.is_quorum(|own| survivors.contains(own) && shard.current_voters.contains(own))
 }
 
 fn explain_slow_recovery(cluster: &ClusterStatus, agents: &[&AgentSummary]) -> Option<String> {
@@ -188,6 +200,15 @@ mod tests {
         assert!(!loses_majority(&shard, &survivors));
         shard.voters = [1, 2, 4].map(StoreId).into();
         assert!(loses_majority(&shard, &survivors));
+    }
+
+    #[test]
+    fn voter_that_is_behind_is_no_part_of_the_majority() {
+        let shard = create_shard(&[1, 2]);
+        for (survivor_ids, expected) in [([1, 2], false), ([1, 3], true), ([2, 3], true)] {
+            let survivors = survivor_ids.map(StoreId).into();
+            assert_eq!(needs_lagging_voter(&shard, &survivors), expected, "{survivor_ids:?}");
+        }
     }
 
     #[test]

@@ -17,6 +17,7 @@ mod full_servers;
 mod handovers;
 mod health;
 mod holders;
+mod lagging_replicas;
 mod lease_usage;
 mod leases;
 mod long_strings;

@@ -19,6 +19,7 @@ use super::disk_faults::DiskFaults;
 use super::flush::{Capacity, ChunkShares};
 use super::full_servers::FullServers;
 use super::health::{HealthConfig, HealthTable};
+use super::lagging_replicas::{LaggingReplicas, ReplicaSample, ServerSample};
 use super::placement_index::PlacementIndex;
 use super::planner::{self, Health, LoadMonitor, MovementConfig, ServerView, ShardView};
 use super::replacements::ReplacementLimiter;
@@ -71,12 +72,14 @@ pub(super) struct ServerMonitor {
     awaited_racks: BTreeMap<ShardId, BTreeSet<String>>,
     full_servers: FullServers,
     disk_faults: DiskFaults,
+    lagging_replicas: LaggingReplicas,
     replacements: ReplacementLimiter,
     loads: LoadMonitor,
 }
 
 /// The last heartbeat of a server.
 struct ServerReport {
+    is_starting: bool,
     copied_bytes: u64,
     disk_used_bytes: u64,
     disk_capacity_bytes: u64,
@@ -111,6 +114,7 @@ impl ServerMonitor {
         let ServerHeartbeat { disk_used_bytes, disk_capacity_bytes, pressure, .. } = *heartbeat;
         let failed_replicas = heartbeat.failed_replicas.clone();
         let report = ServerReport {
+            is_starting: heartbeat.health.is_starting,
             copied_bytes: heartbeat.copied_bytes,
             disk_used_bytes,
             disk_capacity_bytes,
@@ -288,6 +292,7 @@ impl ServerMonitor {
         for member in cluster.placements().values().flat_map(|record| &record.placement.retiring) {
             self.full_servers.record_retiring_replica(member.store, now);
         }
+        self.update_lags(cluster, health, now);
         let mut servers = self.view_servers(cluster, health, now);
         for server in &mut servers {
             let store = server.descriptor.store;
@@ -323,6 +328,48 @@ impl ServerMonitor {
         tracing::info!(shard_count = changes.len(), "placement changes");
         tracing::debug!(?changes);
         Some(ClusterCommand::Place(changes))
+    }
+
+    fn update_lags(&mut self, cluster: &Cluster, health: &HealthTable, now: Uptime) {
+        let servers = BTreeMap::from_iter(cluster.servers().keys().map(|&store| {
+            let report = self.servers.get(&store);
+            let is_absent = !health.is_up(store, now)
+                || self.disk_faults.measure_own_stall(store, now).is_some()
+                || self.is_bypassed(store)
+                || report.is_some_and(|own| own.is_starting || own.pressure >= Pressure::Exhausted);
+            let eviction = self.get_eviction(health, store, now);
+            let copied_bytes = report.map_or(0, |report| report.copied_bytes);
+            (store, ServerSample { is_absent, eviction, copied_bytes })
+        }));
+        let mut replicas = Vec::new();
+        for (&shard, record) in cluster.placements() {
+            let report = self.get_current_report(shard, now);
+            let memory_bytes = self.shards.get(&shard).map_or(0, |report| report.memory_bytes);
+            let bytes = self.get_shard_bytes(shard) + memory_bytes;
+            // The rules for failed replicas limit how often those are replaced.
+            let is_running = |store: &StoreId| {
+                let mut failed =
+                    self.servers.get(store).into_iter().flat_map(|own| &own.failed_replicas);
+                servers.contains_key(store) && failed.all(|(other, _)| *other != shard)
+            };
+            for store in record.stores().filter(is_running) {
+                let is_learner = report.is_some_and(|own| !own.route.replicas.contains(&store));
+                let is_current = report.is_some_and(|own| match is_learner {
+                    true => own.complete_stores.contains(&store),
+                    false => own.current_voters.contains(&store),
+                });
+                let leader = report.and_then(|report| report.route.leader);
+                replicas.push(ReplicaSample {
+                    shard,
+                    store,
+                    leader,
+                    is_current,
+                    is_learner,
+                    bytes,
+                });
+            }
+        }
+        self.lagging_replicas.update_lags(&self.config, &servers, &replicas, now);
     }
 
     fn get_shard_bytes(&self, shard: ShardId) -> u64 {
@@ -364,7 +411,8 @@ impl ServerMonitor {
         let view_server = |(store, server): (&StoreId, &Server)| ServerView {
             descriptor: server.descriptor.clone(),
             health: self.assess_health(cluster, health, settings, server, now),
-            is_evicted: self.get_eviction(health, *store, now).is_some(),
+            is_evicted: self.get_eviction(health, *store, now).is_some()
+                || self.lagging_replicas.has_penalty(*store, now),
             pressure: self.servers.get(store).map_or(Pressure::Normal, |report| report.pressure),
             capacity_bytes: self.servers.get(store).map_or(0, |report| report.disk_capacity_bytes),
             memory_limits: (self.servers.get(store))
@@ -377,6 +425,7 @@ impl ServerMonitor {
                 || cluster.is_drained(*store)
                 || is_replaced(cluster, health, &server.descriptor, now),
             failed_shards: Vec::new(),
+            lagging_shards: self.lagging_replicas.list_lagging_shards(*store),
         };
         cluster.servers().iter().map(view_server).collect()
     }
@@ -573,6 +622,7 @@ mod tests {
             };
             cluster.apply(ClusterCommand::RegisterServer(server)).unwrap();
             let report = ServerReport {
+                is_starting: false,
                 copied_bytes: 0,
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,

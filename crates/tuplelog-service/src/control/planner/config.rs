@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::control::penalty::PenaltyConfig;
+
 /// A *fill* is the live bytes of a server divided by its capacity. Garbage and pinned files do not
 /// count, because the server frees them by itself.
 #[derive(Clone, Debug)]
@@ -24,6 +26,10 @@ pub(in crate::control) struct MovementConfig {
     /// What each server is assumed to receive in a repair. A repair waits for as long as it would
     /// take, so a server that returns has cost at most twice the better choice.
     pub repair_bytes_per_second: f64,
+    /// A replica is replaced when it has been behind its leader for this long, plus the time of its copy.
+    pub lag_timeout: Duration,
+    /// How long its server then gets neither leaderships nor replicas for balance.
+    pub lag_penalty: PenaltyConfig,
 }
 
 impl MovementConfig {
@@ -35,6 +41,11 @@ impl MovementConfig {
         bypass_delay: Duration::from_secs(5),
         max_moves_per_server: 2,
         repair_bytes_per_second: 200e6,
+        lag_timeout: Duration::from_secs(10),
+        lag_penalty: PenaltyConfig {
+            min_duration: Duration::from_secs(30),
+            max_duration: Duration::from_secs(960),
+        },
     }
     .validate();
 

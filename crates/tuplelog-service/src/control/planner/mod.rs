@@ -1,9 +1,9 @@
 //! Decides where replicas and leaders should be. It is a pure function of the logged placement and
 //! of what the servers report.
 //!
-//! Data moves only to restore a missing copy or to drain a server (`repair`), or to lower a bounded
-//! measure of imbalance (`balance`). An eviction moves leaders, and never data. No change gives one
-//! rack a majority of a shard (`racks`).
+//! Data moves only to restore a missing or lagging copy or to drain a server (`repair`), or to lower a
+//! bounded measure of imbalance (`balance`). An eviction moves leaders, and never data. No change gives
+//! one rack a majority of a shard (`racks`).
 
 mod balance;
 mod config;
@@ -59,6 +59,8 @@ pub(super) struct ServerView {
     pub is_leaving: bool,
     /// The shards whose replica on this server has failed and is to be replaced.
     pub failed_shards: Vec<ShardId>,
+    /// The shards whose replica on this server stays behind its leader.
+    pub lagging_shards: Vec<ShardId>,
 }
 
 /// A shard, as its replicas have reported it.
@@ -197,6 +199,8 @@ struct ShardPlan {
     retiring: Vec<ServerIndex>,
     /// The servers with a failed replica. They can get a new one once that has been deleted.
     failed: Vec<ServerIndex>,
+    /// The members that stay behind the leader. They move as in a drain.
+    lagging: Vec<ServerIndex>,
     leader: Option<ServerIndex>,
     /// Whether it has a leader to carry out a change of members, and allows one.
     is_changeable: bool,
@@ -244,6 +248,7 @@ impl ShardPlan {
             current: Vec::new(),
             retiring: Vec::new(),
             failed: Vec::new(),
+            lagging: Vec::new(),
             leader: None,
             is_changeable: false,
             is_settled: false,
@@ -320,7 +325,14 @@ impl<'a> Plan<'a> {
         };
         let current = view.voters.iter().flat_map(|(_, current)| current.iter().copied());
         let has_leader = view.voters.is_some() || placement.shard == ShardId::CONTROL;
+        // A slow replacement is still better than the member that it replaces.
+        let is_lagging = |member: &ServerIndex| {
+            let server = self.servers[*member].view;
+            server.lagging_shards.contains(&placement.shard)
+                && (members.len() <= target_count || !is_joining(&server.descriptor.store))
+        };
         let shard = ShardPlan {
+            lagging: members.iter().copied().filter(is_lagging).collect(),
             bytes: view.bytes,
             memory_bytes: view.memory_bytes,
             had_rack_majority: self.has_rack_majority(&members),

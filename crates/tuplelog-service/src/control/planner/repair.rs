@@ -1,4 +1,4 @@
-//! Replaces the replicas of dead and draining servers.
+//! Replaces the replicas of dead and draining servers, and those that stay behind their leaders.
 //!
 //! The replacement joins as a further member, and the old one stays until that can vote. So a shard
 //! whose server returns has a member too many, and drops the one that is unfinished. No leader of
@@ -37,7 +37,7 @@ impl Plan<'_> {
         let is_being_replaced = view.pressure >= Pressure::Exhausted
             && shard.members.len() > shard.target_count
             && !shard.joining.contains(&member);
-        match (is_stuck, is_being_replaced) {
+        match (is_stuck, is_being_replaced || shard.lagging.contains(&member)) {
             (true, _) => Health::Dead,
             (false, true) => view.health.max(Health::Draining),
             (false, false) => view.health,
@@ -121,6 +121,7 @@ impl Plan<'_> {
                 && has_memory(server);
             (view.health == Health::Up || view.health == Health::Draining && is_copy_missing)
                 && (has_capacity || shard.current.contains(&server))
+                && (!view.is_evicted || is_copy_missing || shard.lagging.is_empty())
                 && shard.can_add_member(server)
                 && self.has_rack_capacity(shard, &staying, server)
                 && self.allows_members(shard, &[&shard.members[..], &[server]].concat())

@@ -66,6 +66,7 @@ impl Model {
             is_freeing_space: false,
             is_leaving: false,
             failed_shards: Vec::new(),
+            lagging_shards: Vec::new(),
         });
     }
 

@@ -8,6 +8,7 @@ mod gangs;
 mod handovers;
 mod health;
 mod holders;
+mod lag;
 mod leases;
 mod parts;
 mod requests;
@@ -97,6 +98,10 @@ struct Harness {
     live_servers: BTreeMap<StoreId, ServerDescriptor>,
     /// What each server reports as failed.
     failed_replicas: BTreeMap<StoreId, Vec<(ShardId, ReplicaId)>>,
+    /// Each leader with a follower that is behind it.
+    lagging_links: BTreeSet<(StoreId, StoreId)>,
+    /// What each server reports.
+    copied_bytes: u64,
     /// Since when the disk of each of these servers hangs.
     write_stall_starts: BTreeMap<StoreId, Instant>,
     disk_latencies: BTreeMap<StoreId, tuplelog_protocol::health::DiskLatency>,
@@ -184,6 +189,8 @@ impl Harness {
             tick_count: 0,
             live_servers: BTreeMap::new(),
             failed_replicas: BTreeMap::new(),
+            lagging_links: BTreeSet::new(),
+            copied_bytes: 0,
             write_stall_starts: BTreeMap::new(),
             disk_latencies: BTreeMap::new(),
             live_holders: BTreeSet::new(),
@@ -322,10 +329,13 @@ impl Harness {
                     && record.placement.members.iter().any(|member| member.replica == replica)
             })
         };
-        let current_voters: Vec<StoreId> = live.filter(|store| !has_failed(store)).collect();
+        let mut current_voters: Vec<StoreId> = live.filter(|store| !has_failed(store)).collect();
+        let first_voter = *current_voters.first()?;
+        current_voters
+            .retain(|&own| own == first_voter || !self.lagging_links.contains(&(store, own)));
         let (shard, converged_version) = (record.placement.shard, record.placement.version);
         let (leader, replicas) = (Some(store), record.stores().collect());
-        (current_voters.first() == Some(&store)).then(|| ReplicaStatus {
+        (first_voter == store).then(|| ReplicaStatus {
             route: ShardRoute { shard, term: Term(self.tick_count + 1), leader, replicas },
             replica: record.placement.members[0].replica,
             applied_index: LogIndex(0),
@@ -356,7 +366,7 @@ impl Harness {
             history: Default::default(),
             placement_versions: Default::default(),
             renewals: Vec::new(),
-            copied_bytes: 0,
+            copied_bytes: self.copied_bytes,
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             disk_capacity: tuplelog_protocol::cluster::DiskCapacity::UNLIMITED,
