@@ -38,6 +38,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Cold and warm standbys, spares, and proof of death](early-replacements.md)
 - [What outlives a restore of the servers](restored-backups.md)
 - [Restart directories, and `tuplelog exec`](restart-directories.md)
+- [What a model restarts from](restart-state.md)
 - [Whose files a restore may delete](restart-path-owners.md)
 - [`exec` on a gang with local disks](exec-on-local-disks.md)
 - [The rate of a streamed directory](directory-throughput.md)
@@ -197,6 +198,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [The run at the target size](full-size.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Overload with large tuples, and why 5 TB was not run](overload.md)
+- [Slow links and overload: what each change gains](slow-is-not-dead.md)
 - [Past figures: one machine](figures-one-machine.md)
 - [Past figures: recovery on one machine](figures-recovery.md)
 - [Past figures: separate machines](figures-separate-machines.md)

@@ -74,7 +74,7 @@ class KnownBugError(Exception):
 
 
 KNOWN_BUG_MARK = pytest.mark.xfail(
-    raises=KnownBugError, strict=True, reason="see docs/known-issues.md"
+    raises=KnownBugError, strict=True, reason="see the known issues in README.md"
 )
 
 
