@@ -47,9 +47,11 @@ def cap_links(ips: Iterable[str], rate: str) -> Iterator[Callable[[], int]]:
         run_shell("tc qdisc delete dev lo root; ip link set lo mtu 65536")
 
 
-def start_cluster(cluster: Cluster, monkeypatch: pytest.MonkeyPatch, *options: str) -> Space:
+def start_cluster(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, *options: str, cache_size: str = "128MiB"
+) -> Space:
     monkeypatch.setenv("TUPLELOG_LOG", "info,tuplelog_server::engine=debug")
-    cluster.start(*options, "--", "--threads", "2")
+    cluster.start(*options, "--", "--threads", "2", "--cache-size", cache_size)
     cluster.wait_until_healthy()
     return Space(cluster, "overload")
 
@@ -143,20 +145,33 @@ def test_simultaneous_readers_share_one_budget_of_replies(
     assert measure_peak_bytes(pid) - first_bytes < 768 * MIB
 
 
+def test_simultaneous_large_calls_share_one_budget_of_uploads(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """256 processes each send one request of 4 MB, or 1 GB in all."""
+    space = start_cluster(cluster, monkeypatch, "--servers", "1", "--tuple-shards", "1")
+    server, tuples = cluster.get_nodes("server")[0], [("field", 0, bytes(SMALL_TUPLE_BYTES))] * 250
+    first_bytes = measure_peak_bytes(server.pid)
+    with cap_links([server.ip], "1gbit"):
+        run_together(space, 256, lambda process, _: process.put_many(tuples))
+    assert measure_peak_bytes(server.pid) - first_bytes < 640 * MIB
+
+
 def test_throttled_readers_do_not_starve_another(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Their replies exceed the budget, and would take 20 minutes."""
-    space, tuple_count = start_cluster(cluster, monkeypatch, "--servers", "1"), 1500
+    """Their replies exceed the budget, and would take over 10 minutes."""
+    space = start_cluster(cluster, monkeypatch, "--servers", "1", cache_size="1MiB")
+    tuple_count = 1500
     put_fields(space, tuple_count)
     slow_ip = "127.0.9.1"
 
     def read_slowly() -> None:
         os.environ["TUPLELOG_SOURCE_IP"] = slow_ip
-        run_together(space, 16, lambda process, _: process.read_all(("field", int, bytes)))
+        run_together(space, 32, lambda process, _: process.read_all(("field", int, bytes)))
 
-    with cap_links([slow_ip], "2mbit") as sum_bytes, fork_client(read_slowly):
-        wait_until(lambda: sum_bytes() > MIB)
+    with cap_links([slow_ip], "4mbit") as sum_bytes, fork_client(read_slowly):
+        wait_until(lambda: sum_bytes() > 3 * MIB)
         with space.open(deadline=60) as process:
             assert len(process.read_all(("field", int, bytes))) == tuple_count
 
