@@ -22,6 +22,32 @@ These figures are those of a prototype on one busy machine with capped links, mo
 
 With all of them, the prototype recovered the 6,400 workers in 13.2 s (one run).
 
+## Results
+
+Three servers had capped links with queues of 10 ms, on one busy machine, with a debug build. *Use* is the useful bytes over what the links carry in that time; packet headers limit it to 0.96. Each figure is one run,
+some of them before the last changes below. No worker was restarted, and no server exceeded 610 MiB.
+
+| Burst | 100 Mbit/s: use, bytes | 1 Gbit/s: use, bytes |
+|---|---|---|
+| 96 puts of 4 MB, or 16 MB at 1 Gbit/s | 0.77, 1.03 times | 0.90, 1.01 |
+| 96 `put_many` of the same sizes | 0.87 and 0.89, 1.06 and 1.04 | 0.80, 1.03 |
+| 48 checkpoints of 8 MB, or 32 MB | 0.86, 1.02 | 0.85, 1.01 |
+| 96 `read_all` of 12 MB | 0.86 to 0.88, 1.09 to 1.12 | 128 of 64 MB: 0.91 to 0.95 |
+| `job resume` of 768 MB, or 1.5 GB, with the start of the workers | 0.88 and 0.77, 1.04 | 0.63, 1.01 |
+
+With six servers, one of them capped below its share, a process resumed 6.5, 9.8, 11.3 and 12.0 s after the loss of another server. Release 0.9.0 had not in 30 and 40 s; the prototype took 5.5 to 7.3 s.
+Placements are random, and the difference was not examined. No run was made on separate machines.
+
+Uncapped, the release builds differ by less than the noise of that machine, which was large. The runs alternated.
+
+| Benchmark, operations/s | 0.9.0 | With these changes |
+|---|---|---|
+| `put-take`, first series | 27,400; 20,100; 25,700 | 5,000; 47,000; 30,000 |
+| `put-take`, second series | 37,400; 31,400; 37,500; 58,200 | 49,800; 51,200; 50,100; 34,000 |
+| `large-values` | 632; 1,139; 993 | 886; 982; 1,076 |
+
+The run of 5,000 is unexplained, and did not recur. In the second series the servers used 2.19 to 2.31 times the processor time of the generators with 0.9.0, and 2.22 to 2.32 with the changes.
+
 ## Links that lose packets
 
 With 96 workers on links of 100 Mbit/s and queues of 10 ms, TCP loses 3 to 7% of its packets, and pauses for seconds. That showed three more faults. Each row adds one change; the figures are from debug builds.

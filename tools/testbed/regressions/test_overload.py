@@ -174,6 +174,8 @@ def test_throttled_readers_do_not_starve_another(
         wait_until(lambda: sum_bytes() > 3 * MIB)
         with space.open(deadline=60) as process:
             assert len(process.read_all(("field", int, bytes))) == tuple_count
+        # If their queues counted, they would have to receive twice this first.
+        assert sum_bytes() < 16 * MIB
 
 
 def start_workers(space: Space, count: int, call: str) -> None:
