@@ -65,9 +65,12 @@ impl ClientMessageBody {
             Self::Server(ServerRequest::GetVersions | ServerRequest::ActivateVersion(_)) => 12,
             Self::Shard(_, Request::StageSlice(..) | Request::CollectSlice(..)) => 12,
             Self::Forward(ForwardedRequest { request: ForwardableRequest::Control(_), .. }) => 12,
-            Self::Shard(_, Request::ReleaseValue(_)) => 13,
+            Self::Shard(_, Request::ReleaseValue(_) | Request::ListReleasesFrom(_)) => 13,
             Self::Shard(_, Request::InHistory(wrapped))
-                if matches!(wrapped.1, RelayRequest::ReleaseValue(_)) =>
+                if matches!(
+                    wrapped.1,
+                    RelayRequest::ReleaseValue(_) | RelayRequest::ListReleasesFrom(_)
+                ) =>
             {
                 13
             }

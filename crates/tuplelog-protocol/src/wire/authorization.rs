@@ -208,6 +208,7 @@ impl Request {
             Self::Control(request) => request.get_requirement(),
             Self::ApplyFeed(_)
             | Self::ListReleases
+            | Self::ListReleasesFrom(_)
             | Self::InHistory(_)
             | Self::ReleaseChunks(_)
             | Self::ReleaseValue(_)

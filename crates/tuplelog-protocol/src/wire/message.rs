@@ -251,6 +251,8 @@ pub enum Request {
     CollectSlice(SpaceId, SliceKey),
     /// Servers only, to chunk shards: frees every chunk that the shard has of a tuple. The response is `Done`.
     ReleaseValue(Box<ChunkedValue>),
+    /// Servers only, to tuple shards: like `ListReleases`, without the values before a position.
+    ListReleasesFrom(OutboxPosition),
 }
 
 /// The requests with which a server carries data between shards. Each stands for the request of its name.
@@ -263,6 +265,7 @@ pub enum RelayRequest {
     ReleaseChunks(Vec<ChunkId>),
     AcknowledgeReleases(OutboxPosition),
     ReleaseValue(Box<ChunkedValue>),
+    ListReleasesFrom(OutboxPosition),
 }
 
 impl RelayRequest {
@@ -281,6 +284,7 @@ impl From<RelayRequest> for Request {
             RelayRequest::ReleaseChunks(chunks) => Self::ReleaseChunks(chunks),
             RelayRequest::AcknowledgeReleases(end) => Self::AcknowledgeReleases(end),
             RelayRequest::ReleaseValue(value) => Self::ReleaseValue(value),
+            RelayRequest::ListReleasesFrom(start) => Self::ListReleasesFrom(start),
         }
     }
 }

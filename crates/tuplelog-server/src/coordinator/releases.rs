@@ -1,7 +1,7 @@
 //! Delivers the outboxes of the tuple shards that this server leads to the chunk shards.
 
-use std::collections::BTreeMap;
-use std::time::Instant;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::chunk::{ChunkId, ReleaseBatch};
 use tuplelog_protocol::cluster::{ClusterHistory, ClusterMap};
@@ -17,6 +17,20 @@ const LARGE_BATCH_LENGTH: usize = 256;
 const ROUND_LENGTH: usize = 4 * MAX_PAGE_LENGTH;
 /// The shards themselves list the chunks of a longer value. Its length is only the claim of a client.
 const MAX_LISTED_CHUNK_COUNT: u32 = 256;
+/// A chunk shard that has not answered a round for this long no longer delays the releases of the others.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A tuple shard has at most one delivery of each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    /// It delivers the oldest batch to every chunk shard, and acknowledges it.
+    Complete,
+    /// While that waits, this one delivers the later batches to the chunk shards that answer. It
+    /// acknowledges nothing, so it may skip any request.
+    Partial,
+}
+
+type DeliveryKey = (ShardId, Pass);
 
 /// The delivery of one batch. The outbox is acknowledged only after every chunk shard has committed
 /// its part, so a delivery that stops midway is repeated by the next leader.
@@ -78,12 +92,29 @@ impl Progress {
 #[derive(Debug)]
 struct Delivery {
     step: Step,
-    pending_requests: Vec<RequestId>,
+    pending_requests: BTreeMap<RequestId, ShardId>,
+    sent_at: Instant,
+}
+
+impl Delivery {
+    fn is_overdue(&self, now: Instant) -> bool {
+        matches!(self.step, Step::Releasing(_)) && now - self.sent_at >= ROUND_TIMEOUT
+    }
+
+    /// Cancels its pending requests.
+    fn into_step(self, router: &mut Router) -> Step {
+        self.pending_requests.into_keys().for_each(|id| router.cancel(id));
+        self.step
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct ReleaseRelay {
-    deliveries: BTreeMap<ShardId, Delivery>,
+    deliveries: BTreeMap<DeliveryKey, Delivery>,
+    /// Where the next partial pass of each tuple shard starts.
+    partial_positions: BTreeMap<ShardId, OutboxPosition>,
+    /// The chunk shards with an overdue round. Partial passes skip them.
+    slow_shards: BTreeSet<ShardId>,
     /// 0 until a cluster map lists the chunk shards. No delivery starts before that.
     chunk_shard_count: u32,
     history: ClusterHistory,
@@ -104,17 +135,31 @@ impl ReleaseRelay {
         router: &mut Router,
         backlogs: &BTreeMap<ShardId, Backlog>,
     ) {
-        let departed = self.deliveries.extract_if(.., |shard, _| !backlogs.contains_key(shard));
-        departed
-            .flat_map(|(_, delivery)| delivery.pending_requests)
-            .for_each(|id| router.cancel(id));
+        let departed = self.deliveries.extract_if(.., |key, _| !backlogs.contains_key(&key.0));
+        departed.for_each(|(_, delivery)| _ = delivery.into_step(router));
+        self.partial_positions.retain(|shard, _| backlogs.contains_key(shard));
         if self.chunk_shard_count == 0 {
             return;
         }
+        let overdue = self.deliveries.values().filter(|delivery| delivery.is_overdue(now));
+        self.slow_shards =
+            overdue.flat_map(|delivery| delivery.pending_requests.values().copied()).collect();
         for (&shard, _) in backlogs.iter().filter(|(_, backlog)| backlog.has_releases) {
-            self.deliveries
-                .entry(shard)
-                .or_insert_with(|| list_releases(now, router, &self.history, shard));
+            let key = match self.deliveries.get(&(shard, Pass::Complete)) {
+                None => (shard, Pass::Complete),
+                Some(delivery) if delivery.is_overdue(now) => (shard, Pass::Partial),
+                Some(_) => continue,
+            };
+            match self.deliveries.get(&key) {
+                None => self.list_releases(now, router, key),
+                Some(delivery) if delivery.is_overdue(now) => {
+                    let step = self.deliveries.remove(&key).map(|own| own.into_step(router));
+                    if let Some(Step::Releasing(progress)) = step {
+                        self.send_round(now, router, key, progress);
+                    }
+                }
+                Some(_) => {}
+            }
         }
     }
 
@@ -126,86 +171,92 @@ impl ReleaseRelay {
         id: RequestId,
         response: Option<Response>,
     ) {
-        let mut waiting =
-            self.deliveries.extract_if(.., |_, delivery| delivery.pending_requests.contains(&id));
-        let Some((shard, mut delivery)) = waiting.next() else { return };
-        delivery.pending_requests.retain(|&pending| pending != id);
-        let next_delivery = match (delivery.step, response) {
-            (step, Some(_)) if !delivery.pending_requests.is_empty() => {
-                Delivery { step, ..delivery }
-            }
+        let is_waiting = |_: &_, own: &mut Delivery| own.pending_requests.remove(&id).is_some();
+        let Some((key, delivery)) = self.deliveries.extract_if(.., is_waiting).next() else {
+            return;
+        };
+        if response.is_some() && !delivery.pending_requests.is_empty() {
+            self.deliveries.insert(key, delivery);
+            return;
+        }
+        match (delivery.into_step(router), response) {
             (Step::Listing, Some(Response::Releases(batch))) if !batch.values.is_empty() => {
-                self.send_round(now, router, shard, Progress::new(batch, true))
+                self.send_round(now, router, key, Progress::new(batch, true));
             }
-            (Step::Releasing(progress), Some(_)) => self.send_round(now, router, shard, progress),
-            (Step::Releasing(Progress { batch, sends_values: true, .. }), None) => {
-                delivery.pending_requests.into_iter().for_each(|id| router.cancel(id));
-                self.send_round(now, router, shard, Progress::new(batch, false))
+            (Step::Releasing(progress), Some(_)) => self.send_round(now, router, key, progress),
+            (Step::Releasing(Progress { batch, sends_values: true, .. }), None)
+                if key.1 == Pass::Complete =>
+            {
+                self.send_round(now, router, key, Progress::new(batch, false));
             }
             (Step::Acknowledging { batch_length: LARGE_BATCH_LENGTH.. }, Some(_)) => {
-                list_releases(now, router, &self.history, shard)
+                self.list_releases(now, router, key);
             }
-            _ => return delivery.pending_requests.into_iter().for_each(|id| router.cancel(id)),
+            _ => {}
+        }
+    }
+
+    /// A cluster refuses a partial pass until wire version 13 is active.
+    fn list_releases(&mut self, now: Instant, router: &mut Router, key: DeliveryKey) {
+        let request = match key {
+            (_, Pass::Complete) => RelayRequest::ListReleases,
+            (shard, Pass::Partial) => RelayRequest::ListReleasesFrom(
+                self.partial_positions.get(&shard).copied().unwrap_or(OutboxPosition(0)),
+            ),
         };
-        self.deliveries.insert(shard, next_delivery);
+        self.send_requests(now, router, key, Step::Listing, vec![(key.0, request)]);
     }
 
     fn send_round(
-        &self,
+        &mut self,
         now: Instant,
         router: &mut Router,
-        tuple_shard: ShardId,
+        key @ (tuple_shard, pass): DeliveryKey,
         mut progress: Progress,
-    ) -> Delivery {
-        let (requests, history) = (progress.take_round(self.chunk_shard_count), &self.history);
-        if requests.is_empty() {
-            let ReleaseBatch { values, end } = progress.batch;
-            return acknowledge_releases(now, router, history, tuple_shard, end, values.len());
+    ) {
+        while let mut requests = progress.take_round(self.chunk_shard_count)
+            && !requests.is_empty()
+        {
+            requests
+                .retain(|(shard, _)| pass == Pass::Complete || !self.slow_shards.contains(shard));
+            if !requests.is_empty() {
+                return self.send_requests(now, router, key, Step::Releasing(progress), requests);
+            }
         }
-        let pending_requests = (requests.into_iter())
-            .map(|(shard, request)| router.send(now, shard, request.with_history(history)));
-        Delivery { pending_requests: pending_requests.collect(), step: Step::Releasing(progress) }
+        let (batch_length, end) = (progress.batch.values.len(), progress.batch.end);
+        if pass == Pass::Complete {
+            let requests = vec![(tuple_shard, RelayRequest::AcknowledgeReleases(end))];
+            return self.send_requests(
+                now,
+                router,
+                key,
+                Step::Acknowledging { batch_length },
+                requests,
+            );
+        }
+        self.partial_positions.insert(tuple_shard, end);
+        if batch_length >= LARGE_BATCH_LENGTH {
+            self.list_releases(now, router, key);
+        }
     }
-}
 
-fn list_releases(
-    now: Instant,
-    router: &mut Router,
-    history: &ClusterHistory,
-    shard: ShardId,
-) -> Delivery {
-    Delivery {
-        step: Step::Listing,
-        pending_requests: vec![router.send(
-            now,
-            shard,
-            RelayRequest::ListReleases.with_history(history),
-        )],
-    }
-}
-
-fn acknowledge_releases(
-    now: Instant,
-    router: &mut Router,
-    history: &ClusterHistory,
-    shard: ShardId,
-    end: OutboxPosition,
-    batch_length: usize,
-) -> Delivery {
-    Delivery {
-        step: Step::Acknowledging { batch_length },
-        pending_requests: vec![router.send(
-            now,
-            shard,
-            RelayRequest::AcknowledgeReleases(end).with_history(history),
-        )],
+    fn send_requests(
+        &mut self,
+        now: Instant,
+        router: &mut Router,
+        key: DeliveryKey,
+        step: Step,
+        requests: Vec<(ShardId, RelayRequest)>,
+    ) {
+        let pending_requests = BTreeMap::from_iter(requests.into_iter().map(|(shard, request)| {
+            (router.send(now, shard, request.with_history(&self.history)), shard)
+        }));
+        self.deliveries.insert(key, Delivery { step, pending_requests, sent_at: now });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue};
     use tuplelog_protocol::cluster::ShardRoute;
     use tuplelog_protocol::ids::{Digest, FeedVersion, ProcessId, Sequence, StoreId, Term};
@@ -217,27 +268,35 @@ mod tests {
 
     const SHARD_COUNT: u32 = 3;
 
-    /// Delivers values with these numbers of chunks and shards. Returns them, and the requests to chunk shards.
-    fn deliver_batch(
-        shapes: &[(u32, u32)],
-        accepts_values: bool,
-    ) -> (Vec<ChunkedValue>, Vec<(ShardId, RelayRequest)>) {
-        let values =
-            Vec::from_iter(shapes.iter().zip(0..).map(|(&(count, shard_count), index)| {
-                let owner =
-                    ChunkOwner::Put { sequence: Sequence(1), index, digest: Digest([0; 16]) };
-                let length = u64::from(count) * CHUNK_BYTES as u64;
-                ChunkedValue { process: ProcessId(1), owner, length, shard_count }
-            }));
-        let (now, store, tuple_shard) = (Instant::now(), StoreId(1), ShardId::tuple(0));
-        let mut router = Router::new(0);
+    /// Returns values with these numbers of chunks and shards.
+    fn create_values(shapes: &[(u32, u32)]) -> Vec<ChunkedValue> {
+        Vec::from_iter(shapes.iter().zip(0..).map(|(&(count, shard_count), index)| {
+            let owner = ChunkOwner::Put { sequence: Sequence(1), index, digest: Digest([0; 16]) };
+            let length = u64::from(count) * CHUNK_BYTES as u64;
+            ChunkedValue { process: ProcessId(1), owner, length, shard_count }
+        }))
+    }
+
+    /// Returns a relay for tuple shard 0, which has releases.
+    fn create_relay(now: Instant) -> (ReleaseRelay, Router, BTreeMap<ShardId, Backlog>) {
+        let (store, tuple_shard, mut router) = (StoreId(1), ShardId::tuple(0), Router::new(0));
         let routes = (0..SHARD_COUNT).map(ShardId::chunk).chain([tuple_shard]).map(|shard| {
             ShardRoute { shard, term: Term(1), leader: Some(store), replicas: vec![store] }
         });
         router.handle_routes(now, store, routes.collect());
-        let mut relay = ReleaseRelay { chunk_shard_count: SHARD_COUNT, ..ReleaseRelay::default() };
+        let relay = ReleaseRelay { chunk_shard_count: SHARD_COUNT, ..ReleaseRelay::default() };
         let backlog = Backlog { feed_cursor: FeedVersion(0), has_releases: true };
-        relay.handle_backlogs(now, &mut router, &BTreeMap::from([(tuple_shard, backlog)]));
+        (relay, router, BTreeMap::from([(tuple_shard, backlog)]))
+    }
+
+    /// Delivers values with `shapes`. Returns them, and the requests to chunk shards.
+    fn deliver_batch(
+        shapes: &[(u32, u32)],
+        accepts_values: bool,
+    ) -> (Vec<ChunkedValue>, Vec<(ShardId, RelayRequest)>) {
+        let (values, now) = (create_values(shapes), Instant::now());
+        let (mut relay, mut router, backlogs) = create_relay(now);
+        relay.handle_backlogs(now, &mut router, &backlogs);
         let mut releases = Vec::new();
         loop {
             let messages = std::iter::from_fn(|| Some(router.poll_transmit()?.message.clone()));
@@ -293,6 +352,74 @@ mod tests {
                 }
             }
             assert_eq!(chunks.len(), 0, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn silent_chunk_shards_keep_the_outbox_and_delay_no_other_shard() {
+        const BATCH_LENGTH: usize = 3;
+        for seed in 0..40 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let shapes = Vec::from_iter((0..20).map(|_| (random.u32(1..4), SHARD_COUNT)));
+            let silent_shards = random.choose_multiple(0..SHARD_COUNT, 1 + seed as usize % 2);
+            let (values, mut now) = (create_values(&shapes), Instant::now());
+            let mut chunks = BTreeSet::from_iter(values.iter().flat_map(ChunkedValue::chunks));
+            let (mut relay, mut router, backlogs) = create_relay(now);
+            let (mut first_index, mut messages) = (0, Vec::new());
+            for silent_shards in [silent_shards, Vec::new()] {
+                let is_silent = |shard: &ShardId| {
+                    shard.kind == ShardKind::Chunk && silent_shards.contains(&shard.number)
+                };
+                for _ in 0..100 {
+                    now += ROUND_TIMEOUT / 2;
+                    relay.handle_backlogs(now, &mut router, &backlogs);
+                    messages.extend(std::iter::from_fn(|| {
+                        Some(router.poll_transmit()?.message.clone())
+                    }));
+                    for message in std::mem::take(&mut messages) {
+                        let ClientMessageBody::Shard(shard, Request::InHistory(wrapped)) =
+                            &message.body
+                        else {
+                            panic!("{message:?}")
+                        };
+                        if is_silent(shard) {
+                            messages.push(message);
+                            continue;
+                        }
+                        let list_values = |start: usize| {
+                            let end = values.len().min(start + BATCH_LENGTH);
+                            let (values, end) =
+                                (values[start..end].to_vec(), OutboxPosition(end as u64));
+                            Response::Releases(ReleaseBatch { values, end })
+                        };
+                        let response = match &wrapped.1 {
+                            RelayRequest::ListReleases => list_values(first_index),
+                            RelayRequest::ListReleasesFrom(start) => {
+                                list_values(first_index.max(start.0 as usize))
+                            }
+                            RelayRequest::ReleaseChunks(page) => {
+                                page.iter().for_each(|id| _ = chunks.remove(&(*shard, *id)));
+                                Response::Done
+                            }
+                            RelayRequest::AcknowledgeReleases(end) => {
+                                first_index = end.0 as usize;
+                                let mut dropped =
+                                    values[..first_index].iter().flat_map(ChunkedValue::chunks);
+                                assert!(
+                                    dropped.all(|chunk| !chunks.contains(&chunk)),
+                                    "seed {seed}"
+                                );
+                                Response::Done
+                            }
+                            request => panic!("{request:?}"),
+                        };
+                        router.cancel(message.id);
+                        relay.handle_response(now, &mut router, message.id, Some(response));
+                    }
+                }
+                assert!(chunks.iter().all(|(shard, _)| is_silent(shard)), "seed {seed}");
+            }
+            assert_eq!(first_index, values.len(), "seed {seed}");
         }
     }
 

@@ -96,6 +96,10 @@ impl TupleService {
             Request::ListReleases => {
                 leader.reply(origin, Ok(Response::Releases(leader.state().list_releases())));
             }
+            Request::ListReleasesFrom(start) => {
+                let batch = leader.state().list_releases_from(start);
+                leader.reply(origin, Ok(Response::Releases(batch)));
+            }
             Request::WithdrawCall(process) => {
                 self.indexes.remove_requests(|other| other == origin);
                 self.withdrawals.withdraw_call(process, origin);

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 
 use tuplelog_protocol::call::{Determinant, DeterminantPosition, Gathered, Match, Selector};
 use tuplelog_protocol::chunk::{ChunkOwner, ReleaseBatch};
-use tuplelog_protocol::ids::{AttemptNumber, PayloadId, ProcessId, Sequence, SpaceId, TupleId};
+use tuplelog_protocol::ids::{
+    AttemptNumber, OutboxPosition, PayloadId, ProcessId, Sequence, SpaceId, TupleId,
+};
 use tuplelog_protocol::inspect::{BlockedCall, SessionRetention, ShardStatistics};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
@@ -221,7 +223,12 @@ impl TupleState {
 
     /// Returns the oldest part of the outbox.
     pub fn list_releases(&self) -> ReleaseBatch {
-        self.store.list_releases()
+        self.list_releases_from(OutboxPosition(0))
+    }
+
+    /// Returns the oldest part of the outbox from `start` on.
+    pub fn list_releases_from(&self, start: OutboxPosition) -> ReleaseBatch {
+        self.store.list_releases(start)
     }
 
     /// Returns the counters of the shard.

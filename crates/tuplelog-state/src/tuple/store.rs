@@ -335,11 +335,10 @@ impl TupleStore {
         !self.outbox.is_empty()
     }
 
-    pub fn list_releases(&self) -> ReleaseBatch {
-        let values: Vec<_> =
-            self.outbox.iter().take(MAX_PAGE_LENGTH).map(|entry| entry.1).collect();
-        let remaining_count = self.outbox.len() - values.len();
-        ReleaseBatch { values, end: OutboxPosition(self.outbox_end.0 - remaining_count as u64) }
+    pub fn list_releases(&self, start: OutboxPosition) -> ReleaseBatch {
+        let mut entries = self.outbox.iter_from(start);
+        let values = entries.by_ref().take(MAX_PAGE_LENGTH).map(|entry| entry.1).collect();
+        ReleaseBatch { values, end: entries.next().map_or(self.outbox_end, |entry| entry.0) }
     }
 
     pub fn acknowledge_releases(&mut self, end: OutboxPosition) {

@@ -205,6 +205,12 @@ proptest! {
         }
         let releases = replica.state.list_releases();
         assert_eq!(releases.values.len(), chunked_count);
+        for count in 0..=chunked_count {
+            let start = tuplelog_protocol::ids::OutboxPosition(releases.end.0 - count as u64);
+            let suffix = replica.state.list_releases_from(start);
+            assert_eq!(suffix.values, releases.values[chunked_count - count..]);
+            assert_eq!(suffix.end, releases.end);
+        }
         replica.apply(&TupleCommand::AcknowledgeReleases(releases.end));
         while replica.state.perform_maintenance() {}
 
