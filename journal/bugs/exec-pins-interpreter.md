@@ -11,3 +11,5 @@
 **What remains.** Behind another launcher, such as `env` or `mpiexec`, a file needs `--program-file`: an argument may as well be data that changes.
 
 **Tests.** `test_restart_refuses_an_edited_script` and `only_the_file_that_an_interpreter_runs_is_its_script`.
+
+**Later.** This fix caused [a regression](exec-checks-refuse-right-scripts.md), whose fix changed it.

@@ -11,3 +11,5 @@
 after the first value. `allow_hyphen_values` would have made every option after a field into a field.
 
 **Tests.** `every_negative_number_is_data` and `field_that_looks_like_an_option_is_passed_or_refused`.
+
+**Later.** This fix caused [a regression](exec-checks-refuse-right-scripts.md), whose fix changed it.

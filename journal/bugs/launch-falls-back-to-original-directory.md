@@ -11,3 +11,5 @@
 **Cost.** A script that launches from a directory which the other machine lacks must create that first.
 
 **Test.** `test_launched_command_in_exec_never_runs_in_the_original_directory`.
+
+**Later.** This fix caused [a regression](exec-checks-refuse-right-scripts.md), whose fix changed it.

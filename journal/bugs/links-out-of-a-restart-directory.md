@@ -16,3 +16,5 @@ the initial state. A regular file outside the tree must be unchanged at the next
 **Test.** `test_checkpoint_accepts_only_links_that_a_restore_reproduces`, `test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint`,
 `test_write_through_a_link_is_refused_by_the_next_checkpoint_and_restore` and
 `test_initial_state_that_a_copy_would_lack_is_refused`.
+
+**Later.** This fix caused [a regression](exec-checks-refuse-right-scripts.md), whose fix changed it.

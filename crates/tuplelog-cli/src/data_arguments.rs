@@ -1,7 +1,7 @@
 //! Separates the options of a subcommand from its data: the fields of a tuple, the text of `record`, the times of `progress`.
 //!
-//! A script passes computed values there, so each argument is either passed on or refused. clap takes `-1.2e-5` and `-.5`
-//! for options, drops `--`, and exits with 0 for `-h`.
+//! A script passes computed values there, so each argument but the first `--`, which ends the options, is either passed
+//! on or refused. clap takes `-1.2e-5` and `-.5` for options, and exits with 0 for `-h`.
 
 use std::ffi::{OsStr, OsString};
 
@@ -20,16 +20,19 @@ pub fn separate_data_arguments(
     options.extend(remaining.next());
     while let Some(argument) = remaining.next() {
         let is_help = argument == "--help" || argument.as_encoded_bytes().starts_with(b"-h");
-        if is_help || argument == "--" {
+        if is_help {
             let Some(data_index) = find_data_index(command) else { return Ok(arguments) };
             if positionals.len() > data_index {
                 let message = format!(
-                    "{argument:?} must precede the values; to pass it as a value, write `--` before the first one"
+                    "{argument:?} must precede the values; to pass it as a value, write `--` before it"
                 );
                 return Err(command.clone().error(ErrorKind::UnknownArgument, message));
             }
         }
         if argument == "--" {
+            if find_data_index(command).is_none() {
+                return Ok(arguments);
+            }
             positionals.extend(remaining.by_ref());
         } else if is_option(&argument) {
             let has_value = [command, root].iter().any(|command| takes_value(command, &argument));
@@ -109,8 +112,21 @@ mod tests {
     }
 
     #[test]
+    fn first_separator_ends_the_options_at_any_index() {
+        for value in ["-1.2e-5", "7", "b", "-h", "--"] {
+            for line in ["-- a -1 X", "a -- -1 X", "a -1 -- X"] {
+                let line = format!("tuplelog tuple put --space s {}", line.replace('X', value));
+                assert_eq!(
+                    get_raw_values(&parse_line(&line).unwrap(), "fields"),
+                    ["a", "-1", value]
+                );
+            }
+        }
+    }
+
+    #[test]
     fn field_that_looks_like_an_option_is_passed_or_refused() {
-        for text in ["-h", "--help", "--", "-x", "--x", "-hx", "-V"] {
+        for text in ["-h", "--help", "-x", "--x", "-hx", "-V"] {
             for (before, after) in [("a", ""), ("a", " b"), ("a -1", " -2")] {
                 let fields = format!("{before} {text}{after}");
                 let error = parse_line(&format!("tuplelog tuple put --space s {fields}"));

@@ -50,11 +50,10 @@ async fn launch_command(
             "{host:?} is no machine of this gang, which has {hosts:?}; give the MPI launcher no hosts"
         )));
     };
-    let working_directory = env::current_dir()
-        .map_err(|error| io::Error::other(format!("cannot read the working directory: {error}")))?;
+    let working_directory = env::current_dir().ok();
     let is_local = |name: &OsStr| name.to_str().is_some_and(is_local_variable);
     let environment = Vec::from_iter(env::vars_os().filter(|(name, _)| !is_local(name)));
-    let mut command = create_prologue(&files, &working_directory, is_local_variable)?;
+    let mut command = create_prologue(&files, working_directory.as_deref(), is_local_variable)?;
     command.push(words.join(OsStr::new(" ")));
     let run_command = async {
         let dialer = create_dialer(|name| env::var(name).ok())?;
@@ -62,7 +61,7 @@ async fn launch_command(
         connection.queue_message(&LaunchRequest::Run {
             command,
             environment,
-            working_directory: Some(working_directory.into()),
+            working_directory: working_directory.map(OsString::from),
         })?;
         relay_streams(connection).await
     };

@@ -12,9 +12,14 @@ use tuplelog_protocol::job::environment;
 use super::GangFiles;
 use crate::context::format_process_settings;
 
+/// As for the caller, absolute paths work there, and no file can be read or created in it.
+const ENTER_DELETED_DIRECTORY: &[u8] =
+    br#"tuplelog_path=$(mktemp -d) && cd "$tuplelog_path" && rmdir "$tuplelog_path" || exit 255; "#;
+
+/// `working_directory` is `None` if it has been deleted.
 pub(super) fn create_prologue(
     files: &GangFiles,
-    working_directory: &Path,
+    working_directory: Option<&Path>,
     is_local_variable: fn(&str) -> bool,
 ) -> io::Result<OsString> {
     let mut prologue = format_process_settings().into_bytes();
@@ -26,9 +31,14 @@ pub(super) fn create_prologue(
     }
     // The server would fall back to the directory of the worker, which under `exec` has the input of all workers.
     if env::var_os(environment::ORIGINAL_DIRECTORY).is_some() {
-        let parts = working_directory.as_os_str().as_bytes().split(|&byte| byte == b'\'');
-        let quoted_path = Vec::from_iter(parts).join(&br"'\''"[..]);
-        prologue.extend([b"cd '", &quoted_path[..], b"' || exit 255; "].concat());
+        match working_directory {
+            Some(path) => {
+                let parts = path.as_os_str().as_bytes().split(|&byte| byte == b'\'');
+                let quoted_path = Vec::from_iter(parts).join(&br"'\''"[..]);
+                prologue.extend([b"cd '", &quoted_path[..], b"' || exit 255; "].concat());
+            }
+            None => prologue.extend(ENTER_DELETED_DIRECTORY),
+        }
     }
     Ok(OsString::from_vec(prologue))
 }

@@ -40,15 +40,18 @@ pub fn kill_processes_with_variable(name: &str, value: &str) -> ! {
     std::process::abort()
 }
 
-/// Returns how many other OS processes of this session were started with `value` in the variable `name`, and how
+/// Returns how many other OS processes were started with `value` in the variable `name`, and how
 /// many of those are runnable. The variables of one that has not completed an `exec` may be about to change.
 pub fn count_processes_with_variable(name: &str, value: &str) -> (usize, usize) {
     let Ok(Some(own)) = ProcessStat::read(getpid().as_raw_pid()) else { return (0, 0) };
+    let leader = ProcessStat::read(own.session).ok().flatten();
     let processes = list_process_trees(|process| {
-        process.session == own.session
-            && process.identity.start_ticks >= own.identity.start_ticks
+        // The shim is the parent of the session leader, and of every orphan, also after a `setsid`.
+        let is_in_worker = process.session == own.session
+            || leader.is_some_and(|leader| process.parent == leader.parent);
+        process.identity.start_ticks >= own.identity.start_ticks
             && process.identity != own.identity
-            && (!process.has_completed_exec
+            && (is_in_worker && !process.has_completed_exec
                 || has_variables(process.identity.pid, &[(name, value)]))
     });
     let others = processes.iter().filter(|process| process.identity != own.identity);

@@ -154,6 +154,17 @@ fn open_output_monitor(metadata: &WorkerMetadata) -> Option<OutputMonitor> {
     (!scope.is_empty()).then(|| OutputMonitor::open(scope, directory.as_ref()))
 }
 
+/// Returns the command that the shim has started, if that is the parent of this OS process.
+pub fn read_worker_command() -> Option<Vec<String>> {
+    let parent = getppid()?.as_raw_pid();
+    let name = std::fs::read(format!("/proc/{parent}/comm")).ok()?;
+    if name.trim_ascii_end() != SHIM_NAME.to_bytes() {
+        return None;
+    }
+    let record = File::open(format!("/proc/{parent}/fd/1")).ok()?;
+    Some(read_metadata(&record).ok()?.launch.command)
+}
+
 fn read_metadata(mut record: &File) -> io::Result<WorkerMetadata> {
     record.rewind()?;
     let record = ProcessRecord::parse(&io::read_to_string(record)?)?;

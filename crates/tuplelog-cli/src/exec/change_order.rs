@@ -1,4 +1,4 @@
-//! Tells whether this machine has changed the state directory since it wrote the marker.
+//! Tells whether this machine has written the marker, and whether it has changed the state directory since.
 //!
 //! Timestamps cannot show that within one tick of their clock, and a script continues at once after the last marker
 //! of its model. inotify has the order, but only of the changes that this machine makes.
@@ -12,10 +12,20 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
-/// A file that is still open is refused anyway.
-const WATCHED_CHANGES: WatchFlags = (WatchFlags::CLOSE_WRITE.union(WatchFlags::CREATE))
+/// `CLOSE_WRITE` also follows a read through a writable descriptor, so it is no change. It only ends a write or a
+/// `touch` of the marker.
+const WATCHED_EVENTS: WatchFlags = (WatchFlags::MODIFY.union(WatchFlags::CLOSE_WRITE))
+    .union(WatchFlags::CREATE)
     .union(WatchFlags::DELETE)
     .union(WatchFlags::MOVE);
+
+#[derive(Default)]
+pub(super) struct ObservedChanges {
+    /// Whether the marker has been written or replaced since the last [`ChangeOrder::read_events`].
+    pub is_marker_written: bool,
+    /// Whether the state directory has changed after the marker. False if the order is unknown.
+    pub has_later_change: bool,
+}
 
 pub(super) struct ChangeOrder {
     /// `None` beyond the limit of the user.
@@ -41,7 +51,7 @@ impl ChangeOrder {
     }
 
     fn add_watch(&self, directory: &Path) -> Option<i32> {
-        inotify::add_watch(self.inotify.as_ref()?, directory, WATCHED_CHANGES).ok()
+        inotify::add_watch(self.inotify.as_ref()?, directory, WATCHED_EVENTS).ok()
     }
 
     /// Adds the two directories that the script may have created or replaced.
@@ -71,9 +81,9 @@ impl ChangeOrder {
         }
     }
 
-    /// Returns false if the order is unknown.
-    pub fn has_change_after_marker(&mut self) -> bool {
-        let Some(inotify) = &self.inotify else { return false };
+    pub fn read_events(&mut self) -> ObservedChanges {
+        let Some(inotify) = &self.inotify else { return ObservedChanges::default() };
+        let mut is_marker_written = false;
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut events = inotify::Reader::new(inotify, &mut buffer);
         let marker_name = self.marker_path.file_name().map(OsString::from).unwrap_or_default();
@@ -82,15 +92,18 @@ impl ChangeOrder {
                 && event
                     .file_name()
                     .is_some_and(|name| name.to_bytes() == marker_name.as_encoded_bytes());
+            let is_change =
+                event.file_name().is_some() && !event.events().contains(ReadFlags::CLOSE_WRITE);
             if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
                 self.has_later_change = None;
             } else if is_marker {
                 self.has_later_change = Some(false);
-            } else if event.file_name().is_some() && self.state_watches.contains(&event.wd()) {
+                is_marker_written |= is_change;
+            } else if is_change && self.state_watches.contains(&event.wd()) {
                 self.has_later_change = self.has_later_change.map(|_| true);
             }
         }
-        self.has_later_change == Some(true)
+        ObservedChanges { is_marker_written, has_later_change: self.has_later_change == Some(true) }
     }
 
     /// Another machine may write the next version, which then has no event.

@@ -7,6 +7,13 @@ use std::path::{Path, PathBuf};
 const INTERPRETERS: [&str; 9] =
     ["bash", "csh", "dash", "ksh", "perl", "python", "sh", "tcsh", "zsh"];
 
+/// Returns whether a wrapper has started this `exec`. That may generate the script at each start.
+pub(super) fn has_wrapper() -> bool {
+    tuplelog_agent::read_worker_command().is_none_or(|command| {
+        command.into_iter().map(OsString::from).skip(1).ne(std::env::args_os().skip(1))
+    })
+}
+
 /// Returns the first argument of an interpreter that names a file, unless an option gives it other code.
 pub(super) fn find_interpreted_script(command: &[OsString]) -> Option<PathBuf> {
     let name = Path::new(&command[0]).file_name()?.to_str()?;

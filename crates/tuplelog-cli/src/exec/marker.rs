@@ -53,17 +53,21 @@ impl Marker {
     async fn poll_files(&mut self, update_watches: fn(&mut ChangeOrder)) -> bool {
         let (path, mut order) = (self.path.clone(), self.order.take().expect("no poll is running"));
         let poll = move || {
-            let has_later_change = order.has_change_after_marker();
+            let changes = order.read_events();
             update_watches(&mut order);
-            (has_later_change, read_write_version(&path).ok(), order)
+            (changes, read_write_version(&path).ok(), order)
         };
-        let (has_later_change, current, order) =
+        let (changes, current, order) =
             tokio::task::spawn_blocking(poll).await.expect("a poll does not panic");
         self.order = Some(order);
-        if current.map(|(version, _)| version) != self.newest.map(|(version, _)| version) {
+        // `cp -p` of a constant file repeats the version, and advances only the status change time, like a `chmod`.
+        let is_rewritten = changes.is_marker_written && current != self.newest;
+        if is_rewritten
+            || current.map(|(version, _)| version) != self.newest.map(|(version, _)| version)
+        {
             (self.newest, self.is_handled, self.is_reported) = (current, false, false);
         }
-        has_later_change
+        changes.has_later_change
     }
 
     fn complete_version(&mut self) {

@@ -7,6 +7,7 @@ mod background;
 mod calls;
 mod change_order;
 mod connection;
+mod initial_links;
 mod interpreter;
 mod machines;
 mod marker;
@@ -27,6 +28,7 @@ use std::process::{ExitCode, ExitStatus};
 use anyhow::{Context, bail, ensure};
 use rustix::fs::{Access, access};
 use tokio::process::{Child, Command};
+use tokio::task::spawn_blocking;
 use tuplelog::{AsyncProcess, OpenOptions, SUSPENDED_EXIT_CODE, Script, Sequence};
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::timing::POLLING;
@@ -35,7 +37,8 @@ use self::background::wait_for_background_processes;
 pub use self::calls::{Call, CheckpointMode};
 use self::connection::{Caller, Listener, Request};
 pub use self::connection::{is_in_exec, send_call};
-use self::interpreter::find_interpreted_script;
+use self::initial_links::DanglingLinks;
+use self::interpreter::{find_interpreted_script, has_wrapper};
 use self::machines::{Machines, Parts};
 pub use self::machines::{PART_SUBCOMMAND, serve_part};
 use self::marker::Marker;
@@ -73,6 +76,7 @@ struct Supervisor {
     /// That of a gang with local disks, which every incarnation without a checkpoint copies.
     initial_directory: Option<PathBuf>,
     scratch_directory: Option<PathBuf>,
+    dangling_links: DanglingLinks,
     marker: Option<Marker>,
     /// The last call before the newest checkpoint that the script has asked for, or was started from.
     restart_sequence: Sequence,
@@ -97,7 +101,8 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
     let program = check_launch(find_program(command[0].as_ref()), scratch_dir.as_deref())?;
     let script = Script { path: Some(program.clone()), modules: Vec::new() };
     let options = OpenOptions::new().cluster(&cluster.path).stream(0).script(script);
-    let options = options.program_file(find_interpreted_script(&command));
+    let options =
+        options.program_file(find_interpreted_script(&command).filter(|_| !has_wrapper()));
     let mut process = options.fixed_intervals().open_async().await?;
     let prepare_workspace = async {
         let Some(parent) = scratch_dir else {
@@ -113,6 +118,13 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
         Some(path) => Some(Marker::new(workspace.working_directory.join(path), &workspace).await),
         None => None,
     };
+    let scratch_directory = workspace.get_scratch_directory();
+    let mut dangling_links = DanglingLinks::default();
+    if scratch_directory.is_some() {
+        let (original, copy) = (PathBuf::from(&state_dir), workspace.state_directory.clone());
+        dangling_links =
+            spawn_blocking(move || DanglingLinks::list_links(&original, &copy)).await?;
+    }
     let listener = Listener::bind()?;
     let mut launch = Command::new(&program);
     launch.arg0(&command[0]).args(&command[1..]);
@@ -126,7 +138,6 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
     let mut child = child.inspect_err(report_setup_error)?;
     let (state_directory, restart_sequence) =
         (workspace.state_directory.clone(), process.sequence());
-    let scratch_directory = workspace.get_scratch_directory();
     let mut supervisor = Supervisor {
         process,
         parts,
@@ -135,6 +146,7 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
         state_path: workspace.state_path.clone(),
         initial_directory: machines.has_parts.then(|| state_dir.into()),
         scratch_directory,
+        dangling_links,
         marker,
         restart_sequence,
     };
@@ -191,12 +203,14 @@ impl Supervisor {
                     let status = status?;
                     if status.success() {
                         wait_for_background_processes(listener).await?;
+                        self.dangling_links.check_resolved()?;
                     }
                     return Ok(Some(status));
                 }
                 () = tokio::time::sleep_until(poll_at) => {
                     let started_at = tokio::time::Instant::now();
                     self.process.check_failure()?;
+                    self.dangling_links.forget_resolved_links();
                     if let Some(marker) = &mut self.marker {
                         marker.save_if_written(&mut self.process, self.restart_sequence).await?;
                     }
@@ -215,6 +229,10 @@ impl Supervisor {
     ) -> anyhow::Result<ControlFlow<()>> {
         let Request { cluster_path, space, mut call } = caller.receive_request().await?;
         let name = call.get_command_name();
+        match call {
+            Call::Put(_) | Call::Publish { .. } => self.dangling_links.check_resolved()?,
+            _ => self.dangling_links.forget_resolved_links(),
+        }
         let is_same_cluster =
             Path::new(&cluster_path).canonicalize().ok() == self.cluster_path.canonicalize().ok();
         let reply = if !is_same_cluster || space.is_some_and(|space| space != self.process.space())

@@ -7,7 +7,7 @@ use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -19,6 +19,7 @@ const SAMPLE_COUNT: u64 = 16;
 const SAMPLE_BYTES: u64 = 64 << 10;
 /// A linked directory may have millions of inputs.
 const MAX_LISTED_COUNT: usize = 256;
+const LISTED_SAMPLE_BYTES: u64 = 4 << 10;
 
 /// No restore uses the mode of a link, so that holds the *fingerprint* of a regular file outside the tree: this
 /// flag, a hash of its canonical path and one of its contents. Its time would differ between copies on local disks.
@@ -27,10 +28,10 @@ const CONTENTS_MASK: u32 = (1 << 15) - 1;
 
 #[derive(Clone, Copy)]
 struct Target {
-    /// The length and the modification time.
+    /// The length and the modification time. While they are the same, the file is not read again.
     version: (u64, i64, i64),
-    /// `None` if the file is below a linked directory, or is not readable.
-    fingerprint: Option<u32>,
+    /// `None` if the file is not readable.
+    contents_hash: Option<u64>,
 }
 
 /// What one handle knows about the links of its trees.
@@ -38,8 +39,9 @@ struct Target {
 pub(crate) struct LinkTargets {
     /// The canonical directories that a successor has under another path, and without their contents.
     pub temporary_directories: Vec<PathBuf>,
-    /// The regular files to which the last saved or restored tree links, by canonical path.
-    targets: HashMap<PathBuf, Target>,
+    /// The regular files to which the last saved or restored tree links, by canonical path and by whether the link names
+    /// the file itself.
+    targets: HashMap<(PathBuf, bool), Target>,
 }
 
 impl LinkTargets {
@@ -68,18 +70,18 @@ impl LinkTargets {
             let mut fingerprint = None;
             for (path, metadata) in list_target_files(root, target_path.as_deref()) {
                 let is_direct = Some(&path) == target_path.as_ref();
-                let target = match self.targets.get(&path) {
-                    Some(target) if target.version != get_version(&metadata) => {
-                        return refuse(format!(
-                            "it leads to {path:?}, which has changed since the last checkpoint, and \
-                             no checkpoint has its contents; replace the link by a copy"
-                        ));
-                    }
-                    Some(target) if target.fingerprint.is_some() => *target,
-                    _ => read_target(&path, &metadata, is_direct),
-                };
-                fingerprint = target.fingerprint.filter(|_| is_direct);
-                targets.insert(path, target);
+                let earlier = self.targets.get(&(path.clone(), is_direct)).copied();
+                let target = earlier
+                    .filter(|earlier| earlier.version == get_version(&metadata))
+                    .unwrap_or_else(|| read_target(&path, &metadata, is_direct));
+                if earlier.is_some_and(|earlier| has_other_contents(earlier, target)) {
+                    return refuse(format!(
+                        "it leads to {path:?}, which has changed since the last checkpoint, and \
+                         no checkpoint has its contents; replace the link by a copy"
+                    ));
+                }
+                fingerprint = compute_fingerprint(&path, target).filter(|_| is_direct);
+                targets.insert((path, is_direct), target);
             }
             entry.mode = fingerprint.unwrap_or(entry.mode);
         }
@@ -97,9 +99,10 @@ impl LinkTargets {
         for entry in entries {
             let target_path = get_link_text(entry).and_then(|_| find_outside_target(root, entry));
             for (path, metadata) in list_target_files(root, target_path.as_deref()) {
-                let target = read_target(&path, &metadata, Some(&path) == target_path.as_ref());
-                let difference =
-                    target.fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
+                let is_direct = Some(&path) == target_path.as_ref();
+                let target = read_target(&path, &metadata, is_direct);
+                let fingerprint = compute_fingerprint(&path, target).filter(|_| is_direct);
+                let difference = fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
                 if (1..=CONTENTS_MASK).contains(&difference) {
                     let message = format!(
                         "its target {path:?} has changed since the checkpoint, which lacks its contents; \
@@ -107,31 +110,11 @@ impl LinkTargets {
                     );
                     return Err(name_path(entry.get_path(), &io::Error::other(message)));
                 }
-                self.targets.insert(path, target);
+                self.targets.insert((path, is_direct), target);
             }
         }
         Ok(())
     }
-}
-
-/// Refuses a relative link to something outside the canonical `root`, which a copy of the tree would not reach.
-pub(super) fn check_copied_links(root: &Path, entries: &[Entry]) -> io::Result<()> {
-    for entry in entries {
-        let Some(text) = get_link_text(entry).filter(|text| text.is_relative()) else { continue };
-        let descend = |depth: usize, component| match component {
-            Component::ParentDir => depth.checked_sub(1),
-            Component::Normal(_) => Some(depth + 1),
-            _ => Some(depth),
-        };
-        let depth = text.components().try_fold(entry.get_path().components().count() - 1, descend);
-        if depth.is_none() && root.join(entry.get_path()).exists() {
-            let message = format!(
-                "its target {text:?} leaves the directory, so a copy would lack it; make the link absolute"
-            );
-            return Err(name_path(entry.get_path(), &io::Error::other(message)));
-        }
-    }
-    Ok(())
 }
 
 fn get_link_text(entry: &Entry) -> Option<&Path> {
@@ -168,17 +151,28 @@ fn get_version(metadata: &Metadata) -> (u64, i64, i64) {
 }
 
 fn read_target(path: &Path, metadata: &Metadata, is_direct: bool) -> Target {
-    let path_hash =
-        FINGERPRINT_FLAG | (xxh3_64(path.as_os_str().as_bytes()) as u32 & !CONTENTS_MASK);
-    let contents_hash = is_direct.then(|| hash_samples(path, metadata.len()).ok()).flatten();
-    let fingerprint = contents_hash.map(|hash| path_hash | (hash as u32 & CONTENTS_MASK));
-    Target { version: get_version(metadata), fingerprint }
+    let sample_bytes = if is_direct { SAMPLE_BYTES } else { LISTED_SAMPLE_BYTES };
+    let contents_hash = hash_samples(path, metadata.len(), sample_bytes).ok();
+    Target { version: get_version(metadata), contents_hash }
 }
 
-/// The samples include the start and the end, and cover a file of up to 1 MiB.
-fn hash_samples(path: &Path, length: u64) -> io::Result<u64> {
+/// A new modification time alone is no change: a script may copy or touch a constant input.
+fn has_other_contents(earlier: Target, current: Target) -> bool {
+    match earlier.contents_hash.zip(current.contents_hash) {
+        Some((earlier_hash, current_hash)) => earlier_hash != current_hash,
+        None => earlier.version.0 != current.version.0,
+    }
+}
+
+fn compute_fingerprint(path: &Path, target: Target) -> Option<u32> {
+    let path_hash = xxh3_64(path.as_os_str().as_bytes()) as u32 & !CONTENTS_MASK;
+    Some(FINGERPRINT_FLAG | path_hash | (target.contents_hash? as u32 & CONTENTS_MASK))
+}
+
+/// The samples include the start and the end, and cover a file of up to `SAMPLE_COUNT * sample_bytes`.
+fn hash_samples(path: &Path, length: u64, sample_bytes: u64) -> io::Result<u64> {
     let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
-    let sample_length = length.div_ceil(SAMPLE_COUNT).min(SAMPLE_BYTES);
+    let sample_length = length.div_ceil(SAMPLE_COUNT).min(sample_bytes);
     let (mut hasher, mut sample) = (Xxh3::with_seed(length), vec![0; sample_length as usize]);
     for index in 0..SAMPLE_COUNT {
         file.read_exact_at(&mut sample, (length - sample_length) * index / (SAMPLE_COUNT - 1))?;
