@@ -10,14 +10,24 @@ a restart finds the bytes of a checkpoint or of the first start, or is refused. 
 | Option | Verdict |
 |---|---|
 | A checkpoint with a flag | A worker of 0.9.0 would take it for an ordinary one. Several streams may not save one, and the open does not read a large tree, so `restored_checkpoint` could not hide it. |
-| A digest, and a refusal if it differs | It would refuse the documented program, which writes its path and reads it only after true. |
-| A copy beside the path (built) | No format and no server. Whoever can see the files of a crash can see the copy, so local disks need no more. |
+| A copy beside the path, which a successor brings back (built, then removed) | It took every change for a write of the crashed incarnation, and so [removed delivered and corrected files](bugs/restore-undoes-writes-of-others.md). |
+| A digest, and a refusal of every difference | It would refuse the documented program, which starts without files, writes its path, and reads it only after true. One early crash would fail its job. |
+| A digest, and a refusal if initial files have changed (built) | No format and no server. Whoever can see the files of a crash can see the digest, so local disks need no more. |
 
-The copy is one file in the stored form of a tree, so one `fsync` makes it durable. It also records a missing path, because a model may start warm if it finds any file.
-It is deleted at the first checkpoint call that finds a durable checkpoint. After a `finish` it stays until the worker exits with 0, because any other end restarts that.
-A machine that is lost between that exit and its report still restarts the worker from its final files. A cancelled job leaves its copy.
+So a restore without a checkpoint never changes its path. Three histories leave the same files and the same log, if the path was empty at the first start:
 
-What differs from the copy is displaced and never deleted, because a user may have corrected the initial state before a resume.
+| Who wrote the files | Does the successor read them? | Right action |
+|---|---|---|
+| The crashed incarnation | No | Any but a refusal |
+| Another process, before a tuple that this one had yet to take | Yes | Keep them |
+| The crashed incarnation | Yes, because the model starts warm if it finds any file | Remove them |
+
+Release 0.9.0 is right in the first two, and its manual forbids the third. So the files stay, with a warning, and the third is a known issue. A refusal would end it at the
+price of the other two. To tell the first from the others, the library would have to see the reads of the model.
+
+The record of the digest is deleted at the first checkpoint call that finds a durable checkpoint, or with the lock files of its directory. After a `finish` it stays until the worker
+exits with 0, because any other end restarts that. A machine that is lost between that exit and its report still restarts the worker from its final files, and so does
+a model that deletes the directory of the record. A cancelled job leaves its record.
 
 ## Links
 

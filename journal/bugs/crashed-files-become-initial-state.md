@@ -6,10 +6,11 @@
 
 **Cause.** Without a checkpoint, `restore_directory` and `restore_file` changed nothing.
 
-**Fix.** The first restore copies the path into a record beside it, and each later one without a checkpoint brings that back. See [the
-decision](../restart-state.md#the-initial-state).
+**Fix.** The first restore records a digest of the initial files, and each later one without a checkpoint is refused if they differ. See [the
+decision](../restart-state.md#the-initial-state). The first fix brought back a copy, which [caused other bugs](restore-undoes-writes-of-others.md).
 
-**Cost.** One synced local copy of any path but `restart_path`, at the first start. `restore_directory` then took 14 ms for 10 bytes, 34 to 54 ms for 32 MiB and 160 to 234 ms for
-256 MiB, instead of under 3 ms: three alternated runs at a load of 75.
+**Cost.** Each start without a checkpoint reads any path but `restart_path` once. A model that updates its initial files without saving them first needs an operator after an early crash.
 
-**Test.** `test_successor_without_a_checkpoint_finds_the_initial_state` and `test_worker_that_fails_after_its_finish_finds_the_initial_state`.
+**What remains.** A path that was empty at the first start, and a model that deletes the parent of its path: `test_successor_without_a_checkpoint_reads_no_file_of_the_crash`.
+
+**Test.** `test_restore_without_a_checkpoint_accepts_or_refuses_but_changes_nothing` and `test_worker_that_fails_after_its_finish_repeats_no_step`.

@@ -11,6 +11,7 @@
 **Rejected or wrong.** A lock on every machine would allow the layout. But the successor would then wait for as long as any machine is cut off, which is the
 fault that a gang must survive.
 
-**Cost.** A gang whose rank 0 alone writes a fixed path was right, and is refused too: the client cannot tell who writes.
+**Cost.** A gang whose rank 0 alone writes a fixed path was right, and is refused too: the client cannot tell who writes. To exempt `restore_file` would not be
+right either. Its rename detaches only a rank that has the file open, and a rank that opens it later writes the restored one.
 
 **Test.** `test_gang_restores_only_to_a_private_path`.

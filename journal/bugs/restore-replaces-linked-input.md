@@ -7,9 +7,13 @@ link is back, and the restore wrote the checkpoint over the shared file.
 
 **Cause.** A restore follows links, and the first one, which had no checkpoint, had recorded the process as the owner of the target.
 
-**Fix.** A file that is older than the link to it has not been written through that link. The process does not become its owner, and a restore refuses to
-replace it with other contents. Replacing the link instead would leave a stale file where a link to a scratch file system is meant to stay.
+**Fix.** A file that is older than the link to it has not been written through that link. The process does not become its owner, and a restore of other
+contents replaces the link, with a warning.
+
+**Rejected or wrong.** The first fix refused such a restore. A tester showed that this failed every successor of a model that points `latest` to each complete
+file, because that link is newer than its file too. The two cannot be told apart, but replacing the link is right for both. Its price is that a link to a scratch
+file system is lost, if the script makes it anew and the process does not own its target. A standby or a replay is still refused, because no lock covers the link.
 
 **What remains.** A process that restores a checkpoint with the very contents of that file becomes its owner. `restore_directory` has no such check, because the time of a directory says nothing of its files.
 
-**Test.** `restore_never_replaces_an_input_that_its_path_links_to`.
+**Test.** `restore_never_replaces_an_input_that_its_path_links_to` and `test_restore_replaces_a_link_to_a_newer_restart_file`.

@@ -52,38 +52,107 @@ def list_records(directory: Path) -> list[Path]:
     return list(directory.rglob(".tuplelog-initial-*"))
 
 
-def test_successor_without_a_checkpoint_finds_the_initial_state(space: Space) -> None:
-    trees = [None, {}, {"ocean": "100", "ice": {"empty": ""}}]
-    cases: list[tuple[str, object, object]]
-    cases = [("directory", tree, {"ocean": "102", "new": "1"}) for tree in trees]
-    cases += [("file", text, "102") for text in (None, "", "100")]
+def test_restore_without_a_checkpoint_accepts_or_refuses_but_changes_nothing(space: Space) -> None:
+    tree = {"ocean": "102", "new": "1"}
+    cases: list[tuple[str, object, object, bool]] = [
+        ("directory", None, tree, False),
+        ("directory", {"ice": {}}, tree, False),
+        ("directory", {"ocean": "100", "ice": {"empty": ""}}, tree, True),
+        ("file", None, "102", False),
+        ("file", "", "102", False),
+        ("file", "100", "100", False),
+        ("file", "100", "102", True),
+    ]
     root = space.create_directory()
     for index, (case, name) in enumerate(itertools.product(cases, ["RESTART", "a/b/RESTART"])):
-        kind, initial_state, crashed_state = case
+        kind, initial_state, later_state, is_refused = case
         (directory := root / str(index)).mkdir()
         write_state(path := directory / name, initial_state)
-        for _ in range(3):
-            with contextlib.closing(space.open(f"model-{index}")) as process:
-                assert not getattr(process, f"restore_{kind}")(path)
-                assert read_state(path) == initial_state, (case, name)
-                write_state(path, crashed_state)
-                written_state = read_state(path)
-                assert not getattr(process, f"restore_{kind}")(path)
-                assert read_state(path) == written_state
+        with contextlib.closing(space.open(f"model-{index}")) as process:
+            assert not getattr(process, f"restore_{kind}")(path)
+            write_state(path, later_state)
+            assert not getattr(process, f"restore_{kind}")(path)
+        expected_state = read_state(path)
+        if is_refused:
+            (record,) = list_records(directory)
+            with (
+                contextlib.closing(space.open(f"model-{index}")) as process,
+                pytest.raises(ValueError, match=f"delete .*{record.name}"),
+            ):
+                getattr(process, f"restore_{kind}")(path)
+            # A user who has corrected the initial files applies that remedy.
+            record.unlink()
         with space.open(f"model-{index}") as process:
-            getattr(process, f"restore_{kind}")(path)
+            assert not getattr(process, f"restore_{kind}")(path)
+            assert read_state(path) == expected_state, (case, name)
             if index % 2:
-                write_state(path, crashed_state)
                 getattr(process, f"checkpoint_{kind}")(path, wait=True)
                 assert list_records(directory) == []
         assert list_records(directory) == []
+        assert list(directory.rglob("*.displaced-*")) == []
 
 
-def test_worker_that_fails_after_its_finish_finds_the_initial_state(space: Space) -> None:
-    program = """
+def test_successor_finds_the_files_that_another_process_has_delivered(space: Space) -> None:
+    path = space.create_directory() / "member-1"
+    with contextlib.closing(space.open()) as process:
+        assert not process.restore_directory(path)
+        with space.open("coordinator") as coordinator:
+            write_state(path, {"state": "100"})
+            coordinator.put(("ready",))
+        process.take(("ready",))
+    with space.open() as process:
+        assert not process.restore_directory(path)
+        process.take(("ready",))
+        assert read_state(path) == {"state": "100"}
+
+
+def test_successor_is_refused_an_initial_file_that_has_become_a_link(space: Space) -> None:
+    write_state(path := space.create_directory() / "latest", "100")
+    with contextlib.closing(space.open()) as process:
+        assert not process.restore_file(path)
+        write_state(path.with_name("restart-1"), "101")
+        path.unlink()
+        path.symlink_to("restart-1")
+    with (
+        contextlib.closing(space.open()) as process,
+        pytest.raises(ValueError, match="has changed since its first start"),
+    ):
+        process.restore_file(path)
+
+
+def test_restore_replaces_a_link_to_a_newer_restart_file(space: Space) -> None:
+    link = space.create_directory() / "latest"
+    with contextlib.closing(space.open()) as process:
+        for step in (1, 2):
+            write_state(target := link.with_name(f"restart-{step}"), step)
+            os.utime(target, (step, step))
+            link.unlink(missing_ok=True)
+            link.symlink_to(target.name)
+            if step == 1:
+                process.checkpoint_file(link, wait=True)
+    with space.open() as process:
+        assert process.restore_file(link)
+        assert (link.read_text(), target.read_text()) == ("1", "2")
+
+
+def test_first_restart_directory_can_be_removed_before_a_durable_checkpoint(space: Space) -> None:
+    root = space.create_directory()
+    write_state(first_path := root / "0/restart", "0")
+    with space.open() as process:
+        assert not process.restore_file(first_path)
+        for step in range(1, 9):
+            write_state(path := root / f"{step}/restart", step)
+            process.checkpoint_file(path)
+        assert list(first_path.parent.iterdir()) == [first_path]
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_worker_that_fails_after_its_finish_repeats_no_step(space: Space, is_saved: bool) -> None:
+    program = f"""
         import os, pathlib, tuplelog
         with tuplelog.open() as process:
-            process.restore_directory("RESTART")
+            if not process.restore_directory("RESTART") and {is_saved}:
+                process.checkpoint_directory("RESTART", wait=True)
             path = pathlib.Path("RESTART/day")
             path.write_text(str(int(path.read_text()) + 10))
         if not os.path.exists("has-failed"):
@@ -91,9 +160,10 @@ def test_worker_that_fails_after_its_finish_finds_the_initial_state(space: Space
             raise RuntimeError
     """
     path = write_file(space, "RESTART/day", "100")
-    assert space.run_job(*create_command(program)).returncode == 0
+    result = space.run_job("--max-failures", "2", *create_command(program))
+    assert (result.returncode == 0) == is_saved, result
     assert path.read_text() == "110"
-    assert list(path.parent.parent.glob(".tuplelog-initial-*")) == []
+    assert len(list(path.parent.parent.glob(".tuplelog-initial-*"))) == (not is_saved)
 
 
 @pytest.mark.parametrize(

@@ -152,7 +152,7 @@ impl AsyncProcess {
     pub(crate) async fn run_directory_restore(&mut self, path: &Path) -> Result<bool> {
         self.check_locks_cover_machines(path)?;
         let is_restored = self.restore_saved_directory(path).await?;
-        self.restore_initial_state(path).await.map(|()| is_restored)
+        self.check_initial_state(path).await.map(|()| is_restored)
     }
 
     /// Like [`Self::restore_directory`], for a caller that keeps the initial state and other incarnations apart itself.
@@ -274,18 +274,6 @@ pub fn copy_tree(source: &Path, destination: &Path) -> io::Result<()> {
     });
     StagedTree::extract(destination.to_owned(), ConcatenatedChunks::new(chunks))?
         .create_destination()
-}
-
-/// Writes the stored form of `source` to the empty `file`.
-pub(crate) fn write_tree(source: &Path, file: &File) -> io::Result<()> {
-    Capture::start(source)?.copy_to_file(file, || Ok(()))
-}
-
-/// Makes the claimed `destination` the tree in `reader`, and displaces it unless that has all its contents.
-pub(crate) fn replace_tree(reader: impl BufRead, destination: &Path) -> io::Result<()> {
-    let tree = StagedTree::extract(destination.to_owned(), reader)?;
-    displace_foreign_path(destination, tree.path())?;
-    tree.replace_destination()
 }
 
 /// Returns a digest of the names and the contents below `path`, without modes and times.

@@ -27,22 +27,12 @@ pub(super) fn is_link_to_input(path: &Path) -> bool {
         && (file.mtime(), file.mtime_nsec()) < (link.mtime(), link.mtime_nsec())
 }
 
-/// Refuses to replace `destination` through such a link, unless `staged_path` has its contents.
-pub(super) fn check_not_linked_input(
-    path: &Path,
-    destination: &Path,
-    staged_path: &Path,
-) -> io::Result<()> {
-    if !is_link_to_input(path) || is_contained(destination, staged_path).unwrap_or(false) {
-        return Ok(());
-    }
-    Err(io::Error::other(format!(
-        "it links to {destination:?}, which is older than the link and may be a shared input; copy an initial \
-         file instead of linking it, or remove that file if it is an old restart file"
-    )))
+/// Returns whether a restore of `staged_path` through `path` would change what may be such an input.
+pub(super) fn would_change_input(path: &Path, destination: &Path, staged_path: &Path) -> bool {
+    is_link_to_input(path) && !is_contained(destination, staged_path).unwrap_or(false)
 }
 
-pub(super) fn displace_with_warning(destination: &Path) -> io::Result<()> {
+fn displace_with_warning(destination: &Path) -> io::Result<()> {
     let displaced_path = displace_path(destination)?;
     // The rename must be durable before the lock file names the new owner.
     File::open(destination.parent().unwrap_or(destination))?.sync_all()?;

@@ -1,10 +1,11 @@
 //! What a restart path had before the first checkpoint of its process.
 //!
-//! A successor without a checkpoint starts from the beginning, so it must not find what a crashed incarnation has
-//! written. The first restore therefore copies the path into a *record* beside it, and each later one brings that
-//! back. Whoever sees the files of the crash sees the record too, so it needs no server.
+//! A successor without a checkpoint starts from the beginning. If the path has changed, nothing tells whether a crashed
+//! incarnation, another process or the user has written it. So a restore without a checkpoint never changes its path.
 //!
-//! A record is empty for a missing path, and otherwise has the stored form of a tree, or `FILE_TAG` and a file.
+//! The first one writes a *record* beside the path, and each later one is refused unless the path still matches it.
+//! Whoever sees the files of the crash sees the record too, so it needs no server. A record has the digest of the
+//! initial files. It is empty if there were none, and then any files are accepted.
 
 use std::ffi::{c_int, c_void};
 use std::fs::{self, File};
@@ -14,14 +15,13 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
+use tuplelog_protocol::ids::DigestBuilder;
 
-use super::displacement::{displace_foreign_path, displace_with_warning};
-use super::replay_paths::resolve_missing_path;
-use super::{RestartFiles, StableReader, copy_access, describe_error};
-use crate::restart_directory::{close_file, replace_tree, write_tree};
+use super::{RestartFiles, describe_error, resolve_parent};
+use crate::limits::CHUNK_BYTES;
+use crate::restart_directory::compute_tree_digest;
+use crate::session_driver::report_warning;
 use crate::{AsyncProcess, Result};
-
-const FILE_TAG: u8 = b'F';
 
 unsafe extern "C" {
     fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
@@ -31,6 +31,12 @@ impl RestartFiles {
     /// Must follow a durable checkpoint, or the end of the process.
     pub(crate) fn delete_initial_states(&mut self) {
         delete_records(std::mem::take(&mut self.initial_records));
+    }
+
+    /// Lets the program remove the canonical `directory`.
+    pub(super) fn delete_initial_states_in(&mut self, directory: Option<&Path>) {
+        let records = self.initial_records.extract_if(.., |record| record.parent() == directory);
+        delete_records(records.collect());
     }
 
     /// Must follow a `finish`. A worker is still restarted unless it then exits with 0.
@@ -56,9 +62,10 @@ fn delete_records(records: Vec<PathBuf>) {
 
 impl AsyncProcess {
     /// Must follow the claim of `path` by a restore. With a checkpoint it only finds the record, to delete it later.
-    pub(crate) async fn restore_initial_state(&mut self, path: &Path) -> Result<()> {
-        let describe = |cause| describe_error("keep the initial state of", path, &cause);
-        let target = resolve_missing_path(path).or_else(|_| std::path::absolute(path));
+    pub(crate) async fn check_initial_state(&mut self, path: &Path) -> Result<()> {
+        let describe = |cause| describe_error("start from", path, &cause);
+        // The program may point a link at `path` to another file.
+        let target = resolve_parent(path).or_else(|_| std::path::absolute(path));
         let target = target.map_err(describe)?;
         let name = {
             let files = self.lock_restart_files()?;
@@ -78,13 +85,8 @@ impl AsyncProcess {
                 .await
                 .map_err(describe)?,
             Some(record) => {
-                if self.is_standby() && target.exists() {
-                    // The original has no lock if it has created the parent of `path` itself.
-                    self.end_standby();
-                }
-                self.confirm_incarnation().await?;
-                let restore = move || restore_record(&record, &target).map(|()| Some(record));
-                self.run_file_operation(restore).await.map_err(describe)?
+                let check = move || check_record(&record, &target).map(|()| Some(record));
+                self.run_file_operation(check).await.map_err(describe)?
             }
         };
         self.lock_restart_files()?.initial_records.extend(record);
@@ -124,7 +126,7 @@ fn create_record(target: &Path, name: &str) -> io::Result<Option<PathBuf>> {
     let Some(directory) = target.ancestors().skip(1).find(|path| path.is_dir()) else {
         return Ok(None);
     };
-    // A crash during the copy leaves the second file.
+    // A crash during the write leaves the second file.
     let (record, partial_path) = (directory.join(name), directory.join(format!("{name}.partial")));
     let _ = fs::remove_file(&partial_path);
     let mut options = File::options();
@@ -142,36 +144,60 @@ fn create_record(target: &Path, name: &str) -> io::Result<Option<PathBuf>> {
     };
     let mut file =
         NamedTempFile::from_parts(file, tempfile::TempPath::try_from_path(partial_path)?);
-    if target.is_dir() {
-        write_tree(target, file.as_file())?;
-    } else if target.try_exists()? {
-        let reader = StableReader::open(target)?;
-        file.write_all(&[FILE_TAG])?;
-        let result = io::copy(&mut &reader.file, file.as_file_mut());
-        reader.check_unchanged().and(result)?;
-        copy_access(&reader.file.metadata()?, file.as_file())?;
-    }
+    file.write_all(&compute_record(target)?)?;
     file.as_file().sync_all()?;
-    // A predecessor that was paused until now may have copied what its successor has written.
+    // A predecessor that was paused until now may have read what its successor has written.
     file.persist_noclobber(&record)?;
     File::open(directory)?.sync_all().map(|()| Some(record))
 }
 
-/// Whatever differs is displaced, because the user may have corrected the initial state since.
-fn restore_record(record: &Path, target: &Path) -> io::Result<()> {
-    let mut reader = BufReader::with_capacity(crate::limits::CHUNK_BYTES, File::open(record)?);
-    match reader.fill_buf()?.first() {
-        None if !target.try_exists()? || fs::remove_dir(target).is_ok() => Ok(()),
-        None => displace_with_warning(target),
-        Some(&FILE_TAG) => {
-            reader.consume(1);
-            let mut file = NamedTempFile::new_in(target.parent().unwrap_or(target))?;
-            copy_access(&record.metadata()?, file.as_file())?;
-            io::copy(&mut reader, file.as_file_mut())?;
-            close_file(file.as_file().try_clone()?)?;
-            displace_foreign_path(target, file.path())?;
-            Ok(file.persist(target).map(drop)?)
+fn check_record(record: &Path, target: &Path) -> io::Result<()> {
+    let expected_contents = fs::read(record)?;
+    if expected_contents.is_empty() {
+        if has_contents(target)? {
+            report_warning(&format!(
+                "this process has no checkpoint, and {target:?} has been written since its first start; the \
+                 program must not read what an earlier incarnation has written there"
+            ));
         }
-        Some(_) => replace_tree(reader, target),
+    } else if compute_record(target)? != expected_contents {
+        return Err(io::Error::other(format!(
+            "the process has no checkpoint, and the path has changed since its first start, perhaps by a \
+             crashed incarnation; put the initial files back, or delete {record:?} to start from the current \
+             ones; a program that updates its initial files must first save them as a checkpoint"
+        )));
     }
+    Ok(())
+}
+
+fn compute_record(target: &Path) -> io::Result<Vec<u8>> {
+    if !has_contents(target)? {
+        return Ok(Vec::new());
+    }
+    if target.is_dir() {
+        return Ok(compute_tree_digest(&target.canonicalize()?)?.0.into());
+    }
+    let mut reader = BufReader::with_capacity(CHUNK_BYTES, File::open(target)?);
+    let mut digest = DigestBuilder::default();
+    while !reader.fill_buf()?.is_empty() {
+        digest.update(reader.buffer());
+        reader.consume(reader.buffer().len());
+    }
+    Ok(digest.finish().0.into())
+}
+
+/// Returns whether `path` is, or has below it, a file with any bytes. A link below it counts as one.
+fn has_contents(path: &Path) -> io::Result<bool> {
+    match path.metadata() {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(false),
+        Ok(metadata) if metadata.is_dir() => {}
+        result => return Ok(result?.len() > 0),
+    }
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if entry.file_type()?.is_symlink() || has_contents(&entry.path())? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -32,15 +32,17 @@ use tuplelog_protocol::job::AssignmentId;
 use self::claim::{Claimant, DirectoryClaim};
 pub(crate) use self::destination::copy_access;
 pub use self::destination::{resolve_destination, sync_name};
-use self::displacement::{check_not_linked_input, is_link_to_input};
 pub(crate) use self::displacement::{displace_foreign_path, displace_path};
+use self::displacement::{is_link_to_input, would_change_input};
 use self::lock_list::LockList;
 pub(crate) use self::lock_list::SHARED_LIST_DIRECTORY;
 pub(crate) use self::predecessor_wait::PredecessorWait;
 use self::private_directory::PrivateDirectory;
+use self::replay_paths::resolve_missing_path;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
 pub(crate) use self::stable_read::{StableReader, WriterCheck};
 use crate::restart_directory::LinkTargets;
+use crate::session_driver::report_warning;
 use crate::{ArgumentError, Error, Result};
 
 /// Each claim has one of the 65,530 mappings that Linux allows a process by default, and a model may
@@ -183,22 +185,35 @@ impl RestartFiles {
                 ));
             }
             check_not_directory(path)?;
-            let target = self.claim_destination(path)?;
-            let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
-            if let Ok(metadata) = fs::metadata(&target) {
-                copy_access(&metadata, file.as_file())?;
-            }
-            file.write_all(data)?;
-            crate::restart_directory::close_file(file.as_file().try_clone()?)?;
+            let mut target = self.claim_destination(path)?;
+            let mut file = stage_file(&target, data)?;
             if !self.is_owner()? {
-                check_not_linked_input(path, &target, file.path())?;
-                displace_foreign_path(&target, file.path())?;
+                if would_change_input(path, &target, file.path()) {
+                    target = self.claim_link(path, &target)?;
+                    file = stage_file(&target, data)?;
+                } else {
+                    displace_foreign_path(&target, file.path())?;
+                }
             }
             self.record_restore(file.path())?;
             file.persist(&target)?;
             Ok(())
         };
         write_target().map_err(|cause| describe_error("write restart file", path, &cause))
+    }
+
+    /// Claims the symbolic link `path` itself for a restore, which then leaves `target` to its other users.
+    fn claim_link(&mut self, path: &Path, target: &Path) -> io::Result<PathBuf> {
+        let cause =
+            format!("links to {target:?}, which is older than the link and may be a shared input");
+        // The live incarnation has a lock only for the target.
+        if !self.claimant.is_writable() {
+            return Err(io::Error::other(format!("it {cause}")));
+        }
+        let link = resolve_parent(path)?;
+        self.claim_target(&link, true)?;
+        report_warning(&format!("{link:?} {cause}, so the restored file replaces the link"));
+        Ok(link)
     }
 
     /// Claims `path` for a restore, creates its missing parents, and returns it without links.
@@ -277,6 +292,28 @@ impl RestartFiles {
             }
             claim.remove_lock_file();
         }
+        if self.claimant.is_writable() {
+            self.delete_initial_states_in(directory.as_deref());
+        }
+    }
+}
+
+/// Writes `data` to a temporary file beside `target`, with the permissions of that.
+fn stage_file(target: &Path, data: &[u8]) -> io::Result<tempfile::NamedTempFile> {
+    let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(target))?;
+    if let Ok(metadata) = fs::metadata(target) {
+        copy_access(&metadata, file.as_file())?;
+    }
+    file.write_all(data)?;
+    crate::restart_directory::close_file(file.as_file().try_clone()?).map(|()| file)
+}
+
+/// Returns `path` with a canonical parent, which need not exist. Its last component may be a symbolic link.
+fn resolve_parent(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) => Ok(resolve_missing_path(parent)?.join(name)),
+        _ => path.canonicalize(),
     }
 }
 

@@ -12,7 +12,7 @@ impl AsyncProcess {
     pub(crate) async fn run_file_restore(&mut self, path: &Path) -> Result<bool> {
         self.check_locks_cover_machines(path)?;
         let is_restored = self.restore_saved_file(path).await?;
-        self.restore_initial_state(path).await.map(|()| is_restored)
+        self.check_initial_state(path).await.map(|()| is_restored)
     }
 
     /// A lock ends with the OS process of its handle. A rank on a machine without a stream may outlive all of them.

@@ -138,10 +138,14 @@ fn restore_never_replaces_an_input_that_its_path_links_to() {
     std::os::unix::fs::symlink(&input, &link).unwrap();
     open_incarnation(1).claim_restore_file(&link).unwrap();
 
-    let error = open_incarnation(2).write_file(&link, b"saved").unwrap_err();
+    let error = RestartFiles::new(None).write_file(&link, b"saved").unwrap_err();
+    open_incarnation(2).write_file(&link, b"saved").unwrap();
 
     assert!(error.to_string().contains("may be a shared input"), "{error}");
+    assert_eq!(fs::read(&link).unwrap(), b"saved");
     assert_eq!(fs::read(&input).unwrap(), b"initial");
+    fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(&input, &link).unwrap();
     // The process owns a file that it has used under its own name, also behind a new link.
     let mut files = open_incarnation(3);
     files.claim_restore_file(&input).unwrap();
