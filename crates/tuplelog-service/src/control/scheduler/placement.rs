@@ -410,9 +410,14 @@ impl<'a> Planner<'a> {
     fn choose_slot(&self, id: ProcessId, suspects: &BTreeSet<AgentId>) -> Option<FreeSlot> {
         let get_rack = |id: &AgentId| Some(&self.state.agents().get(id)?.descriptor.rack);
         let suspect_racks: Vec<_> = suspects.iter().map(get_rack).collect();
+        let health = &self.service.health;
         let get_rank = |slot: &&FreeSlot| {
             let is_in_suspect_rack = suspect_racks.contains(&get_rack(&slot.agent));
-            (slot.has_bad_links, suspects.contains(&slot.agent), slot.penalty, is_in_suspect_rack)
+            // A mere suspicion of its links must not send a process back to an agent that it has to leave.
+            let is_unfit = slot.has_bad_links
+                && (health.is_agent_blamed(slot.agent) || health.is_agent_cut_off(slot.agent));
+            let is_suspect = suspects.contains(&slot.agent);
+            (is_unfit, is_suspect, slot.has_bad_links, slot.penalty, is_in_suspect_rack)
         };
         let shape = self.state.get_shape(id);
         let ideal_slot = self.iter_slots(&shape).find(|slot| get_rank(slot) == Default::default());

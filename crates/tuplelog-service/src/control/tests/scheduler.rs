@@ -495,6 +495,27 @@ fn agent_that_cannot_reach_the_leader_loses_only_the_worker_whose_exit_it_cannot
 }
 
 #[test]
+fn failing_process_tries_an_agent_whose_links_are_only_suspected() {
+    let mut harness = Harness::start_with_network(6, 8, 1);
+    let (first_agent, _) = harness.list_workers().remove(0);
+    let other_agent = (first_agent + 1) % 8;
+    for agent in (0..8).filter(|agent| ![first_agent, other_agent].contains(agent)) {
+        let (agent, change) = (AgentId(agent), AgentChange::Drain);
+        harness.call(ControlRequest::ChangeAgent { agent, change }).unwrap();
+    }
+    harness.delay_links(other_agent);
+    harness.run_for_seconds(1.5);
+    assert!(harness.service.health.is_agent_suspected(AgentId(other_agent)));
+
+    for _ in 0..2 {
+        let (_, assignment) = harness.list_workers().remove(0);
+        harness.exit_worker(&assignment, CRASH);
+    }
+
+    assert_eq!(harness.list_workers()[0].0, other_agent);
+}
+
+#[test]
 fn one_broken_machine_does_not_fail_a_process_that_was_killed_on_the_others() {
     let mut harness = start_job(3, 1);
     let mut visited_agents = std::collections::BTreeSet::new();
