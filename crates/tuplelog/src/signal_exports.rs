@@ -2,7 +2,7 @@
 //! [`crate::stop_signals`] misses none. They take effect in a program that links the client, and in its libraries.
 //! Outside a worker they only forward.
 
-use std::ffi::c_int;
+use std::ffi::{c_int, c_long};
 use std::{io, mem, ptr};
 
 use libc::{sighandler_t, siginfo_t, sigset_t, timespec};
@@ -13,6 +13,13 @@ use crate::stop_signals::{
 
 /// The size of the kernel's signal set.
 const KERNEL_SET_BYTES: usize = 8;
+const PTHREAD_CANCEL_ASYNCHRONOUS: c_int = 1;
+
+// The cancellation of a thread unwinds through these.
+unsafe extern "C-unwind" {
+    fn pthread_setcanceltype(cancel_type: c_int, previous: *mut c_int) -> c_int;
+    fn syscall(number: c_long, ...) -> c_long;
+}
 
 // The other names of `sigaction` and `signal` in glibc, which a static link has too.
 unsafe extern "C" {
@@ -82,7 +89,12 @@ unsafe extern "C-unwind" fn sigtimedwait(
             Some(function) => function(signals, information, timeout),
             None => {
                 let (number, information) = (libc::SYS_rt_sigtimedwait, &raw mut *information);
-                libc::syscall(number, signals, information, timeout, KERNEL_SET_BYTES) as c_int
+                // POSIX makes this wait a cancellation point, and `syscall` is none.
+                let mut cancel_type = 0;
+                pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &raw mut cancel_type);
+                let signal = syscall(number, signals, information, timeout, KERNEL_SET_BYTES);
+                pthread_setcanceltype(cancel_type, &raw mut cancel_type);
+                signal as c_int
             }
         };
         if signal > 0 {

@@ -327,3 +327,20 @@ def test_successor_does_not_run_beside_the_worker_of_a_dead_agent(
         cluster.run_checked("process", "restart", "worker-0")
     space.wait_for_job()
     assert space.read_lines("overlaps") == []
+
+
+@pytest.mark.parametrize("options", [(), ("static-client", "-static")])
+def test_thread_is_cancelled_in_sigwait(space: Space, options: tuple[str, ...]) -> None:
+    source = f"""{C_PROLOGUE}
+    #include <pthread.h>
+    static void *wait_for_signal(void *set) {{ int number; sigwait(set, &number); return NULL; }}
+    int main(void) {{
+      pthread_t thread;
+      {BLOCK_SIGNAL}
+      pthread_create(&thread, NULL, wait_for_signal, &set);
+      {OPEN}
+      pthread_cancel(thread);
+      pthread_join(thread, NULL);
+      {FINISH}
+    }}"""
+    expect_complete_result(space, "--", compile_program(space, "model.c", source, *options))
