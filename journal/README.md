@@ -199,6 +199,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Where the time goes](where-the-time-goes.md)
 - [Overload with large tuples, and why 5 TB was not run](overload.md)
 - [Slow links and overload: what each change gains](slow-is-not-dead.md)
+- [Replicas that stay behind](lagging-replicas.md)
 - [Past figures: one machine](figures-one-machine.md)
 - [Past figures: recovery on one machine](figures-recovery.md)
 - [Past figures: separate machines](figures-separate-machines.md)

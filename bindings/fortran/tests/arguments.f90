@@ -474,6 +474,9 @@ contains
   !> Each `real32` keeps its bits in any mode, and a `real64` is rounded as by the default mode.
   subroutine test_real32_bits()
     use, intrinsic :: ieee_arithmetic
+    use, intrinsic :: iso_fortran_env, only: compiler_version
+    ! In libgfortran 13 the routine has a further argument, so it crashes when gfortran 8 calls it there.
+    logical, parameter :: can_set_rounding = index(compiler_version(), "version 8.") == 0
     real(real32) :: number, copy
     real(real64) :: wide_number
     real(real32), volatile :: expected
@@ -490,12 +493,12 @@ contains
       expected = real(wide_number, real32)
       number = transfer(shiftr(int(shifta(bits, 32), int32), mod(i, 2) * mod(i, 31)), number)
       call ieee_set_underflow_mode(.false.)
-      call ieee_set_rounding_mode(ieee_up)
+      if (can_set_rounding) call ieee_set_rounding_mode(ieee_up)
       call tuplelog_get(tuplelog_fields(number), 1, copy)
       call expect_true(transfer(copy, 0) == transfer(number, 0), "the bits of a real32")
       call tuplelog_get(tuplelog_fields(wide_number), 1, copy, stat)
       call expect_true(stat == 0 .and. transfer(copy, 0) == transfer(expected, 0), "the rounding of a real64")
-      call ieee_set_rounding_mode(ieee_nearest)
+      if (can_set_rounding) call ieee_set_rounding_mode(ieee_nearest)
       call ieee_set_underflow_mode(.true.)
       call tuplelog_get(tuplelog_fields(number), 1, wide_number)
       if (.not. ieee_is_nan(number)) call expect_true(wide_number == number, "the value of a real32")
