@@ -38,8 +38,10 @@ a model that deletes the directory of the record. A cancelled job leaves its rec
 | Store a digest | Each restore would read the whole input. |
 | Length and time between two checkpoints of an incarnation, and 16 samples of 64 KiB at a restore (built) | The first is exact, and shows the mistake in the first cycle. The second covers a crash before that. |
 
+That comparison of times [refused correct scripts](bugs/exec-checks-refuse-right-scripts.md), so a checkpoint now compares samples too, also below a linked directory.
+
 The samples are hashed into the mode of the link, which no release applies. A new format would have failed a worker that moves to an agent of 0.9.0 during an
 upgrade. 16 bits name the canonical target, so that a link that now leads elsewhere is not compared, and 15 its contents.
 
-A linked directory may hold millions of inputs, and gain more. So the lengths and times of its first 256 entries are compared between two checkpoints, which shows
+A linked directory may hold millions of inputs, and gain more. So the lengths and samples of its first 256 entries are compared between two checkpoints, which shows
 a model that rewrites its state there in the first cycle. A new file there, or a write that a crash follows before any checkpoint, is still not noticed.

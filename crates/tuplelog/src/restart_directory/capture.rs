@@ -203,10 +203,6 @@ impl Capture {
         Ok(Self { index: Index::new(self.index.entries), ..self })
     }
 
-    pub fn check_copied_links(&self) -> io::Result<()> {
-        Ok(())
-    }
-
     pub fn get_length(&self) -> u64 {
         self.index.get_length()
     }

@@ -267,7 +267,6 @@ pub fn create_tree(data: &[u8], destination: &Path) -> io::Result<()> {
 /// Creates the absolute `destination` as a restore of a checkpoint of `source` would.
 pub fn copy_tree(source: &Path, destination: &Path) -> io::Result<()> {
     let capture = Capture::start(source)?;
-    capture.check_copied_links()?;
     let length = capture.get_length();
     let chunks = (0..length).step_by(CHUNK_BYTES).map(|offset| {
         capture.read_range(offset, (length - offset).min(CHUNK_BYTES as u64) as usize)
