@@ -8,16 +8,16 @@ A follower behind a slow link is no copy, although it votes. After the loss of a
 ## Options
 
 Five servers in five racks, and 48 workers that put and take tuples of 1 to 30 KB. One link is capped at 20 Mbit/s, a ninth of its share, and another rack is lost about 32 s later.
-All ran on four cores of a busy machine, in the development profile. Each figure is one run.
+All ran on four cores of a busy machine, in the development profile. Each figure is one run, and the options did not alternate.
 
 | Option | Steps a second before the cap, and before the loss | The last worker resumes after, s |
 |---|---|---|
 | Neither | 1,909 and 2,267 | 83.2 |
-| Slow the writers: tuple shards wait for their followers as chunk shards do, also for evicted ones | 1,442 and 266, with steps of up to 8.3 s | 12.4 |
-| **Replace the replica** | 2,222 and 1,839; 205 MB were copied | 10.4 |
+| Slow the writers: tuple shards wait for their followers as chunk shards do, also for evicted ones | 1,442 and 266; 1,617 and 225; 2,309 and 306. Steps took up to 8.3 s. | 12.4, 16.8, 15.5 |
+| **Replace the replica** | 2,222 and 1,839 in the first run, which copied 205 MB | 10.4, 10.3 |
 
 Slowing protects from the first second and needs no spare server, but one link then sets the rate of a coupled job, without a lower bound. Moving leaves the shards exposed until
-the copies end, here for 23 to 27 s after the cap.
+the copies end, here for 23 to 27 s after the cap. A loss after 14 s, before any move, took 25.7 s.
 
 ## The rule
 
@@ -40,8 +40,9 @@ The replacement is that of a drain: a fourth member, which is cancelled if the o
 | Case | Result |
 |---|---|
 | All five links at 100 Mbit/s for 50 s | Half of the rate. No replica lagged or moved, and no server was evicted. |
+| All six links at 150 Mbit/s for 40 s, with tuples of 1 MiB | 19 of 61 shards had a replica behind. None moved, and no server was evicted. |
 | Two of eight links at 20 Mbit/s | Only those two were evicted and lost replicas. A shard with both of them slowed the job to a third. The recovery took 12.8 s. |
-| One of six links at 150 Mbit/s, against a share of 210, with tuples of 1 MiB | It was not evicted. In one run 10 chunk replicas moved after 13 s, and a recovery at 40 s took 3.0 s. In another none had moved after 20 s, and it took 6.8 s. |
+| One of six links at 150 Mbit/s, against a share of 210, with tuples of 1 MiB | It was not evicted. In one run 10 chunk replicas moved after 13 s, and a recovery at 40 s took 3.0 s. With the loss at 20 s it took 4.8, 4.8, 3.5 and 6.8 s. In the last of those no replica had moved, which was not examined. |
 | The slow server and one other run 0.9.0 | 10.6 s. With the control leader on 0.9.0, 57.7 s. |
 
 The simulator bounds the copies after a fault by the bytes that were lost. Seed 2000000014, with 25% loss for 12 s, exceeded that: replicas moved away and back. A faulty server that was
@@ -49,7 +50,8 @@ behind for 10 s now counts as lost there, as a silent one does after the repair 
 
 ## What remains
 
-- Nothing moves without a further server, as among three. Slowing the writers only then would need a flag from the control leader to the shards, and was not built.
+- Nothing moves without a further server, as among three (`test_three_servers_with_a_slow_link_survive_a_loss_in_time`). Slowing the writers only then would need a flag from the control leader to the shards, and was not built.
 - A leader whose link is slow only outbound keeps its shards unless it is evicted.
+- On separate machines, three servers without a cap were evicted beside two capped ones. No run here showed that, so the blame is unchanged.
 - A new control leader starts the 10 s again, and forgets the penalties.
 - A server that stays slow gets replicas again after each penalty, until one lags.
