@@ -174,7 +174,7 @@ def test_throttled_readers_do_not_starve_another(
         wait_until(lambda: sum_bytes() > 3 * MIB)
         with space.open(deadline=60) as process:
             assert len(process.read_all(("field", int, bytes))) == tuple_count
-        # If their queues counted, they would have to receive twice this first.
+        # The reader has not waited for their queues to drain.
         assert sum_bytes() < 16 * MIB
 
 
