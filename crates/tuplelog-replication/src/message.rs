@@ -49,6 +49,13 @@ impl PeerMessage {
         matches!(self.body, Body::Piece { .. } | Body::RepairResponse { .. } | Body::LogTail { .. })
     }
 
+    /// Returns whether the message may take [`Lane::Liveness`] while TCP is stuck on its own lane. It then
+    /// does not depend on the entries that its server sends as the leader of other shards.
+    pub fn may_change_lane(&self) -> bool {
+        self.shard.kind == ShardKind::Tuple
+            && matches!(&self.body, Body::Raft(message) if message.kind == RaftKind::AppendResponse)
+    }
+
     /// Returns the connection for this message, so that no heartbeat or vote waits behind entries.
     ///
     /// All appends of a shard share one, also the empty ones: if one overtook another, the follower

@@ -230,6 +230,11 @@ impl Connection {
         crate::socket::hasten_retransmissions(&self.socket)
     }
 
+    /// Returns whether a retransmission timeout of TCP has expired, and nothing has been acknowledged since.
+    pub fn is_retransmitting(&self) -> bool {
+        crate::socket::read_tcp_info(&self.socket).is_ok_and(|info| info.tcpi_retransmits > 0)
+    }
+
     pub(crate) fn socket(&self) -> &TcpStream {
         &self.socket
     }

@@ -295,3 +295,28 @@ def test_connection_attempts_back_off_while_other_servers_answer(
     with drop_packets(f"{link} tcp flags syn counter", link):
         wait_until(lambda: count_syns() >= 10)
         wait_until(has_backed_off, 30)
+
+
+def completes_before_tcp_timeout(cluster: Cluster, direction: str) -> bool:
+    """Drops the large packets between the servers that have server 1 as their `direction`."""
+    space, servers = Space(cluster, "overload"), cluster.get_nodes("server")
+    other_direction = {"saddr": "daddr", "daddr": "saddr"}[direction]
+    selectors = [
+        f"ip {direction} {servers[1].ip} ip {other_direction} {own.ip} ip length > 1400"
+        for own in servers
+    ]
+    tuples = [("cell", key, bytes(5000)) for key in range(64)]
+    with space.open(deadline=60) as process:
+        process.put_many(tuples)
+        first_count = count_tcp_timeouts()
+        with drop_packets(*selectors):
+            for _ in range(3):
+                process.put_many(tuples)
+            return count_tcp_timeouts() == first_count
+
+
+def test_leader_that_receives_no_large_packets_keeps_committing(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    start_cluster(cluster, monkeypatch)
+    assert completes_before_tcp_timeout(cluster, "daddr")

@@ -124,11 +124,15 @@ pub(super) struct Peers {
     links: BTreeMap<(StoreId, Lane), Link>,
     /// Duplicates that their dialer will close, and connections of engines with another number.
     receive_only: Vec<(StoreId, Connection)>,
+    /// The stores whose main connection was retransmitting at the last check, and the time of the next.
+    stuck_stores: Vec<StoreId>,
+    check_at: Instant,
 }
 
 impl Peers {
     pub fn new(dialer: Dialer, store: StoreId, engine: EngineId) -> Self {
-        Self { dialer, store, engine, links: BTreeMap::new(), receive_only: Vec::new() }
+        let (links, receive_only, stuck_stores) = Default::default();
+        Self { dialer, store, engine, links, receive_only, stuck_stores, check_at: Instant::now() }
     }
 
     /// Takes over a connection that another thread accepted.
@@ -160,7 +164,10 @@ impl Peers {
 
     /// Queues `message` for the next [`Self::flush`], or drops it.
     pub fn queue_message(&mut self, now: Instant, store: StoreId, message: PeerMessage) {
-        let lane = message.get_lane();
+        let lane = match message.may_change_lane() && self.is_main_lane_stuck(now, store) {
+            true => Lane::Liveness,
+            false => message.get_lane(),
+        };
         let link = self.links.entry((store, lane)).or_insert(Link::Failed { retry_at: now });
         match link {
             Link::Connected { connection, .. } if connection.queued_bytes() < MAX_QUEUED_BYTES => {
@@ -184,6 +191,18 @@ impl Peers {
             }
             _ => {}
         }
+    }
+
+    fn is_main_lane_stuck(&mut self, now: Instant, store: StoreId) -> bool {
+        if self.check_at <= now {
+            self.check_at = now + SERVERS.raft_heartbeat_interval;
+            let stuck_links = self.links.iter().filter(|((_, lane), link)| {
+                *lane == Lane::Main
+                    && matches!(link, Link::Connected { connection, .. } if connection.is_retransmitting())
+            });
+            self.stuck_stores = stuck_links.map(|((store, _), _)| *store).collect();
+        }
+        self.stuck_stores.contains(&store)
     }
 
     /// Writes the queued messages, and returns the stores whose connections failed.
