@@ -16,9 +16,9 @@
 The common cause was that the encoder and the decoder each had their own idea of a valid value. Now each save decodes its description, encodes the result, and refuses a difference. No
 elements are read, except the labels of indexes. That also guards the private names of the libraries that the decoder needs.
 
-**Failed attempts.** Fixed rules for the class and the dtype of an index refused empty selections, which 0.9.0 accepts. Now those are stored only if the first round trip changes them, so
-other descriptions keep the bytes that a replay compares. A round trip for each call made the description of a `Dataset` of five variables ten times slower, so the results are cached.
+**Failed attempts.** Fixed rules for the class and the dtype of an index refused empty selections, which 0.9.0 accepts. Now those are stored only if the first round trip changes them.
+A round trip for each call made the description of a `Dataset` of five variables ten times slower, so the results are cached.
 
-**Not kept.** In a tuple, the default fill value of floats is stored as unset, because printing an array sets it, and a replay need not print.
+**Not kept.** A tuple [keeps the encoding of 0.9.0](tuple-bytes-changed.md), so only variables have the order, the types of indexes and the exact fill value.
 
-**Test.** `test_generated_values_are_unchanged_by_a_save_and_a_restore` and the four tests after it in `bindings/python/tests/test_composites.py`.
+**Test.** `test_generated_values_are_unchanged_by_a_save_and_a_restore` and the tests after it in `bindings/python/tests/test_composites.py`.

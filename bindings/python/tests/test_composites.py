@@ -1,6 +1,7 @@
 """Masked arrays, NumPy times and xarray objects come back as they were put, or are refused."""
 
 import contextlib
+import hashlib
 import importlib
 import random
 from collections.abc import Callable
@@ -13,6 +14,7 @@ import pytest
 from conftest import Opener, run_worker
 
 from tuplelog import ANY, Group, Process
+from tuplelog._fields import reduce_field
 
 cftime, pandas, xarray = map(importlib.import_module, ("cftime", "pandas", "xarray"))
 
@@ -113,9 +115,9 @@ LABELS = [
     pandas.Index(["a", "b", "c"]),
     pandas.Index(["a", "b", "c"], dtype=object),
     pandas.RangeIndex(2, 8, 2),
-    pandas.date_range("2027", periods=3, freq="MS"),
+    pandas.date_range("2027", periods=3, freq="MS", unit="ns"),
     pandas.date_range("2027", periods=3, freq="100ms").as_unit("s"),
-    pandas.timedelta_range("0h", periods=3, freq="h") / 7,
+    pandas.timedelta_range("0h", periods=3, freq="h", unit="ns") / 7,
     [cftime.DatetimeNoLeap(1, 2, day) for day in (1, 2, 3)],
 ]
 DATASET_OPERATIONS: list[Callable[[Any, str], Any]] = [
@@ -169,12 +171,57 @@ def test_generated_values_are_unchanged_by_a_save_and_a_restore(open_process: Op
     values = {str(index): generate_value(generator) for index in range(400)}
     expected = [*map(describe_behaviour, values.values())]
     process = open_process("worker")
-    for value in values.values():
-        assert describe_value(process.record(value)) == describe_value(value)
     process.checkpoint(values, wait=True)
     for variables in (values, open_process("worker").restore_variables()):
         assert variables is not None
         assert [*map(describe_behaviour, variables.values())] == expected
+
+
+def test_generated_fields_keep_their_data(process: Process) -> None:
+    generator = random.Random(0)
+    for value in (generate_value(generator) for _ in range(400)):
+        result = process.record(value)
+        if isinstance(value, numpy.ma.MaskedArray):
+            for select in (numpy.ma.getdata, numpy.ma.getmask, numpy.ma.filled):
+                assert describe_value(select(result)) == describe_value(select(value))
+        else:
+            assert result.equals(value)
+            assert hash_field(result) == hash_field(value)
+
+
+def hash_field(value: Any) -> str:
+    def describe_part(part: Any) -> Any:
+        if isinstance(part, list | tuple):
+            return [*map(describe_part, part)]
+        return part.tobytes() if isinstance(part, numpy.ndarray | memoryview) else part
+
+    return hashlib.sha256(repr(describe_part(reduce_field(value, 2**20))).encode()).hexdigest()
+
+
+@pytest.mark.parametrize("is_printed", [False, True])
+def test_generated_fields_have_the_bytes_of_release_0_9(is_printed: bool) -> None:
+    generator, digest = random.Random(0), hashlib.sha256()
+    for value in (generate_value(generator) for _ in range(400)):
+        if is_printed:
+            repr(value)
+        digest.update(hash_field(value).encode())
+        if isinstance(value, numpy.ma.MaskedArray):
+            digest.update(hash_field(value / 2).encode())
+    # Recorded with 0.9.0. A replay of its logs diverges if it changes.
+    assert digest.hexdigest()[:32] == "2ea4ca3640a27b7c5bc9aff0ab250ee5"
+
+
+def test_field_has_its_fill_value_in_its_dtype_as_in_release_0_9(process: Process) -> None:
+    packed = numpy.ma.masked_equal(numpy.array([1200, -32767], "i2"), -32767)
+    assert repr(process.record(packed * 0.01).fill_value) == repr(numpy.float64(-32767))
+
+
+def test_attribute_of_a_masked_array_is_refused_only_in_a_variable(process: Process) -> None:
+    value: Any = numpy.ma.array(GRID)
+    value.units = "K"
+    assert hash_field(value) == hash_field(numpy.ma.array(GRID))
+    with pytest.raises(TypeError, match=r"^variable .*units"):
+        process.checkpoint({"value": value})
 
 
 def test_checkpoint_keeps_shared_objects_and_coordinates(open_process: Opener) -> None:
@@ -277,12 +324,9 @@ class Labelled(xarray.DataArray):  # type: ignore[name-defined, misc]
 
 CYCLE: list[Any] = []
 CYCLE.append(CYCLE)
-WITH_UNITS: Any = numpy.ma.array(GRID)
-WITH_UNITS.units = "K"
 REFUSED_VALUES: dict[str, tuple[Any, str]] = {
     "subclass": (Labelled(GRID), "Labelled"),
     "masked matrix": (numpy.ma.array(GRID.view(numpy.recarray)), "recarray"),
-    "attribute of a masked array": (WITH_UNITS, "units"),
     "masked strings": (numpy.ma.array(["a"]), "dtype"),
     "attribute": (xarray.DataArray(GRID, attrs={"path": Path()}), "Path"),
     "cyclic attribute": (xarray.DataArray(GRID, attrs={"cycle": CYCLE}), "themselves"),

@@ -3,10 +3,11 @@
 The JSON is a stored format. A *node* is null, a bool, an int, a string, or a list whose first item
 names its type. Decoding runs no code that the data chooses, unlike pickle.
 
-A replay compares the descriptions of tuples, and an earlier release may decode them. So the node
-of a value never changes, and what it lacks is in further keys, only for the values that need them.
+A replay compares the bytes of tuples, also after an upgrade. So a field is encoded as in 0.9.0.
+Only a variable has the order of a Dataset, the types of indexes, and the exact fill value.
 """
 
+import contextlib
 import struct
 from typing import Any, Final
 
@@ -24,7 +25,7 @@ _MAX_ROUND_TRIP_RESULTS: Final = 4096
 class Composite:
     """A value as a node and the plain arrays that it refers to. Those share its memory.
 
-    Raises TypeError unless it decodes to an equal value.
+    Raises TypeError unless it decodes to a value with the same description.
     """
 
     def __init__(self, value: Any, is_variable: bool = True) -> None:
@@ -65,7 +66,7 @@ def _is_equal_array(first: Any, second: Any) -> bool:
 
 
 class _Encoder:
-    """Describes one value, and does not modify it."""
+    """Describes one value. It does not modify a variable."""
 
     def __init__(self, value: Any, is_variable: bool, has_index_types: bool = False) -> None:
         self.arrays: list[Any] = []
@@ -77,7 +78,8 @@ class _Encoder:
             self.description = {"value": self._encode(value)}
         except RecursionError:
             raise TypeError("the attributes of the value contain themselves") from None
-        if _get_xarray_type(value) == "Dataset" and (order := _describe_order(value)):
+        is_dataset = _get_xarray_type(value) == "Dataset"
+        if is_variable and is_dataset and (order := _describe_order(value)):
             self.description["order"] = order
         self.text = _format_json(self.description)
 
@@ -88,7 +90,7 @@ class _Encoder:
         if (is_exact := _ROUND_TRIP_RESULTS.get(key)) is not None:
             return is_exact
         try:
-            value = decode_composite(self.text, self.arrays)
+            value = decode_composite(self.text, self.arrays, {})
             copy = _Encoder(value, self._is_variable, self._has_index_types)
         except _LIBRARY_ERRORS as error:
             message = f"{_name_value(self._value)} could not be restored: {error!r}; pickle it"
@@ -150,18 +152,17 @@ class _Encoder:
         if value.dtype.kind not in "biufcmM":
             raise TypeError(f"a masked array of dtype {value.dtype} is not a field; use astype")
         plain_value = numpy.ma.empty(0, value.dtype)
-        if names := sorted(vars(value).keys() - vars(plain_value).keys()):
+        if not self._is_variable:
+            # Printing an array stores its default. So does this read, as in 0.9.0, whose later
+            # tuples have inherited it.
+            is_default = self._encode(value.fill_value) == self._encode(plain_value.fill_value)
+        elif names := sorted(vars(value).keys() - vars(plain_value).keys()):
             raise TypeError(f"a masked array would lose its attributes {names}; delete them")
-        # The property would store the default, which results of another dtype then inherit.
-        fill_value = None if value._fill_value is None else value.fill_value
-        # Printing an array stores its default too, which must not change a tuple of floats.
-        is_default = (
-            not self._is_variable
-            and value.dtype.kind not in "biu"
-            and self._encode(fill_value) == self._encode(plain_value.fill_value)
-        )
+        else:
+            # The property would store the default, which results of another dtype then inherit.
+            is_default = value._fill_value is None
         mask = None if value.mask is numpy.ma.nomask else numpy.asarray(numpy.ma.getmask(value))
-        parts = (value.data, mask, None if is_default else fill_value, bool(value.hardmask))
+        parts = (value.data, mask, None if is_default else value.fill_value, bool(value.hardmask))
         return ["masked", *map(self._encode, parts)]
 
     def _encode_xarray(self, name: str, value: Any) -> Any:
@@ -176,7 +177,7 @@ class _Encoder:
         if name == "DataArray":
             variable = self._encode_variable(value.variable)
             return [name, coordinates, variable, self._encode(value.name)]
-        if value is not self._value and _describe_order(value):
+        if self._is_variable and value is not self._value and _describe_order(value):
             raise TypeError("a Dataset within the value would lose the order of its variables")
         variables = [
             [self._encode(key), self._encode_variable(value.variables[key])]
@@ -201,7 +202,8 @@ class _Encoder:
                 "call reset_index or drop_indexes first"
             )
         labels, pandas = index.to_pandas_index(), import_module("pandas")
-        self.index_types.append((type(labels), str(labels.dtype)))
+        if self._is_variable:
+            self.index_types.append((type(labels), str(labels.dtype)))
         is_time = type(labels).__name__ in ("DatetimeIndex", "TimedeltaIndex")
         frequency = labels.freqstr if is_time else None
         if frequency and pandas.tseries.frequencies.to_offset(frequency) != labels.freq:
@@ -298,7 +300,8 @@ def parse_views(text: str) -> list[Any]:
 def decode_composite(text: str, arrays: list[Any], shared: dict[int, Any] | None = None) -> Any:
     """Return the value with the description `text`. It uses `arrays` without a copy.
 
-    `shared` has the objects of the earlier variables of a checkpoint by their identity.
+    `shared` has the objects of the earlier variables of a checkpoint by their identity. It is
+    None for a field.
     """
     description = import_module("json").loads(text)
     value = _decode(description["value"], arrays)
@@ -306,6 +309,11 @@ def decode_composite(text: str, arrays: list[Any], shared: dict[int, Any] | None
         names, dimensions = list(value._variables.items()), list(value._dims.items())
         value._variables = dict(names[index] for index in order[0])
         value._dims = dict(dimensions[index] for index in order[1])
+    if shared is None and _is_masked_array(value) and value._fill_value is not None:
+        # As in 0.9.0, a field has it in the dtype of the data, which matters if it is put again.
+        with contextlib.suppress(ArithmeticError, TypeError, ValueError):
+            masked = type(value)(value.data, fill_value=value.fill_value)
+            value._fill_value = masked._fill_value
     if shared is None or "identities" not in description:
         return value
     objects = _list_objects(value)
