@@ -215,11 +215,12 @@ impl Process {
         if count == 0 || count == pinned_count.load(Ordering::Relaxed) {
             return Ok(());
         }
-        let modules: Vec<(String, PathBuf, Option<f64>)> =
+        let modules: Vec<(String, PathBuf, Option<f64>, _)> =
             get_module(py, "tuplelog._program").call_method0("list_modules")?.extract()?;
         let convert_time = |seconds| Some(UNIX_EPOCH + Duration::try_from_secs_f64(seconds).ok()?);
-        let modules =
-            modules.into_iter().map(|(name, path, time)| (name, path, time.and_then(convert_time)));
+        let modules = modules
+            .into_iter()
+            .map(|(name, path, time, source)| (name, path, time.and_then(convert_time), source));
         run_blocking(py, || process.pin_modules(modules.collect()))?;
         pinned_count.store(count, Ordering::Relaxed);
         Ok(())

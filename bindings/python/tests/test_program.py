@@ -271,6 +271,23 @@ def test_module_that_is_edited_between_its_import_and_the_next_call_is_loaded_ag
     assert list_tuples(job_cluster, space, "gravity", float) == [("gravity", 10.25)]
 
 
+def test_module_may_be_written_again_between_its_import_and_the_next_call(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import os, pathlib, time, tuplelog
+        with tuplelog.open() as process:
+            path = pathlib.Path("kernel.py")
+            path.write_text(f"PID = {os.getpid()}")
+            import kernel
+            import_time = time.time()
+            while path.stat().st_ctime <= import_time + 0.02:
+                path.write_text(f"PID = {os.getpid()}")
+            process.put(("pid", kernel.PID))
+    """
+    run_job(job_cluster, space, "--max-failures=1", "--", sys.executable, "-c", program)
+
+
 def test_members_may_generate_different_modules_of_one_name_after_the_open(
     job_cluster: Path, space: str
 ) -> None:

@@ -7,7 +7,12 @@ import time
 import traceback
 import types
 import zipimport
-from typing import ClassVar
+from collections.abc import Sequence
+from importlib.machinery import PathFinder
+from typing import ClassVar, Final
+
+# A newer module may be generated, and so be written again by another member of the group.
+_MAX_GENERATED_AGE_SECONDS: Final = 3600
 
 
 def _list_directories() -> list[str]:
@@ -59,10 +64,21 @@ class _ImportTimer:
     """A finder that finds nothing. A file that is older than its import has the loaded version."""
 
     start_times: ClassVar[dict[str, float]] = {}
+    # The contents of each new source file at its import, by path, until the next call.
+    sources: ClassVar[dict[str, bytes]] = {}
 
     @classmethod
-    def find_spec(cls, name: str, path: object = None, target: object = None) -> None:
-        cls.start_times[name] = time.time()
+    def find_spec(cls, name: str, path: Sequence[str] | None = None, target: object = None) -> None:
+        start_time = cls.start_times[name] = time.time()
+        # The finders that follow report any error.
+        with contextlib.suppress(Exception):
+            spec = PathFinder.find_spec(name, path)
+            origin = spec.origin if spec else None
+            if origin and origin.endswith(".py"):
+                cls.sources.pop(origin, None)
+                if start_time - os.stat(origin).st_ctime < _MAX_GENERATED_AGE_SECONDS:
+                    with open(origin, "rb") as file:
+                        cls.sources[origin] = file.read()
 
 
 def start_import_timer() -> None:
@@ -70,12 +86,12 @@ def start_import_timer() -> None:
         sys.meta_path.insert(0, _ImportTimer)
 
 
-def list_modules() -> list[tuple[str, str, float | None]]:
-    """Return the name and the path of each module but the main one, and the time of its import."""
+def list_modules() -> list[tuple[str, str, float | None, bytes | None]]:
+    """Return the name, path, import time and imported source of each module but the main one."""
     modules = sys.modules.copy()
     main = modules.get("__main__")
     return [
-        (str(name), path, _ImportTimer.start_times.get(name))
+        (str(name), path, _ImportTimer.start_times.get(name), _ImportTimer.sources.pop(path, None))
         for name, module in modules.items()
         if module is not main and (path := find_module_file(module))
     ]

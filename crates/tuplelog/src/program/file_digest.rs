@@ -62,16 +62,18 @@ impl<'a> FileHasher<'a> {
     }
 
     /// Returns the digest of a file that the program has read after `load_time`. Without that time, the file is
-    /// trusted, since the program may have generated it.
+    /// trusted, since the program may have generated it. So is a newer file that still has `loaded_digest`.
     pub fn hash_late_file(
         &mut self,
         path: &Path,
         load_time: Option<SystemTime>,
+        loaded_digest: Option<Digest>,
     ) -> io::Result<Digest> {
         let cache_directory = self.cache_directory;
         self.hash_checked_file(path, |file, digest| {
             let metadata = file.metadata()?;
             Ok(load_time.is_none_or(|time| get_change_time(&metadata) <= time)
+                || loaded_digest == Some(digest)
                 || is_loaded_version(path, &metadata, digest, cache_directory)?)
         })
     }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{env, io};
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::ids::{Digest, ShardId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::program::{Program, ProgramCheckResult, ProgramFile};
@@ -27,8 +27,8 @@ use super::{CLIENT_PACKAGE, Script, is_client_library, is_system_file, name_decl
 use crate::host_program::run_blocking;
 use crate::{AsyncProcess, Error, Process, Result};
 
-/// The name of a module, its file, and when its import began, if that is known.
-pub type LoadedModule = (String, PathBuf, Option<SystemTime>);
+/// The name of a module, its file, and if they are known, when its import began and the contents at that time.
+pub type LoadedModule = (String, PathBuf, Option<SystemTime>, Option<Vec<u8>>);
 
 /// What the program had loaded at its open. It must be read before the files are hashed.
 #[derive(Debug)]
@@ -109,17 +109,22 @@ impl ProgramSnapshot {
         let _guard = crate::defer_fork();
         let libraries = if has_new_library { list_libraries()? } else { Vec::new() };
         // An extension module is among the libraries.
-        let modules = modules.into_iter().filter(|(name, path, _)| {
+        let modules = modules.into_iter().filter(|(name, path, ..)| {
             name.split('.').next() != Some(CLIENT_PACKAGE)
                 && path.extension().is_none_or(|text| text != "so")
         });
-        let files = (modules.map(|(_, path, load_time)| (path, None, load_time))).chain(
-            libraries.into_iter().map(|library| (library.path, library.build_id_digest, None)),
-        );
+        let files = (modules.map(|(_, path, load_time, source)| (path, None, load_time, source)))
+            .chain(
+                libraries
+                    .into_iter()
+                    .map(|library| (library.path, library.build_id_digest, None, None)),
+            );
         let mut hasher = FileHasher::lock(self.cache_directory.as_deref());
-        for (path, digest, load_time) in files {
+        for (path, digest, load_time, source) in files {
             if self.loaded_paths.insert(path.clone()) && is_pinnable(&path) {
-                let digest = digest.map_or_else(|| hasher.hash_late_file(&path, load_time), Ok);
+                let loaded_digest = source.map(|source| Digest::compute(&source));
+                let digest = digest
+                    .map_or_else(|| hasher.hash_late_file(&path, load_time, loaded_digest), Ok);
                 let name = format!("loaded file {}", path.display());
                 program
                     .files
