@@ -43,11 +43,14 @@ Nothing shows whose file an error has hit, so it restarts every worker of the ma
 | Fortran | `inquire` by `/proc/self/fd/N`, then `flush`. An error is only in `errno`. | `call flush()` skips the units from `newunit=`. |
 | Python | A search of `gc.get_objects()`, only if a regular file is open for writing. It is repeated within 1% of the run time, and if a new file has no stream among the young objects. | Replacing `open` misses the files from before the import. `fileno()` of any `io` object makes a `SpooledTemporaryFile` roll over. |
 
-The child of a Python fork does not flush the files that it has inherited: it usually ends with `os._exit`, and its buffers are copies of its parent's.
+The child of a Python fork does not flush the files that it has inherited: it usually ends with `os._exit`, and its buffers are copies of its parent's. In C and Fortran, those are the files that it has at its first open.
+
+Nothing is flushed while another thread can run the program, since [no runtime makes that safe](bugs/flush-raced-with-threads.md).
 
 ## What remains
 
 - The buffers of libraries have no list, and an `std::ofstream` has [no lock](bugs/cpp-output-lost.md). Refusing a checkpoint while such a file is open would refuse every program that flushes it correctly.
+- A program with threads of its own, or with those of an unknown or a statically linked library, must flush its files itself.
 - Before Linux 5.8, `syncfs` reports no failed writeback.
 - An undeclared network file system, other than that of the working directory, is synced but not checked, because opening an idle, hung mount blocks.
 - A `syncfs` of another user or of another program can take the error first, unless the checking process has had that file system open since before the error.

@@ -625,10 +625,13 @@ const char *tuplelog_last_error(void);
 // that checks arguments of its own.
 tuplelog_status tuplelog_reject_argument(const char *message);
 
-// Calls `flush` with each descriptor of a regular file that is open for writing. If that sets `errno` to a
-// write error, every later call on `process` fails. It is for a binding whose runtime buffers files.
+// For a binding whose runtime buffers files. Calls `find_unit` on another thread with each descriptor of a
+// regular file that is open for writing, and then `flush` with each result other than -1. If that sets `errno`
+// to a write error, every later call on `process` fails. Nothing is flushed if the program has another thread,
+// or if `find_unit` needs a mutex that the caller holds.
 tuplelog_status tuplelog_flush_files(tuplelog_process *process,
-                                     void (*flush)(int descriptor));
+                                     int (*find_unit)(int descriptor),
+                                     void (*flush)(int unit));
 
 // Sets `is_requested` to whether the job is being suspended. The answer is logged, so calls may
 // depend on it.

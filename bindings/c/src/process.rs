@@ -12,7 +12,7 @@ use tuplelog_protocol::ids::Sequence;
 
 use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::status::{Status, reject_argument, report_panic, run_guarded};
-use crate::stdio::{enable_line_buffering, flush_output};
+use crate::stdio::{enable_line_buffering, flush_output, record_inherited_files};
 use crate::thread_state::{get_last_error, set_last_error};
 
 /// One incarnation of a logical process.
@@ -176,6 +176,7 @@ unsafe fn open_handle(
         let options = options.map(|options| unsafe { options.convert() }).transpose()?;
         let process = configure(options.unwrap_or_default())?.open()?;
         enable_line_buffering();
+        record_inherited_files();
         *output = Box::into_raw(Box::new(Handle {
             process,
             next_checkpoint: None,

@@ -2,9 +2,12 @@
 
 use std::ffi::c_int;
 use std::io;
-use std::sync::Once;
+use std::sync::{Mutex, Once, PoisonError};
 
-use tuplelog::{Process, Result, flush_c_streams, list_output_files};
+use tuplelog::{
+    OutputFile, Process, Result, defer_fork, flush_c_streams, is_forked_child,
+    is_only_program_thread, list_output_files, map_without_deadlock,
+};
 
 use crate::pointer::require_pointer;
 use crate::process::{Handle, run_call};
@@ -15,6 +18,23 @@ mod symbols {
     unsafe extern "C" {
         pub static mut stdout: *mut libc::FILE;
     }
+}
+
+/// The id of the child of a fork, and its files at its first open. Their buffers may be copies of those of its
+/// parent, so a flush would duplicate data.
+static INHERITED_FILES: Mutex<(u32, Vec<OutputFile>)> = Mutex::new((0, Vec::new()));
+
+pub(crate) fn record_inherited_files() {
+    let _guard = defer_fork();
+    let mut inherited = INHERITED_FILES.lock().unwrap_or_else(PoisonError::into_inner);
+    if inherited.0 != std::process::id() && is_forked_child() {
+        *inherited = (std::process::id(), list_output_files());
+    }
+}
+
+fn list_inherited_files() -> Vec<OutputFile> {
+    let _guard = defer_fork();
+    INHERITED_FILES.lock().unwrap_or_else(PoisonError::into_inner).1.clone()
 }
 
 /// Makes `stdout` line-buffered if an agent started this program.
@@ -37,24 +57,37 @@ pub(crate) fn enable_line_buffering() {
 pub(crate) fn flush_output(process: &mut Process) -> Result<()> {
     // SAFETY: `stdout` is valid for the life of the program, and `fflush` locks it.
     unsafe { libc::fflush(symbols::stdout) };
-    flush_c_streams(|_| true).map_err(|cause| process.fail_output(&cause))
+    let inherited_files = list_inherited_files();
+    flush_c_streams(|file| !inherited_files.contains(file))
+        .map_err(|cause| process.fail_output(&cause))
 }
 
-/// Calls `flush` with each descriptor of a regular file that is open for writing. If that sets `errno` to a
-/// write error, every later call on `process` fails. It is for a binding whose runtime buffers files.
+/// For a binding whose runtime buffers files. Calls `find_unit` on another thread with each descriptor of a
+/// regular file that is open for writing, and then `flush` with each result other than -1. If that sets `errno`
+/// to a write error, every later call on `process` fails. Nothing is flushed if the program has another thread,
+/// or if `find_unit` needs a mutex that the caller holds.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_flush_files(
     process: Option<&mut Handle>,
-    flush: Option<extern "C" fn(descriptor: c_int)>,
+    find_unit: Option<extern "C" fn(descriptor: c_int) -> c_int>,
+    flush: Option<extern "C" fn(unit: c_int)>,
 ) -> Status {
     const WRITE_ERRORS: [c_int; 6] =
         [libc::EDQUOT, libc::EFBIG, libc::EIO, libc::ENOSPC, libc::EROFS, libc::ESTALE];
     run_call(process, |process| {
+        let find_unit = require_pointer(find_unit, "find_unit")?;
         let flush = require_pointer(flush, "flush")?;
-        for file in list_output_files() {
+        let (mut files, inherited_files) = (list_output_files(), list_inherited_files());
+        files.retain(|file| !inherited_files.contains(file));
+        if files.is_empty() || !is_only_program_thread() {
+            return Ok(());
+        }
+        let units = map_without_deadlock(files, move |file| (file, find_unit(file.descriptor)))
+            .map_err(|cause| process.fail_output(&cause))?;
+        for (file, unit) in units.into_iter().flatten().filter(|&(_, unit)| unit != -1) {
             // SAFETY: it is the address of a variable of this thread.
             unsafe { *libc::__errno_location() = 0 };
-            flush(file.descriptor);
+            flush(unit);
             let cause = io::Error::last_os_error();
             if cause.raw_os_error().is_some_and(|errno| WRITE_ERRORS.contains(&errno)) {
                 return Err(process.fail_output(&file.describe_error(&cause)));

@@ -184,10 +184,10 @@ module tuplelog_c_api
       type(c_ptr), value :: process
     end function
 
-    integer(c_int) function c_flush_files(process, flush_file) bind(c, name="tuplelog_flush_files")
+    integer(c_int) function c_flush_files(process, find_unit, flush_unit) bind(c, name="tuplelog_flush_files")
       import
       type(c_ptr), value :: process
-      type(c_funptr), value :: flush_file
+      type(c_funptr), value :: find_unit, flush_unit
     end function
 
     subroutine c_fail_process(process, is_collective) bind(c, name="tuplelog_fail_process")

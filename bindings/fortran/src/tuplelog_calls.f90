@@ -370,20 +370,26 @@ contains
     integer :: ignored_status
     if (is_in_io_statement()) return
     flush (output_unit, iostat=ignored_status)
-    if (c_associated(process%handle)) ignored_status = c_flush_files(process%handle, c_funloc(flush_file_unit))
+    if (.not. c_associated(process%handle)) return
+    ignored_status = c_flush_files(process%handle, c_funloc(find_file_unit), c_funloc(flush_file_unit))
   end subroutine
 
-  !> Flushes the unit of `descriptor`, if it has one. gfortran's `call flush()` skips those from `newunit=`,
-  !> and reports a failed flush only in `errno`.
-  subroutine flush_file_unit(descriptor) bind(c, name="tuplelog_flush_file_unit")
+  !> Returns the unit of `descriptor`, or -1. gfortran's `call flush()` skips the units from `newunit=`.
+  !> No other thread may close a unit meanwhile. `inquire` blocks within an I/O statement on that file.
+  recursive integer(c_int) function find_file_unit(descriptor) result(unit) bind(c, name="tuplelog_find_file_unit")
     integer(c_int), value :: descriptor
     character(32) :: path
-    integer :: unit, status
-    logical :: is_opened
+    integer :: status
     write (path, '(a, i0)') "/proc/self/fd/", descriptor
-    inquire (file=trim(path), opened=is_opened, number=unit, iostat=status)
-    if (status /= 0) return
-    if (is_opened) flush (unit, iostat=status)
+    inquire (file=trim(path), number=unit, iostat=status)
+    if (status /= 0) unit = -1
+  end function
+
+  !> gfortran reports a failed flush only in `errno`.
+  subroutine flush_file_unit(unit) bind(c, name="tuplelog_flush_file_unit")
+    integer(c_int), value :: unit
+    integer :: ignored_status
+    flush (unit, iostat=ignored_status)
   end subroutine
 
   !> Only the log has a result that did not fit its variable, so no checkpoint or finish may follow.

@@ -8,7 +8,7 @@ use pyo3::exceptions::{
 };
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyList, PyType};
-use tuplelog::{OutputFile, flush_c_streams, list_output_files};
+use tuplelog::{OutputFile, flush_c_streams, is_forked_child, list_output_files};
 
 use crate::blocking::run_without_gil;
 use crate::modules::get_module;
@@ -16,9 +16,6 @@ use crate::modules::get_module;
 /// The files that were open at the fork of this OS process. Their buffers are copies of those of its parent,
 /// so a flush would duplicate data. Only a thread with the GIL locks it.
 static INHERITED_FILES: Mutex<Vec<OutputFile>> = Mutex::new(Vec::new());
-
-/// The bit of the flags in `/proc/self/stat` that marks a fork without an `exec`.
-const PF_FORKNOEXEC: u32 = 0x40;
 
 fn lock_inherited_files(_: Python<'_>) -> MutexGuard<'_, Vec<OutputFile>> {
     INHERITED_FILES.lock().unwrap_or_else(PoisonError::into_inner)
@@ -31,9 +28,7 @@ fn record_inherited_files(py: Python<'_>) {
 
 pub fn register_fork_handler(module: &Bound<'_, PyModule>) -> PyResult<()> {
     let py = module.py();
-    let status = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
-    let flags = status.rsplit(')').next().and_then(|fields| fields.split_whitespace().nth(6));
-    if flags.and_then(|text| text.parse().ok()).is_some_and(|bits: u32| bits & PF_FORKNOEXEC != 0) {
+    if is_forked_child() {
         record_inherited_files(py);
     }
     let handler = [("after_in_child", wrap_pyfunction!(record_inherited_files, module)?)];
@@ -64,7 +59,7 @@ pub fn flush_output(py: Python<'_>) -> PyResult<io::Result<()>> {
         get_module(py, "tuplelog._output_files").call_method1("flush_writers", arguments)?;
     for (descriptor, error) in failures.extract::<Vec<(i32, Bound<'_, PyAny>)>>()? {
         let error = extract_stream_error(Err(PyErr::from_value(error)), &handlers)?;
-        // Any other error is that of a stream that another thread has closed.
+        // Any other error is that of a stream that has been closed since the search.
         let errno = error.and_then(|error| error.value(py).getattr("errno").ok()?.extract().ok());
         if let Some(errno) = errno
             && let Some(file) = files.iter().find(|file| file.descriptor == descriptor)

@@ -7,7 +7,7 @@ noticeable share of the run time, its result is reused, and updated from the you
 import contextlib
 import io
 import os
-import threading
+import sys
 import time
 import weakref
 from collections.abc import Callable
@@ -40,8 +40,6 @@ def _find_descriptor(stream: Any) -> int | None:
 
 class _WriterCache:
     def __init__(self) -> None:
-        # Two concurrent flushes of one text stream could reorder its data.
-        self.lock = threading.RLock()
         self.files: list[OutputFile] = []
         self.writers: list[tuple[weakref.ref[Any], int]] = []
         self.expiry_time = 0.0
@@ -91,12 +89,17 @@ os.register_at_fork(after_in_child=_CACHE.__init__)  # type: ignore[misc]
 
 
 def flush_writers(files: list[OutputFile], find_instances: _Search) -> list[tuple[int, Exception]]:
-    """Flush each buffered stream of `files`. Return each error with its descriptor."""
+    """Flush each buffered stream of `files`. Return each error with its descriptor.
+
+    It flushes nothing if Python has another thread. A reference to a stream of that would postpone
+    the implicit close, and a text stream has no lock.
+    """
     failures: list[tuple[int, Exception]] = []
-    with _CACHE.lock:
-        for stream, descriptor in _CACHE.list_writers(files, find_instances):
-            try:
-                stream.flush()
-            except (OSError, ValueError) as error:
-                failures.append((descriptor, error))
+    if len(sys._current_frames()) > 1:
+        return failures
+    for stream, descriptor in _CACHE.list_writers(files, find_instances):
+        try:
+            stream.flush()
+        except (OSError, ValueError) as error:
+            failures.append((descriptor, error))
     return failures

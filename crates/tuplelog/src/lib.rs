@@ -52,6 +52,7 @@ mod output_buffers;
 mod output_sync;
 mod process;
 mod program;
+mod program_threads;
 mod publish;
 #[doc(hidden)]
 mod read_parts;
@@ -83,10 +84,12 @@ pub use host_program::{
 };
 pub use options::OpenOptions;
 #[doc(hidden)]
-pub use output_buffers::{OutputFile, flush_c_streams, list_output_files};
+pub use output_buffers::{OutputFile, flush_c_streams, is_forked_child, list_output_files};
 pub use process::Process;
 #[doc(hidden)]
 pub use program::{Script, get_start_time};
+#[doc(hidden)]
+pub use program_threads::{is_only_program_thread, map_without_deadlock};
 #[doc(hidden)]
 #[doc(hidden)]
 pub use shim_connection::report_setup_error;

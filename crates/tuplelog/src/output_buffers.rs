@@ -7,7 +7,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::RawFd;
 
-use crate::{Error, Process};
+use crate::{Error, Process, is_only_program_thread};
 
 /// A descriptor of a named regular file that is open for writing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +51,15 @@ pub fn list_output_files() -> Vec<OutputFile> {
     descriptors.filter_map(OutputFile::find).collect()
 }
 
+/// Returns whether this OS process is the child of a fork, and has called no `exec` since.
+pub fn is_forked_child() -> bool {
+    /// The bit of the flags in `/proc/self/stat`.
+    const PF_FORKNOEXEC: u32 = 0x40;
+    let status = fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let flags = status.rsplit(')').next().and_then(|fields| fields.split_whitespace().nth(6));
+    flags.and_then(|text| text.parse().ok()).is_some_and(|bits: u32| bits & PF_FORKNOEXEC != 0)
+}
+
 /// Without `/proc` or a free descriptor, each number below this costs a system call.
 const MAX_PROBED_DESCRIPTORS: libc::c_long = 1 << 16;
 
@@ -64,29 +73,40 @@ unsafe extern "C" {
     fn __fpending(stream: *mut libc::FILE) -> usize;
 }
 
-/// Flushes each C stream of an output file that `is_selected` accepts.
-///
-/// `fflush(NULL)` would lock every stream, and so wait for a thread that is blocked in `fgets`.
+/// Flushes each C stream of an output file that `is_selected` accepts, unless the program has another thread.
+/// The lock of a stream does not exclude a thread that calls `fwrite_unlocked`.
 pub fn flush_c_streams(is_selected: impl Fn(&OutputFile) -> bool) -> io::Result<()> {
-    let mut result = Ok(());
-    // SAFETY: glibc unlinks a stream before it frees it, which the lock of the list prevents. `fflush(NULL)`
-    // takes the two locks in the same order. A stale `__fpending` only misses a concurrent write.
+    let (mut has_pending_data, mut result) = (false, Ok(()));
+    visit_pending_streams(|_, file| has_pending_data |= is_selected(&file));
+    if has_pending_data && is_only_program_thread() {
+        visit_pending_streams(|stream, file| {
+            // SAFETY: `stream` is open during the visit.
+            if is_selected(&file) && unsafe { libc::fflush(stream) } != 0 && result.is_ok() {
+                result = Err(file.describe_error(&io::Error::last_os_error()));
+            }
+        });
+    }
+    result
+}
+
+/// Visits each C stream of an output file that has buffered data. Unlike `fflush(NULL)`, it locks no stream.
+fn visit_pending_streams(mut visit: impl FnMut(*mut libc::FILE, OutputFile)) {
+    // SAFETY: glibc unlinks a stream before it frees it, which the lock of the list prevents. A stale
+    // `__fpending` only misses a concurrent write.
     unsafe {
         _IO_list_lock();
         let mut iterator = _IO_iter_begin();
         while iterator != _IO_iter_end() {
             let stream = _IO_iter_file(iterator);
             if __fpending(stream) > 0
-                && let Some(file) = OutputFile::find(libc::fileno(stream)).filter(&is_selected)
-                && libc::fflush(stream) != 0
+                && let Some(file) = OutputFile::find(libc::fileno(stream))
             {
-                result = result.and(Err(file.describe_error(&io::Error::last_os_error())));
+                visit(stream, file);
             }
             iterator = _IO_iter_next(iterator);
         }
         _IO_list_unlock();
     }
-    result
 }
 
 impl Process {

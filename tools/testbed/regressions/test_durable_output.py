@@ -16,9 +16,12 @@ from testbed.space import MIB, Space, create_command
 from testbed.waiting import wait_until
 
 # Each writes "before" to three files, saves, and is killed. With an argument, the write fails.
+# Each has idle threads of OpenMP or BLAS.
 SOURCES = {
     "model.py": """
     import ctypes, os, resource, sys, tuplelog
+    os.environ["OPENBLAS_NUM_THREADS"] = "3"
+    import numpy
     libc = ctypes.CDLL(None)
     libc.fopen.restype = ctypes.c_void_p
     with tuplelog.open() as process:
@@ -38,22 +41,17 @@ SOURCES = {
         os._exit(3)
     """,
     "model.c": r"""
-    #include <pthread.h>
     #include <signal.h>
     #include <stdio.h>
     #include <sys/resource.h>
     #include <tuplelog.h>
     #include <unistd.h>
     #include <wchar.h>
-    static void *read_forever(void *stream) { fgetc(stream); return NULL; }
     int main(int argument_count, char **arguments) {
       tuplelog_process *process;
-      int ends[2];
-      pthread_t thread;
-      if (tuplelog_open(NULL, &process) || pipe(ends)) return 1;
-      FILE *input = fdopen(ends[0], "r");
-      pthread_create(&thread, NULL, read_forever, input);
-      while (!ftrylockfile(input)) funlockfile(input);
+      if (tuplelog_open(NULL, &process)) return 1;
+      #pragma omp parallel num_threads(3)
+      getpid();
       fputs("before", fopen("a", "w"));
       fputs("before", fopen("b", "a+"));
       fputws(L"before", fopen("c", "w"));
@@ -82,6 +80,9 @@ SOURCES = {
         end subroutine
       end interface
       call tuplelog_open(process)
+      !$omp parallel num_threads(3)
+      call sleep(0)
+      !$omp end parallel
       open (10, file="a")
       open (newunit=direct_unit, file="b", access="direct", recl=6)
       open (newunit=stream_unit, file="c", access="stream")
@@ -115,27 +116,136 @@ def run_client(space: Space, *command: str) -> subprocess.CompletedProcess[str]:
     )
 
 
-def build_program(directory: Path, name: str) -> list[str]:
-    (directory / name).write_text(textwrap.dedent(SOURCES[name]))
+def build_program(directory: Path, name: str, source: str) -> list[str]:
+    (directory / name).write_text(textwrap.dedent(source))
     if name.endswith(".py"):
         return [sys.executable, name]
     compiler, package = (
-        ("cc", "tuplelog") if name == "model.c" else ("gfortran", "tuplelog-fortran")
+        ("cc", "tuplelog") if name.endswith(".c") else ("gfortran", "tuplelog-fortran")
     )
-    run_shell(f"cd {directory}; {compiler} {name} -pthread $(pkg-config --cflags --libs {package})")
+    flags = f"-pthread -fopenmp $(pkg-config --cflags --libs {package})"
+    run_shell(f"cd {directory}; {compiler} {name} {flags}")
     return ["./a.out"]
 
 
 @pytest.mark.parametrize("name", SOURCES)
 def test_checkpoint_flushes_open_files_or_fails_its_handle(space: Space, name: str) -> None:
     directory = space.cluster.working_directory
-    command = build_program(directory, name)
+    command = build_program(directory, name, SOURCES[name])
     result = run_client(space, *command)
     assert result.returncode == -9, result
     assert [(directory / file).read_text() for file in "abc"] == 3 * ["before"]
 
     result = run_client(space, *command, "fail")
     assert (result.returncode, result.stdout.count("cannot flush")) == (3, 2), result
+
+
+# Each saves and finishes while the buffer of the file "a" is in use, and prints its size.
+CONCURRENT_SOURCES = {
+    "python-thread.py": """
+    import os, threading, tuplelog
+    barrier = threading.Barrier(2)
+    def write_file():
+        file = open("a", "w")
+        file.write("pending")
+        barrier.wait(), barrier.wait()
+    threading.Thread(target=write_file).start()
+    barrier.wait()
+    with tuplelog.open() as process:
+        process.checkpoint(b"1")
+    print(os.path.getsize("a"))
+    barrier.wait()
+    """,
+    "unlocked-stream.c": r"""
+    #include <pthread.h>
+    #include <stdio.h>
+    #include <sys/stat.h>
+    #include <tuplelog.h>
+    #include <unistd.h>
+    static int ends[2];
+    static void *write_file(void *input) {
+      putc_unlocked('x', fopen("a", "w"));
+      fgetc(input);
+      return NULL;
+    }
+    int main(void) {
+      tuplelog_process *process;
+      pthread_t thread;
+      struct stat status;
+      if (tuplelog_open(NULL, &process) || pipe(ends)) return 1;
+      FILE *input = fdopen(ends[0], "r");
+      pthread_create(&thread, NULL, write_file, input);
+      while (!ftrylockfile(input)) funlockfile(input);
+      if (tuplelog_checkpoint(process, "1", 1, true) || tuplelog_finish(process)) return 1;
+      stat("a", &status);
+      dprintf(1, "%ld", status.st_size);
+      _exit(0);
+    }
+    """,
+    "forked-child.c": r"""
+    #include <stdio.h>
+    #include <sys/stat.h>
+    #include <sys/wait.h>
+    #include <tuplelog.h>
+    #include <unistd.h>
+    int main(void) {
+      tuplelog_process *process;
+      struct stat status;
+      int exit_status;
+      fputs("pending", fopen("a", "w"));
+      if (!fork()) _exit(tuplelog_open(NULL, &process) || tuplelog_finish(process));
+      wait(&exit_status);
+      stat("a", &status);
+      printf("%ld", status.st_size);
+      return exit_status != 0;
+    }
+    """,
+    "parallel-region.f90": """
+    program model
+      use omp_lib
+      use tuplelog
+      type(tuplelog_process) :: process
+      integer :: status(13)
+      call tuplelog_open(process)
+      !$omp parallel num_threads(2)
+      if (omp_get_thread_num() == 1) then
+        open (10, file="a", access="stream")
+        write (10) "pending"
+      end if
+      !$omp barrier
+      if (omp_get_thread_num() == 0) call tuplelog_finish(process)
+      !$omp end parallel
+      call stat("a", status)
+      print *, status(8)
+    end program
+    """,
+    "unformatted-write.f90": """
+    program model
+      use tuplelog
+      type(tuplelog_process) :: process
+      integer :: status(13)
+      call tuplelog_open(process)
+      open (10, file="a", access="stream")
+      write (10) "pending", save_step()
+      print *, status(8)
+      call tuplelog_finish(process)
+    contains
+      integer function save_step()
+        call tuplelog_add_variable(process, "step", 1)
+        call tuplelog_checkpoint_variables(process)
+        call stat("a", status)
+        save_step = 1
+      end function
+    end program
+    """,
+}
+
+
+@pytest.mark.parametrize("name", CONCURRENT_SOURCES)
+def test_checkpoint_touches_no_buffer_that_may_be_in_use(space: Space, name: str) -> None:
+    command = build_program(space.cluster.working_directory, name, CONCURRENT_SOURCES[name])
+    result = run_client(space, *command)
+    assert (result.returncode, result.stdout.strip()) == (0, "0"), result
 
 
 def test_checkpoint_flushes_reopened_files_but_no_copy_of_a_fork(space: Space) -> None:
