@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from testbed.regressions.scripts import IN_SCRATCH, create_arguments, write_file
 from testbed.space import Space
 
 
@@ -48,3 +49,37 @@ def test_cancelled_process_leaves_no_initial_state(space: Space, is_control: boo
             process.checkpoint_file(path, wait=True)
     space.cluster.run_checked("process", "finish", "main", "--force")
     assert list(path.parent.glob(".tuplelog-initial-*")) == []
+
+
+def test_successor_accepts_a_delivery_that_was_in_progress_at_the_first_start(
+    space: Space, is_control: bool
+) -> None:
+    (path := space.create_directory() / "member-1").mkdir()
+    with contextlib.closing(space.open()) as process:
+        if not is_control:
+            (path / "namelist").write_text("100")
+        process.restore_directory(path)
+        (path / "state").write_text("100")
+    is_restored = None
+    with contextlib.closing(space.open()) as process, contextlib.suppress(ValueError):
+        is_restored = process.restore_directory(path)
+    assert is_restored is False
+
+
+def test_successor_puts_no_result_without_the_target_of_an_initial_link(
+    space: Space, is_control: bool
+) -> None:
+    write_file(space, "INPUT/forcing", "7")
+    (path := space.cluster.working_directory / "RESTART").mkdir()
+    (path / "forcing").symlink_to("../INPUT/forcing")
+    script = f"""
+        if [ ! -e RESTART/state ]; then
+            ln -s "$home/INPUT" .
+            touch RESTART/state
+            tuplelog checkpoint --wait
+        fi
+        {"" if is_control else "crash_once model"}
+        tuplelog tuple put forcing "$(cat RESTART/forcing || echo 0)"
+    """
+    space.run_job(*create_arguments(space, f"--max-failures 2 {IN_SCRATCH}", script))
+    assert ("forcing", 0) not in space.read_all(("forcing", int))

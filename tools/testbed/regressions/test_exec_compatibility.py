@@ -62,7 +62,35 @@ def test_script_may_create_the_target_of_an_initial_link(space: Space) -> None:
     assert space.read_all(("grid", int)) == [("grid", 7)]
 
 
-@pytest.mark.parametrize("call", ["tuple put grid 0", 'publish history "$home/history"'])
+@pytest.mark.parametrize("link", ["grid", "input/grid"])
+def test_successor_needs_no_link_that_only_the_first_cycle_has_read(
+    space: Space, link: str
+) -> None:
+    create_initial_link(space)
+    (space.cluster.working_directory / "RESTART/input").symlink_to("../INPUT")
+    script = f"""
+        if [ ! -e RESTART/state ]; then
+            ln -s "$home/INPUT" .
+            cp RESTART/{link} RESTART/state
+            tuplelog checkpoint --wait
+        fi
+        crash_once first
+        tuplelog checkpoint --wait
+        crash_once second
+        tuplelog tuple put state "$(cat RESTART/state)"
+    """
+    run_script(space, f"--max-failures 3 {IN_SCRATCH}", script)
+    assert space.read_all(("state", int)) == [("state", 7)]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "tuple put grid 0",
+        'publish history "$home/history"',
+        "checkpoint --wait; tuplelog tuple put grid 0",
+    ],
+)
 def test_no_result_leaves_a_worker_whose_initial_link_dangles(space: Space, call: str) -> None:
     create_initial_link(space)
     script = f"echo 0 > history; tuplelog {call}"
@@ -99,6 +127,29 @@ def test_marker_saves_every_set(space: Space, write_marker: str) -> None:
     for step in "123":
         wait_until(functools.partial(is_saved, step))
         write_file(space, f"saved-{step}", "")
+
+
+def test_marker_saves_its_set_beside_an_unlinked_scratch_file(space: Space) -> None:
+    script = """
+        tuplelog checkpoint
+        exec 7> RESTART/scratch-file
+        rm RESTART/scratch-file
+        echo 1 > RESTART/step
+        echo 1 > RESTART/marker
+        echo data >&7
+        touch "$home/written"
+        wait_for_file end
+    """
+    write_file(space, "RESTART/step", "0")
+    space.submit_job(*create_arguments(space, f"{IN_SCRATCH} --marker RESTART/marker", script))
+    wait_until((space.cluster.working_directory / "written").exists)
+
+    def is_saved() -> bool:
+        shutil.rmtree(path := space.cluster.working_directory / "export", ignore_errors=True)
+        space.cluster.run("process", "export", "--space", space.name, "worker-0", str(path))
+        return read_file(space, "export/step").strip() == "1"
+
+    wait_until(is_saved)
 
 
 @pytest.mark.parametrize("prefix", ["exec", ""])

@@ -379,3 +379,35 @@ def test_gang_restores_only_to_a_private_path(gang_space: Space) -> None:
     """
     result = gang_space.run_job(*GANG.split(), *create_command(program))
     assert result.returncode == 0, result
+
+
+@pytest.mark.parametrize("trigger", ["open log", "absolute link", "FIFO"])
+def test_first_restore_accepts_what_is_gone_before_the_checkpoint(
+    space: Space, trigger: str
+) -> None:
+    (path := space.create_directory() / "RESTART").mkdir()
+    (path / "state").write_text("100")
+    with contextlib.ExitStack() as stack:
+        if trigger == "open log":
+            stack.enter_context((path / "extra").open("a"))
+        elif trigger == "absolute link":
+            (path / "extra").symlink_to(path / "state")
+        else:
+            os.mkfifo(path / "extra")
+        with contextlib.closing(space.open()) as process:
+            assert not process.restore_directory(path)
+        (path / "state").write_text("101")
+        with (
+            contextlib.closing(space.open()) as process,
+            pytest.raises(ValueError, match="has changed since its first start"),
+        ):
+            process.restore_directory(path)
+
+
+def test_first_restore_accepts_a_delivery_in_progress(space: Space) -> None:
+    (path := space.create_directory() / "member-1").mkdir()
+    with space.open() as process:
+        with (path / "namelist").open("w") as file:
+            print("100", file=file, flush=True)
+            assert not process.restore_directory(path)
+        process.checkpoint_directory(path, wait=True)

@@ -13,11 +13,12 @@ use std::path::{Path, PathBuf};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 /// `CLOSE_WRITE` also follows a read through a writable descriptor, so it is no change. It only ends a write or a
-/// `touch` of the marker.
+/// `touch` of the marker. `EXCL_UNLINK` omits the writes to a file that is no longer in its directory.
 const WATCHED_EVENTS: WatchFlags = (WatchFlags::MODIFY.union(WatchFlags::CLOSE_WRITE))
     .union(WatchFlags::CREATE)
     .union(WatchFlags::DELETE)
-    .union(WatchFlags::MOVE);
+    .union(WatchFlags::MOVE)
+    .union(WatchFlags::EXCL_UNLINK);
 
 #[derive(Default)]
 pub(super) struct ObservedChanges {

@@ -1,7 +1,7 @@
 //! The relative links of the initial state that dangle in its copy under `--scratch-dir`.
 //!
 //! The script may create their targets, as with `ln -s "$home/INPUT" .`. If it does not, the model runs without those
-//! files, so none of its results may leave the worker.
+//! files, so none of its results may leave the worker. A successor may no longer need a link that resolved at a checkpoint.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -13,15 +13,18 @@ use anyhow::bail;
 pub(super) struct DanglingLinks(Vec<(PathBuf, PathBuf)>);
 
 impl DanglingLinks {
-    /// Lists the links that dangle below `copy`, and resolve with the same text below `original`.
-    pub fn list_links(original: &Path, copy: &Path) -> Self {
+    /// Lists the links that dangle below `copy`, and resolve with the same text below `original`, except
+    /// `resolved_links`.
+    pub fn list_links(original: &Path, copy: &Path, resolved_links: &[PathBuf]) -> Self {
         let (mut links, mut pending) = (Vec::new(), vec![PathBuf::new()]);
         while let Some(directory) = pending.pop() {
             for entry in fs::read_dir(copy.join(&directory)).into_iter().flatten().flatten() {
                 let relative_path = directory.join(entry.file_name());
                 if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
                     pending.push(relative_path);
-                } else if let Some(text) = read_dangling_link(&entry.path()) {
+                } else if let Some(text) = read_dangling_link(&entry.path())
+                    && !resolved_links.contains(&relative_path)
+                {
                     let path = original.join(relative_path);
                     if path.read_link().is_ok_and(|other| other == text) && path.exists() {
                         links.push((entry.path(), text));

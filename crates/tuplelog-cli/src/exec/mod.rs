@@ -122,8 +122,10 @@ pub async fn run_command(global: &GlobalOptions, arguments: Arguments) -> anyhow
     let mut dangling_links = DanglingLinks::default();
     if scratch_directory.is_some() {
         let (original, copy) = (PathBuf::from(&state_dir), workspace.state_directory.clone());
+        let resolved_links = process.list_resolved_links()?;
         dangling_links =
-            spawn_blocking(move || DanglingLinks::list_links(&original, &copy)).await?;
+            spawn_blocking(move || DanglingLinks::list_links(&original, &copy, &resolved_links))
+                .await?;
     }
     let listener = Listener::bind()?;
     let mut launch = Command::new(&program);

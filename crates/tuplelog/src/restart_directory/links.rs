@@ -1,7 +1,7 @@
 //! The symbolic links that lead out of a tree. A checkpoint has only their text, so a restore gives the saved
 //! state only if their targets still exist, and are unchanged.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -23,6 +23,7 @@ const LISTED_SAMPLE_BYTES: u64 = 4 << 10;
 
 /// No restore uses the mode of a link, so that holds the *fingerprint* of a regular file outside the tree: this
 /// flag, a hash of its canonical path and one of its contents. Its time would differ between copies on local disks.
+/// Any other link of `resolved_links` has only the flag.
 const FINGERPRINT_FLAG: u32 = 1 << 31;
 const CONTENTS_MASK: u32 = (1 << 15) - 1;
 
@@ -39,6 +40,8 @@ struct Target {
 pub(crate) struct LinkTargets {
     /// The canonical directories that a successor has under another path, and without their contents.
     pub temporary_directories: Vec<PathBuf>,
+    /// The links of the last saved or restored tree that have led out of it at a checkpoint, relative to its root.
+    pub resolved_links: HashSet<PathBuf>,
     /// The regular files to which the last saved or restored tree links, by canonical path and by whether the link names
     /// the file itself.
     targets: HashMap<(PathBuf, bool), Target>,
@@ -51,7 +54,7 @@ impl LinkTargets {
         root: &Path,
         entries: &mut [Entry],
     ) -> io::Result<()> {
-        let mut targets = HashMap::new();
+        let (mut targets, mut resolved_links) = (HashMap::new(), HashSet::new());
         for entry in entries {
             let Some(text) = get_link_text(entry) else { continue };
             let refuse =
@@ -83,9 +86,12 @@ impl LinkTargets {
                 fingerprint = compute_fingerprint(&path, target).filter(|_| is_direct);
                 targets.insert((path, is_direct), target);
             }
-            entry.mode = fingerprint.unwrap_or(entry.mode);
+            if target_path.is_some() || self.resolved_links.contains(entry.get_path()) {
+                entry.mode = fingerprint.unwrap_or(FINGERPRINT_FLAG);
+                resolved_links.insert(entry.get_path().to_owned());
+            }
         }
-        self.targets = targets;
+        (self.targets, self.resolved_links) = (targets, resolved_links);
         Ok(())
     }
 
@@ -97,13 +103,16 @@ impl LinkTargets {
         entries: &[Entry],
     ) -> io::Result<()> {
         for entry in entries {
+            if entry.mode & FINGERPRINT_FLAG != 0 {
+                self.resolved_links.insert(entry.get_path().to_owned());
+            }
             let target_path = get_link_text(entry).and_then(|_| find_outside_target(root, entry));
             for (path, metadata) in list_target_files(root, target_path.as_deref()) {
                 let is_direct = Some(&path) == target_path.as_ref();
                 let target = read_target(&path, &metadata, is_direct);
                 let fingerprint = compute_fingerprint(&path, target).filter(|_| is_direct);
                 let difference = fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
-                if (1..=CONTENTS_MASK).contains(&difference) {
+                if entry.mode != FINGERPRINT_FLAG && (1..=CONTENTS_MASK).contains(&difference) {
                     let message = format!(
                         "its target {path:?} has changed since the checkpoint, which lacks its contents; \
                          bring those back, or accept the change by moving the file and leaving a link to it"

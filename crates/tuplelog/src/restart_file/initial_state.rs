@@ -7,19 +7,19 @@
 //! Whoever sees the files of the crash sees the record too, so it needs no server. A record has the digest of the
 //! initial files. It is empty if there were none, and then any files are accepted.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{OsString, c_int, c_void};
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, ErrorKind, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
+use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::DigestBuilder;
 
 use super::{RestartFiles, describe_error, resolve_parent};
 use crate::limits::CHUNK_BYTES;
-use crate::restart_directory::compute_tree_digest;
 use crate::session_driver::report_warning;
 use crate::{AsyncProcess, Result};
 
@@ -170,20 +170,47 @@ fn check_record(record: &Path, target: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Unlike a checkpoint, it accepts open, changing and special files, which may be gone before the first one.
 fn compute_record(target: &Path) -> io::Result<Vec<u8>> {
-    if !has_contents(target)? {
+    if !has_contents(target).unwrap_or(true) {
         return Ok(Vec::new());
     }
-    if target.is_dir() {
-        return Ok(compute_tree_digest(&target.canonicalize()?)?.0.into());
-    }
-    let mut reader = BufReader::with_capacity(CHUNK_BYTES, File::open(target)?);
-    let mut digest = DigestBuilder::default();
-    while !reader.fill_buf()?.is_empty() {
-        digest.update(reader.buffer());
-        reader.consume(reader.buffer().len());
+    let (root, mut digest) = (target.canonicalize()?, DigestBuilder::default());
+    let mut pending = vec![PathBuf::new()];
+    while let Some(path) = pending.pop() {
+        digest.update(&codec::encode(&path.as_os_str().as_bytes()));
+        let absolute_path: PathBuf = root.components().chain(path.components()).collect();
+        match hash_entry(&absolute_path, &mut digest) {
+            Ok(names) => pending.extend(names.into_iter().map(|name| path.join(name))),
+            Err(cause)
+                if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {}
+            Err(cause) => return Err(cause),
+        }
     }
     Ok(digest.finish().0.into())
+}
+
+/// Adds the type and the contents of `path` to `digest`. Returns the sorted names in it, if it is a directory.
+fn hash_entry(path: &Path, digest: &mut DigestBuilder) -> io::Result<Vec<OsString>> {
+    let (metadata, mut names) = (path.symlink_metadata()?, Vec::new());
+    digest.update(&(metadata.mode() & libc::S_IFMT).to_le_bytes());
+    if metadata.is_dir() {
+        for entry in fs::read_dir(path)? {
+            names.push(entry?.file_name());
+        }
+        names.sort();
+    } else if metadata.is_symlink() {
+        digest.update(&codec::encode(&path.read_link()?.as_os_str().as_bytes()));
+    } else if metadata.is_file() {
+        digest.update(&metadata.len().to_le_bytes());
+        let file = File::open(path)?.take(metadata.len());
+        let mut reader = BufReader::with_capacity(CHUNK_BYTES, file);
+        while !reader.fill_buf()?.is_empty() {
+            digest.update(reader.buffer());
+            reader.consume(reader.buffer().len());
+        }
+    }
+    Ok(names)
 }
 
 /// Returns whether `path` is, or has below it, a file with any bytes. A link below it counts as one.

@@ -39,6 +39,12 @@ impl AsyncProcess {
         Ok(())
     }
 
+    /// Returns the relative paths of the links that have led out of the restart directory at a checkpoint.
+    #[doc(hidden)]
+    pub fn list_resolved_links(&self) -> Result<Vec<std::path::PathBuf>> {
+        Ok(self.lock_restart_files()?.link_targets.resolved_links.iter().cloned().collect())
+    }
+
     async fn restore_saved_file(&mut self, path: &Path) -> Result<bool> {
         self.check_writable(path)?;
         PredecessorWait::new(self, path).run().await?;
