@@ -16,6 +16,9 @@ or in an OpenMP runtime while the caller is outside a parallel region. Any other
 
 glibc has no interface for the start routine. The robust list of a thread gives an address in its descriptor, and a probe thread finds the offset by searching its own.
 
+The first count of Python's threads deadlocked Python 3.11: `sys._current_frames` can start a garbage collection while it holds the lock of the thread list. `_frames.py`
+disables the collector for that call (`test_checkpoint_returns_beside_threads_and_cyclic_garbage`). `threading.active_count` would miss foreign threads.
+
 The Fortran `inquire` runs on another thread. If that waits for a mutex whose owner is the caller, no unit is flushed, as in the list of a formatted statement.
 
 | Rejected | Reason |

@@ -7,11 +7,12 @@ noticeable share of the run time, its result is reused, and updated from the you
 import contextlib
 import io
 import os
-import sys
 import time
 import weakref
 from collections.abc import Callable
 from typing import Any, Final
+
+from tuplelog._frames import list_current_frames
 
 # A descriptor, and the device and the inode of its file.
 OutputFile = tuple[int, tuple[int, int]]
@@ -95,7 +96,7 @@ def flush_writers(files: list[OutputFile], find_instances: _Search) -> list[tupl
     the implicit close, and a text stream has no lock.
     """
     failures: list[tuple[int, Exception]] = []
-    if len(sys._current_frames()) > 1:
+    if len(list_current_frames()) > 1:
         return failures
     for stream, descriptor in _CACHE.list_writers(files, find_instances):
         try:

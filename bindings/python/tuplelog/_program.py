@@ -11,6 +11,8 @@ from collections.abc import Sequence
 from importlib.machinery import PathFinder
 from typing import ClassVar, Final
 
+from tuplelog._frames import list_current_frames
+
 # A newer module may be generated, and so be written again by another member of the group.
 _MAX_GENERATED_AGE_SECONDS: Final = 3600
 
@@ -51,7 +53,7 @@ def find_module_file(module: object) -> str | None:
 
 def _list_running_files() -> dict[str, str]:
     """Name each file on a stack, because `runpy` or a loader runs one outside `sys.modules`."""
-    stacks = map(traceback.walk_stack, sys._current_frames().values())
+    stacks = map(traceback.walk_stack, list_current_frames())
     return {
         path: f"{frame.f_globals.get('__name__')} ({os.path.basename(path)})"
         for stack in stacks

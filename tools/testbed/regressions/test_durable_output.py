@@ -390,3 +390,42 @@ def test_write_error_restarts_the_worker_before_its_file(
     wait_until(lambda: subprocess.run(["umount", volume.path]).returncode == 0)
     run_shell(f"mount -o loop {volume.image} {volume.path}")
     assert max(volume.path.glob("*.nc")).read_bytes().count(b"x") == MIB
+
+
+@pytest.mark.parametrize("trigger", ["thread-local", "finalizer"])
+def test_checkpoint_returns_beside_threads_and_cyclic_garbage(space: Space, trigger: str) -> None:
+    program = """
+    import faulthandler, gc, sys, threading, time, tuplelog
+    trigger = sys.argv[2]
+    class Solver:
+        def __init__(self):
+            self.workspace = threading.local() if trigger == "thread-local" else None
+            self.cycle = self
+        def __del__(self):
+            if trigger == "finalizer":
+                # Releases the GIL, as the close of a file does.
+                time.sleep(0.01)
+    barrier = threading.Barrier(9)
+    def run_steps():
+        while True:
+            barrier.wait()
+    for _ in range(8):
+        threading.Thread(target=run_steps, daemon=True).start()
+    with tuplelog.open(sys.argv[1], "frames", "main") as process, open("log", "w"):
+        # Moves the next collection across the allocations of a checkpoint.
+        for object_count in range(max(gc.get_threshold()[0] - 100, 0), gc.get_threshold()[0]):
+            faulthandler.dump_traceback_later(60, exit=True)
+            barrier.wait()
+            gc.collect()
+            (thread := threading.Thread(target=time.sleep, args=[0.008])).start()
+            Solver()
+            objects = [[] for _ in range(object_count)]
+            process.checkpoint(b"1")
+            thread.join()
+            del objects
+    assert gc.isenabled()
+    """
+    command = create_command(program, space.cluster.client_file, trigger)[1:]
+    directory = space.create_directory()
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=300)
+    assert result.returncode == 0, result.stderr[-300:]
