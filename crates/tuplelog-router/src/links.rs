@@ -309,7 +309,25 @@ impl LinkMonitor {
 
     /// Returns the probe for the tick of an agent that was due at `due_at`.
     pub fn take_tick_probe(&mut self, now: Instant, due_at: Instant) -> Option<Probe> {
-        self.take_turn(now, due_at, PROBE_TICK_COUNT)
+        self.take_turn(now, due_at, PROBE_TICK_COUNT).or_else(|| self.take_scan_probe(now, due_at))
+    }
+
+    /// Returns an empty probe of another server while the oldest unanswered probe is in the second half of its
+    /// window. If the report had only that link until the turn of the next bad one, the control leader would
+    /// evict the server for a fault of this machine.
+    fn take_scan_probe(&mut self, now: Instant, started_at: Instant) -> Option<Probe> {
+        let ProbeConfig { interval, window, .. } = self.config;
+        let probes = self.links.values().flat_map(|link| &link.probe);
+        let first_started_at = (probes.map(|probe| probe.started_at).min())
+            .filter(|time| (window / 2..window).contains(&(now - *time)))?;
+        // A lost heartbeat is a sample of `interval`.
+        let is_recent_echo = |row: &Sample| row.echo_at >= first_started_at && row.delay < interval;
+        let is_untested =
+            |link: &Link| link.is_idle(now) && !link.samples.back().is_some_and(is_recent_echo);
+        let mut stores = self.rotation.as_ref()?.stores.iter();
+        let store = *stores.find(|store| self.links.get(store).is_none_or(is_untested))?;
+        self.links.entry(store).or_default().start_probe(started_at, now + window / 2);
+        Some(Probe { store, payload_bytes: 0, is_repetition: false })
     }
 
     /// Returns an empty probe of one of `silent_stores`, once in each window.

@@ -471,3 +471,28 @@ fn late_failures_of_connections_do_not_prolong_an_outage() {
     }
     assert!(fixture.list_bad_links().is_empty());
 }
+
+/// The control leader evicts a server that has been the only bad link of an agent for 3 s.
+#[test]
+fn agent_reports_a_second_bad_link_within_a_window_of_the_first() {
+    for mask in (0..32u32).filter(|mask| matches!(mask.count_ones(), 2 | 3)) {
+        for offset_ms in (0..5_000).step_by(500) {
+            let mut fixture = Fixture::start_agent(5);
+            fixture.run_for(offset_ms);
+            let stores = (0..5).filter(|store| mask >> store & 1 == 1).map(StoreId);
+            fixture.faults.extend(stores.map(|store| (store, Fault::Delay(100_000 * STEP))));
+            let mut single_link_time = Duration::ZERO;
+            for _ in 0..100 {
+                fixture.run_for(100);
+                if fixture.list_links(|_, _| false).len() == 1 {
+                    single_link_time += 100 * STEP;
+                }
+            }
+            assert!(fixture.list_links(|_, _| false).len() > 1);
+            assert!(
+                single_link_time <= 2_000 * STEP,
+                "mask {mask:05b}, offset_ms {offset_ms}: one bad link for {single_link_time:?}"
+            );
+        }
+    }
+}
