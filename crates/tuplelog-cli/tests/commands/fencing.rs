@@ -101,6 +101,24 @@ fn successor_of_one_frozen_server_forms_a_majority_with_a_peer() {
     take_items(&cluster, 200, |_| PAYLOAD_BYTES);
 }
 
+/// A follower sends nothing on the lane of the entries, which still leads to its predecessor.
+#[test]
+fn successor_of_a_frozen_follower_receives_chunks() {
+    const CHUNKED_BYTES: usize = 70_000;
+    let cluster = start_cluster("");
+    let mut producer = open_process(&cluster, "producer");
+    let mut put_chunked_items =
+        |ids: Range<i64>| ids.for_each(|id| producer.put(create_item(id, CHUNKED_BYTES)).unwrap());
+    put_chunked_items(0..30);
+    wait_for_status(&cluster, "it is healthy", |status| status.healthy);
+    cluster.0.pause_node(SERVERS[2]).unwrap();
+    let _successor = spawn_successor(&cluster, SERVERS[2]);
+    wait_for_status(&cluster, "the successor is up", |status| status.healthy);
+    cluster.0.kill_node(SERVERS[1]).unwrap();
+    put_chunked_items(30..60);
+    take_items(&cluster, 60, |_| CHUNKED_BYTES);
+}
+
 #[test]
 fn idle_server_exits_when_the_fence_of_its_data_directory_is_removed() {
     let cluster = start_cluster("");

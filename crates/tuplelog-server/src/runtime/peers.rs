@@ -3,9 +3,10 @@
 //! Two engines with the same number share one connection of each lane for both directions, so that a response
 //! carries the TCP acknowledgement of its request. Either opens it. If both do, that of the lower
 //! store id stays. A store that dials later has a new process, whose predecessor may be paused with
-//! the old connection open.
+//! the old connection open. So a new process dials every lane that it needs to receive on, and a duplicate
+//! that its dialer does not close replaces the connection that had stayed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -72,6 +73,13 @@ enum Link {
 }
 
 impl Link {
+    fn dial(dialer: &Dialer, (from, to): (StoreId, StoreId), engine: EngineId, lane: Lane) -> Self {
+        let (dialer, purpose) =
+            (dialer.clone(), Purpose::Replication { from, lane: encode_lane(engine, lane) });
+        let attempt = async move { dialer.connect(to, purpose).await }.boxed();
+        Self::Connecting { attempt, waiting_messages: Vec::new() }
+    }
+
     /// Replaces the link by `connection`, which also takes the messages that waited for one.
     fn set_connection(
         &mut self,
@@ -117,13 +125,22 @@ fn queue_message(connection: &mut Connection, message: &PeerMessage) {
     }
 }
 
+struct ReceiveOnly {
+    from: StoreId,
+    connection: Connection,
+    /// For a duplicate, its lane and the time by which its dialer has closed it if it has the other connection.
+    duplicate: Option<(Lane, Instant)>,
+}
+
 pub(super) struct Peers {
     dialer: Dialer,
     store: StoreId,
     engine: EngineId,
     links: BTreeMap<(StoreId, Lane), Link>,
     /// Duplicates that their dialer will close, and connections of engines with another number.
-    receive_only: Vec<(StoreId, Connection)>,
+    receive_only: Vec<ReceiveOnly>,
+    /// The stores that this process has sent a message to.
+    contacted_stores: BTreeSet<StoreId>,
     /// The stores whose main connection was retransmitting at the last check, and the time of the next.
     stuck_stores: Vec<StoreId>,
     check_at: Instant,
@@ -131,8 +148,18 @@ pub(super) struct Peers {
 
 impl Peers {
     pub fn new(dialer: Dialer, store: StoreId, engine: EngineId) -> Self {
-        let (links, receive_only, stuck_stores) = Default::default();
-        Self { dialer, store, engine, links, receive_only, stuck_stores, check_at: Instant::now() }
+        let (links, receive_only, contacted_stores, stuck_stores) = Default::default();
+        let check_at = Instant::now();
+        Self {
+            dialer,
+            store,
+            engine,
+            links,
+            receive_only,
+            contacted_stores,
+            stuck_stores,
+            check_at,
+        }
     }
 
     /// Takes over a connection that another thread accepted.
@@ -145,7 +172,7 @@ impl Peers {
         };
         let mut own_lanes = [Lane::Main, Lane::Bulk, Lane::Liveness].into_iter();
         let Some(lane) = own_lanes.find(|own| encode_lane(self.engine, *own) == lane) else {
-            return self.receive_only.push((from, connection));
+            return self.receive_only.push(ReceiveOnly { from, connection, duplicate: None });
         };
         let has_dialed = match self.links.get(&(from, lane)) {
             Some(Link::Connecting { .. }) => true,
@@ -156,7 +183,8 @@ impl Peers {
             _ => false,
         };
         if has_dialed && self.store < from {
-            return self.receive_only.push((from, connection));
+            let duplicate = Some((lane, Instant::now() + NETWORK.connect_timeout));
+            return self.receive_only.push(ReceiveOnly { from, connection, duplicate });
         }
         let link = self.links.entry((from, lane)).or_insert(Link::Closed);
         link.set_connection(connection, from, has_heartbeats(self.engine, lane));
@@ -168,7 +196,17 @@ impl Peers {
             true => Lane::Liveness,
             false => message.get_lane(),
         };
+        if self.contacted_stores.insert(store) && self.engine.kind != ShardKind::Control {
+            let has_chunks = self.engine.kind != ShardKind::Tuple;
+            for lane in [Lane::Main, if has_chunks { Lane::Bulk } else { Lane::Liveness }] {
+                let dial = || Link::dial(&self.dialer, (self.store, store), self.engine, lane);
+                self.links.entry((store, lane)).or_insert_with(dial);
+            }
+        }
         let link = self.links.entry((store, lane)).or_insert(Link::Failed { retry_at: now });
+        if matches!(link, Link::Failed { retry_at } if *retry_at <= now) {
+            *link = Link::dial(&self.dialer, (self.store, store), self.engine, lane);
+        }
         match link {
             Link::Connected { connection, .. } if connection.queued_bytes() < MAX_QUEUED_BYTES => {
                 queue_message(connection, &message)
@@ -181,13 +219,6 @@ impl Peers {
                 if waiting_messages.len() < MAX_WAITING_MESSAGE_COUNT =>
             {
                 waiting_messages.push(message)
-            }
-            Link::Failed { retry_at } if *retry_at <= now => {
-                let lane = encode_lane(self.engine, lane);
-                let (dialer, purpose) =
-                    (self.dialer.clone(), Purpose::Replication { from: self.store, lane });
-                let attempt = async move { dialer.connect(store, purpose).await }.boxed();
-                *link = Link::Connecting { attempt, waiting_messages: vec![message] };
             }
             _ => {}
         }
@@ -207,6 +238,12 @@ impl Peers {
 
     /// Writes the queued messages, and returns the stores whose connections failed.
     pub fn flush(&mut self, context: &mut Context<'_>, now: Instant) -> Vec<StoreId> {
+        let is_overdue = |own: &mut ReceiveOnly| own.duplicate.is_some_and(|(_, end)| end <= now);
+        for own in self.receive_only.extract_if(.., is_overdue) {
+            let (lane, _) = own.duplicate.expect("only a duplicate is overdue");
+            let link = self.links.entry((own.from, lane)).or_insert(Link::Closed);
+            link.set_connection(own.connection, own.from, has_heartbeats(self.engine, lane));
+        }
         let mut unreachable_stores = Vec::new();
         self.links.retain(|&(store, lane), link| {
             if let Err(cause) = link.flush(context, self.store, has_heartbeats(self.engine, lane)) {
@@ -239,7 +276,7 @@ impl Peers {
             }
             result.is_ok()
         };
-        self.receive_only.retain_mut(|(from, connection)| receive(*from, connection));
+        self.receive_only.retain_mut(|own| receive(own.from, &mut own.connection));
         for (&(from, _), link) in &mut self.links {
             if let Link::Connected { connection, .. } = link
                 && !receive(from, connection)
