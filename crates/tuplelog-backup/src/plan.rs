@@ -216,16 +216,17 @@ fn find_older_copies(
 ) -> BTreeMap<StoreId, String> {
     let pairs =
         copies.values().flat_map(|&first| copies.values().map(move |&second| (first, second)));
-    // Each start and each clean stop changes a record, so parts with equal records are from one time.
+    // Each clean stop and the next start change a record, so parts with equal records of all stores are from one time.
     let is_simultaneous =
         |first: &Manifest, second: &Manifest| first.run_records == second.run_records;
     let has_shared_records = copies.values().all(|(_, part)| part.seeds.is_empty());
 
     // A mark shows only the stores that the newer copy has heard from. A sole replica has no peer with
-    // its marks, and without shared records nothing shows which other stores are as old as those. But each
+    // its marks, and with seeds or after a crash no record shows which other stores are as old as those. But each
     // start of a server lengthens the history.
     let mut newer_stores = set.find_old_stores();
-    if replica_count == 1 || (!has_shared_records && !newer_stores.is_empty()) {
+    let lacks_records = copies.values().any(|copy| has_recorded_token(*copy).is_none());
+    if replica_count == 1 || ((!has_shared_records || lacks_records) && !newer_stores.is_empty()) {
         for (own @ (copy, part), other @ (other_copy, other_part)) in pairs.clone() {
             let is_proven_current = is_simultaneous(part, other_part)
                 && [own, other].map(has_recorded_token) == [Some(true); 2];

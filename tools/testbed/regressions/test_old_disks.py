@@ -8,6 +8,7 @@ import socket
 import pytest
 
 import tuplelog
+from testbed.processes import kill_processes
 from testbed.waiting import wait_until
 
 SERVER_COUNT = 9
@@ -18,8 +19,10 @@ def put_tuples(cluster, space):
         process.put_many([(space, index, bytes(70_000)) for index in range(32)])
 
 
-def back_up_servers(cluster, names, backup_path, has_seeds):
+def back_up_servers(cluster, names, backup_path, has_seeds, is_crash):
     cluster.run_checked("upgrade", "wait")
+    if is_crash:
+        kill_processes([node.pid for node in cluster.get_nodes("server")])
     cluster.stop()
     lines = (cluster.directory / "server.toml").read_text().splitlines()
     if has_seeds:
@@ -38,8 +41,9 @@ def list_voters(cluster):
     return {shard["name"]: set(shard["servers"]) for shard in cluster.get_status()["shards"]}
 
 
+@pytest.mark.parametrize("is_crash", [False, True])
 @pytest.mark.parametrize("has_seeds", [False, True])
-def test_restore_of_two_days_reports_each_shard_whose_majority_is_old(cluster, has_seeds):
+def test_restore_of_two_days_reports_each_shard_whose_majority_is_old(cluster, has_seeds, is_crash):
     shard_options = ["--tuple-shards", "5", "--chunk-shards", "3", "--checkpoint-shards", "1"]
     cluster.start("--servers", str(SERVER_COUNT), "--racks", "3", *shard_options)
     names = [node.name for node in cluster.get_nodes("server")]
@@ -49,7 +53,7 @@ def test_restore_of_two_days_reports_each_shard_whose_majority_is_old(cluster, h
         put_tuples(cluster, day)
         cluster.wait_until_healthy()
         voters = list_voters(cluster)
-        back_up_servers(cluster, names, root / day, has_seeds)
+        back_up_servers(cluster, names, root / day, has_seeds, is_crash)
     generator = random.Random(0)
     late_sets = [{name} for name in names]
     late_sets += [set(generator.sample(names, count)) for count in range(2, SERVER_COUNT)]
