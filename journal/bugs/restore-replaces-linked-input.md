@@ -11,9 +11,10 @@ link is back, and the restore wrote the checkpoint over the shared file.
 contents replaces the link, with a warning.
 
 **Rejected or wrong.** The first fix refused such a restore. A tester showed that this failed every successor of a model that points `latest` to each complete
-file, because that link is newer than its file too. The two cannot be told apart, but replacing the link is right for both. Its price is that a link to a scratch
+file, because that link is newer than its file too. The two cannot be told apart, and I took replacing the link to be right for both. A second tester showed a wrong result for a model that rewrites one file, renews the link, and reads
+the file by its own name. So a checkpoint makes the process the owner of a file that was modified after the open. The price of replacing the link is that a link to a scratch
 file system is lost, if the script makes it anew and the process does not own its target. A standby or a replay is still refused, because no lock covers the link.
 
-**What remains.** A process that restores a checkpoint with the very contents of that file becomes its owner. `restore_directory` has no such check, because the time of a directory says nothing of its files.
+**What remains.** Such a model still reads its later file if the lock file that names the owner is gone. A process that restores a checkpoint with the very contents of that file becomes its owner. `restore_directory` has no such check, because the time of a directory says nothing of its files.
 
-**Test.** `restore_never_replaces_an_input_that_its_path_links_to` and `test_restore_replaces_a_link_to_a_newer_restart_file`.
+**Test.** `restore_never_replaces_an_input_that_its_path_links_to`, `test_restore_replaces_a_link_to_a_newer_restart_file` and `test_restore_writes_through_a_link_that_the_program_renews`.

@@ -81,6 +81,11 @@ impl Claimant {
         })
     }
 
+    /// Returns whether the file at `path` has been modified since the handle was opened.
+    pub fn is_older_than_file(self, path: &Path) -> bool {
+        fs::metadata(path).and_then(|file| file.modified()).is_ok_and(|time| self.opened_at < time)
+    }
+
     /// Returns whether another handle has restored into `path` since this one was opened. The clock of that
     /// handle may be behind, so a file that is still as it was restored counts too.
     fn has_foreign_restore(self, path: &Path) -> io::Result<bool> {

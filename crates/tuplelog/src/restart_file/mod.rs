@@ -154,9 +154,14 @@ impl RestartFiles {
         use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
         match resolve_links(path, |_| Ok(()))
             .and_then(|target| self.claim_target(&target, is_restore))
-            .and_then(
-                |()| if is_link_to_input(path) { Ok(()) } else { self.record_owner(is_restore) },
-            ) {
+            .and_then(|()| match is_link_to_input(path) {
+                false => self.record_owner(is_restore),
+                // The program has written the file and then linked it. No restore has claimed that file.
+                true if !is_restore && self.claimant.is_older_than_file(path) => {
+                    self.record_owner(true)
+                }
+                true => Ok(()),
+            }) {
             // No restore can replace a file in such a directory either.
             Err(cause)
                 if matches!(cause.kind(), NotFound | PermissionDenied | ReadOnlyFilesystem) =>
