@@ -45,8 +45,8 @@ The replacement is that of a drain: a fourth member, which is cancelled if the o
 | One of six links at 150 Mbit/s, against a share of 210, with tuples of 1 MiB | It was not evicted. In one run 10 chunk replicas moved after 13 s, and a recovery at 40 s took 3.0 s. With the loss at 20 s it took 4.8, 4.8, 3.5 and 6.8 s. In the last of those no replica had moved, which was not examined. |
 | The slow server and one other run 0.9.0 | 10.6 s. With the control leader on 0.9.0, 57.7 s. |
 
-The simulator bounds the copies after a fault by the bytes that were lost. Seed 2000000014, with 25% loss for 12 s, exceeded that: replicas moved away and back. A faulty server that was
-behind for 10 s now counts as lost there, as a silent one does after the repair delay.
+The simulator bounds the copies after a fault by the bytes that were lost. Seed 2000000014, with 25% loss for 12 s, exceeded that: replicas moved away and back. Counting a server that was
+behind for 10 s as lost made it pass, but a second reader found that wider than the rule itself, so the bound is as it was. The seed now passes by its schedule; the needless copy is open.
 
 ## What remains
 

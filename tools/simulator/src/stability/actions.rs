@@ -7,14 +7,11 @@ use tuplelog_protocol::cluster::ShardPlacement;
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::ClusterStatus;
 
-use super::SAMPLE_INTERVAL;
 use super::impairments::Host;
 use crate::world::World;
 
 /// A server may have been silent for this long when the operator sees that it is down.
 const MAX_DETECTION_TIME: Duration = Duration::from_secs(4);
-/// A replica that has been behind its leader for this long is no copy, and may be replaced.
-const LAG_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The bytes of the messages that the invariants are about.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -42,10 +39,7 @@ pub(super) struct ActionLog {
     /// Every host that has been blamed, with the first cause.
     pub blamed_hosts: BTreeMap<Host, String>,
     down_since: BTreeMap<usize, Instant>,
-    sampled_at: Instant,
-    /// For how long each server has been up with a voter that is behind.
-    lag_durations: BTreeMap<usize, Duration>,
-    /// The servers that have been silent for the repair delay, or behind for `LAG_TIMEOUT`.
+    /// The servers that have been silent for the repair delay.
     pub lost_servers: BTreeSet<usize>,
     /// The fewest chunk replicas that each server has had.
     pub min_replica_counts: BTreeMap<usize, usize>,
@@ -59,8 +53,6 @@ impl ActionLog {
             last_action: start,
             blamed_hosts: BTreeMap::new(),
             down_since: BTreeMap::new(),
-            sampled_at: world.environment.now,
-            lag_durations: BTreeMap::new(),
             lost_servers: BTreeSet::new(),
             min_replica_counts: BTreeMap::new(),
         };
@@ -97,19 +89,9 @@ impl ActionLog {
         for (host, cause) in blamed_hosts {
             self.blamed_hosts.entry(host).or_insert(cause);
         }
-        let elapsed = environment.now - std::mem::replace(&mut self.sampled_at, environment.now);
         for server in &status.servers {
-            let store = server.descriptor.store;
-            let index = environment.stores[&store];
+            let index = environment.stores[&server.descriptor.store];
             if server.is_up {
-                let mut shards = status.shards.iter().filter(|own| own.voters.contains(&store));
-                if shards.any(|shard| !shard.current_voters.contains(&store)) {
-                    let duration = self.lag_durations.entry(index).or_default();
-                    *duration += elapsed;
-                    if *duration + 2 * SAMPLE_INTERVAL >= LAG_TIMEOUT {
-                        self.lost_servers.insert(index);
-                    }
-                }
                 self.down_since.remove(&index);
                 continue;
             }
