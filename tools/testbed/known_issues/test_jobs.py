@@ -70,10 +70,11 @@ def test_closed_restart_file_is_accepted_beside_a_forked_pool(
     program = """
     import multiprocessing, sys, threading, time, tuplelog
     def run_pools():
-        while sys.argv[1] == "False":
+        while sys.argv[1] == "False" and not is_done:
             with multiprocessing.Pool(1) as pool:
                 pool.map(time.sleep, [0.5])
-    threading.Thread(target=run_pools, daemon=True).start()
+    is_done, thread = False, threading.Thread(target=run_pools, daemon=True)
+    thread.start()
     with tuplelog.open() as process:
         for step in range(2000):
             process.restart_path.write_bytes(bytes(1_000_000))
@@ -81,6 +82,9 @@ def test_closed_restart_file_is_accepted_beside_a_forked_pool(
                 process.checkpoint_file(process.restart_path)
             except ValueError as error:
                 print(error)
+    # Python can deadlock at its exit while a thread uses a pool.
+    is_done = True
+    thread.join()
     """
     space.submit_job(*create_command(program, is_control))
     wait_until(lambda: space.get_job_state() == "finished", 120)
