@@ -28,6 +28,8 @@ module tuplelog_calls
     !> Whether `handle` only remains to repeat the error of `close_after_failed_copy`.
     logical :: has_failed_copy = .false.
     type(process_identity) :: identity
+    !> gfortran does not initialize the copies of an OpenMP `private` clause, so `handle` counts only if this matches it.
+    integer(c_int32_t) :: checksum = 0
   end type
 
   !> Adds a tuple, or the tuple of some fields and an array, and returns once it is durable.
@@ -73,7 +75,7 @@ contains
     if (present(space)) options%space = convert_string(space, strings(2))
     if (present(name)) options%name = convert_string(name, strings(3))
     if (present(deadline)) options%deadline_seconds = deadline
-    if (process%has_failed_copy) call tuplelog_close(process)
+    if (process%has_failed_copy .or. .not. c_associated(get_handle(process))) call tuplelog_close(process)
     ! Any other earlier handle may be in use through a copy of `process`, so it cannot be freed here.
     if (c_associated(process%handle)) then
       call reject_argument("the process variable is already open; call tuplelog_close first", stat)
@@ -98,6 +100,7 @@ contains
     else
       status = c_open(options, process%handle)
     end if
+    process%checksum = compute_checksum(process%handle)
     call report_status(status, stat)
     if (status /= tuplelog_status_ok) return
     process%identity = process_identity(.true., c_associated(c_restored_checkpoint(process%handle, length)), &
@@ -128,7 +131,7 @@ contains
   !> Frees `process` without finishing it. To the cluster this is a crash.
   subroutine tuplelog_close(process)
     type(tuplelog_process), intent(inout) :: process
-    call c_close(process%handle)
+    call c_close(get_handle(process))
     process%handle = c_null_ptr
     process%has_failed_copy = .false.
   end subroutine
@@ -360,7 +363,14 @@ contains
 
   pure type(c_ptr) function get_handle(process)
     type(tuplelog_process), intent(in) :: process
-    get_handle = process%handle
+    get_handle = c_null_ptr
+    if (process%checksum == compute_checksum(process%handle)) get_handle = process%handle
+  end function
+
+  pure integer(c_int32_t) function compute_checksum(handle)
+    type(c_ptr), intent(in) :: handle
+    integer(c_int32_t), parameter :: salt = 1540483477
+    compute_checksum = ieor(int(ibits(transfer(handle, 0_c_intptr_t), 3, 31), c_int32_t), salt)
   end function
 
   !> No replay repeats what was written before a checkpoint or `tuplelog_finish`. After a write error, the

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 
 use pyo3::buffer::PyBuffer;
-use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::exceptions::{PyMemoryError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{
@@ -254,7 +254,7 @@ pub fn extract_each<T: BorrowsArrays>(
         let mut converted = extract(&item?)
             .map_err(|error| add_context(iterable.py(), error, format_args!("item {index}")))?;
         if is_lazy {
-            converted.copy_arrays();
+            converted.copy_arrays()?;
         }
         Ok(converted)
     };
@@ -265,8 +265,8 @@ pub trait BorrowsArrays {
     fn list_values(&mut self) -> impl Iterator<Item = &mut Value>;
 
     /// Lets the program modify the arrays that were read in place.
-    fn copy_arrays(&mut self) {
-        self.list_values().for_each(copy_array);
+    fn copy_arrays(&mut self) -> PyResult<()> {
+        self.list_values().try_for_each(copy_array)
     }
 }
 
@@ -291,17 +291,25 @@ impl BorrowsArrays for Template {
     }
 }
 
-fn copy_array(value: &mut Value) {
+fn copy_array(value: &mut Value) -> PyResult<()> {
     let arrays = match value {
         Value::Array(array) => std::slice::from_mut(array),
         Value::Composite(composite) => &mut composite.arrays[..],
         _ => &mut [],
     };
     for array in arrays {
-        let (shape, data) = (array.shape().to_vec(), Bytes::copy_from_slice(array.data()));
-        *array = Array::new(array.element_type(), array.order(), shape, data)
+        let (shape, length, mut data) = (array.shape().to_vec(), array.data().len(), Vec::new());
+        data.try_reserve_exact(length).map_err(|_| {
+            PyMemoryError::new_err(format!(
+                "cannot allocate {length} bytes for the copy of an array; `put_many` and \
+                 `put_and_take_each` read the arrays of a list in place"
+            ))
+        })?;
+        data.extend_from_slice(array.data());
+        *array = Array::new(array.element_type(), array.order(), shape, Bytes::from(data))
             .expect("the copy has the length of a valid array");
     }
+    Ok(())
 }
 
 pub fn convert_value(py: Python<'_>, value: Value) -> PyResult<Bound<'_, PyAny>> {

@@ -413,7 +413,7 @@ impl Process {
     /// Start a `put_and_take_each` that continues while the program computes. It copies arrays.
     fn start_exchange(&self, tuples: &Object<'_>, templates: &Object<'_>) -> PyResult<()> {
         let (py, mut tuples) = (tuples.py(), extract_each(tuples, extract_tuple)?);
-        tuples.iter_mut().for_each(Tuple::copy_arrays);
+        tuples.iter_mut().try_for_each(Tuple::copy_arrays)?;
         let templates = extract_each(templates, extract_template)?;
         self.run_call(py, move |process| process.start_exchange(tuples, &templates))
     }

@@ -13,7 +13,7 @@ use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::job::{AssignmentId, environment};
-use tuplelog_protocol::program::Program;
+use tuplelog_protocol::program::{PART_SERVER_NAME, Program};
 use tuplelog_protocol::shim::WorkerIdentity;
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_protocol::timing::COMMANDS;
@@ -69,6 +69,7 @@ pub struct OpenOptions {
     mode: OpenMode,
     is_external: bool,
     has_fixed_intervals: bool,
+    is_part_server: bool,
     stream_index: Option<u32>,
     script: Option<Script>,
     program_file: Option<PathBuf>,
@@ -190,6 +191,13 @@ impl OpenOptions {
     #[must_use]
     pub fn fixed_intervals(self) -> Self {
         Self { has_fixed_intervals: true, ..self }
+    }
+
+    /// For a part server of `tuplelog exec`: makes the job pin the declared files, but not the executable.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn part_server(self) -> Self {
+        Self { is_part_server: true, ..self.script(Script::default()) }
     }
 
     /// For `job branch`: writes a copy to the reserved `space`, as part of no worker.
@@ -367,9 +375,13 @@ impl OpenOptions {
         let cache_directory = get_digest_directory();
         let program =
             identify_program(self.script.as_ref(), &declared_paths, cache_directory.as_deref());
-        program.map(Arc::new).map_err(|cause| {
+        let mut program = program.map_err(|cause| {
             Error::Configuration(format!("cannot identify the files of this program: {cause}"))
-        })
+        })?;
+        if self.is_part_server {
+            program.main.name = PART_SERVER_NAME.into();
+        }
+        Ok(Arc::new(program))
     }
 
     fn resolve_session(

@@ -8,6 +8,8 @@ use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, Stdin};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::job::environment;
+use tuplelog_protocol::timing::NETWORK;
+use tuplelog_transport::ConnectError;
 
 use super::GangFiles;
 use super::messages::{LaunchConnection, LaunchRequest, LaunchResponse, create_dialer, read_piece};
@@ -18,6 +20,11 @@ pub const LAUNCH_COMMAND_NAME: &str = "tuplelog-launch";
 
 /// The exit code of ssh for its own errors.
 const ERROR_EXIT_CODE: i32 = 255;
+
+/// The command by which Open MPI asks a host for the syntax in which it must write the command of its daemon.
+const SHELL_PROBE: &str = "echo $SHELL";
+/// A launched command runs in `sh`, whatever the login shell is. For that name, Open MPI would also read `./.profile`.
+const SHELL_PROBE_REPLY: &str = "/bin/bash";
 
 /// Runs the command in `arguments` with the variables of this process that are not local, and exits with its code.
 pub fn run_launch_command(arguments: &[OsString], is_local_variable: fn(&str) -> bool) -> ! {
@@ -50,6 +57,9 @@ async fn launch_command(
             "{host:?} is no machine of this gang, which has {hosts:?}; give the MPI launcher no hosts"
         )));
     };
+    if words == [SHELL_PROBE] {
+        return writeln!(io::stdout(), "{SHELL_PROBE_REPLY}").map(|()| 0);
+    }
     let working_directory = env::current_dir().ok();
     let is_local = |name: &OsStr| name.to_str().is_some_and(is_local_variable);
     let environment = Vec::from_iter(env::vars_os().filter(|(name, _)| !is_local(name)));
@@ -57,7 +67,14 @@ async fn launch_command(
     command.push(words.join(OsStr::new(" ")));
     let run_command = async {
         let dialer = create_dialer(|name| env::var(name).ok())?;
-        let mut connection = LaunchConnection::connect(&dialer, endpoint).await?;
+        let mut notice_delay = Some(NETWORK.request_timeout);
+        let report_retry = |cause: &ConnectError, duration| {
+            if notice_delay.take_if(|delay| duration >= *delay).is_some() {
+                let host = &endpoint.host;
+                let _ = writeln!(io::stderr(), "{LAUNCH_COMMAND_NAME}: {host}: {cause}; retrying");
+            }
+        };
+        let mut connection = LaunchConnection::connect(&dialer, endpoint, report_retry).await?;
         connection.queue_message(&LaunchRequest::Run {
             command,
             environment,

@@ -37,17 +37,20 @@ const PATH_VARIABLES: [(&str, &str); 8] = [
 
 /// These keep the launchers from using the hosts and the commands of a batch system, whose ranks would not be
 /// below a shim. Every daemon starts from the machine of the launcher, because the path of the launch command
-/// differs between machines. Hydra would overwrite the variables of each machine with those of that one.
-const FIXED_VARIABLES: [(&str, &str); 12] = [
+/// differs between machines. Hydra would overwrite the variables of each machine with those of that one. Open MPI would
+/// write its commands for the login shell of the account, unless it asks the launch command.
+const FIXED_VARIABLES: [(&str, &str); 14] = [
     ("HYDRA_LAUNCHER", "rsh"),
     ("HYDRA_LAUNCHER_EXTRA_ARGS", ""),
     ("HYDRA_RMK", "user"),
     ("HYDRA_ENV", "none"),
     ("OMPI_MCA_plm", "rsh"),
+    ("OMPI_MCA_plm_rsh_assume_same_shell", "0"),
     ("OMPI_MCA_plm_rsh_no_tree_spawn", "1"),
     ("OMPI_MCA_ras", "^slurm,tm,pbs,lsf,gridengine"),
     ("OMPI_MCA_ess", "^slurm,tm,lsf"),
     ("PRTE_MCA_plm", "ssh"),
+    ("PRTE_MCA_plm_ssh_assume_same_shell", "0"),
     ("PRTE_MCA_plm_ssh_no_tree_spawn", "1"),
     ("PRTE_MCA_ras", "^slurm,tm,pbs,lsf,gridengine"),
     ("PRTE_MCA_ess", "^slurm,tm,lsf,pals"),

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::gang::GangEndpoint;
 use tuplelog_protocol::shim::ShimRequest;
-use tuplelog_transport::{ConnectError, Connection, Dialer};
+use tuplelog_protocol::timing::NETWORK;
+use tuplelog_transport::{Backoff, ConnectError, Connection, ConnectionError, Dialer};
 
 /// The default capacity of a pipe.
 const PIECE_BYTES: usize = 64 << 10;
@@ -46,11 +48,26 @@ pub(super) enum LaunchResponse {
 pub(super) struct LaunchConnection(pub Connection);
 
 impl LaunchConnection {
-    /// Connects to `endpoint`. Only a refusal is an error: the leases decide whether a silent machine is lost.
-    pub async fn connect(dialer: &Dialer, endpoint: &GangEndpoint) -> io::Result<Self> {
+    /// Connects to `endpoint`. It retries after an error of the network, because the leases decide whether a
+    /// machine is lost, and passes each cause to `report_retry` with the time since the first attempt.
+    pub async fn connect(
+        dialer: &Dialer,
+        endpoint: &GangEndpoint,
+        mut report_retry: impl FnMut(&ConnectError, Duration),
+    ) -> io::Result<Self> {
+        let (start_time, mut backoff) = (Instant::now(), Backoff::default());
         let mut connection = loop {
             match dialer.connect_to_launch_server(endpoint.address).await {
-                Err(ConnectError::Timeout) => {}
+                Err(ConnectError::Timeout) => {
+                    report_retry(&ConnectError::Timeout, start_time.elapsed())
+                }
+                Err(cause)
+                    if is_network_error(&cause)
+                        && start_time.elapsed() < NETWORK.launch_retry_timeout =>
+                {
+                    report_retry(&cause, start_time.elapsed());
+                    tokio::time::sleep(backoff.next_delay()).await;
+                }
                 result => break Self(result.map_err(io::Error::other)?),
             }
         };
@@ -71,6 +88,17 @@ impl LaunchConnection {
     /// Cancel-safe.
     pub async fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         codec::decode(&self.0.receive().await.map_err(io::Error::other)?).map_err(io::Error::other)
+    }
+}
+
+/// A refusal comes from the machine itself, whose launch server has ended. That server closes a connection whose
+/// handshake an outage has delayed.
+fn is_network_error(error: &ConnectError) -> bool {
+    match error {
+        ConnectError::Connection(ConnectionError::Io(cause)) => {
+            cause.kind() != io::ErrorKind::ConnectionRefused
+        }
+        error => matches!(error, ConnectError::Connection(ConnectionError::Closed)),
     }
 }
 

@@ -55,7 +55,7 @@ impl GangPeers {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run_exchange = move || {
             let dialer = create_dialer(|name| peers.metadata.get_variable(name).map(String::from))?;
-            let connect = |endpoint| LaunchConnection::connect(&dialer, endpoint);
+            let connect = |endpoint| LaunchConnection::connect(&dialer, endpoint, |_, _| ());
             runtime.block_on(async {
                 exchange(&mut try_join_all(peers.endpoints.iter().map(connect)).await?).await
             })

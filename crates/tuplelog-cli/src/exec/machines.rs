@@ -244,7 +244,7 @@ pub async fn serve_part(global: &GlobalOptions) -> anyhow::Result<ExitCode> {
     }
     let cluster = Cluster::load(global)?;
     let options = OpenOptions::new().cluster(&cluster.path).stream(index).fixed_intervals();
-    let mut process = options.open_async().await?;
+    let mut process = options.part_server().open_async().await?;
     scratch.restore_state(&mut process, &cluster).await?;
     process.complete_restore().await?;
     send_message(&mut output, &scratch.compute_initial_digest(&process).await?).await?;

@@ -31,7 +31,7 @@ use tokio::process::{Child, Command};
 use tokio::task::spawn_blocking;
 use tuplelog::{AsyncProcess, OpenOptions, SUSPENDED_EXIT_CODE, Script, Sequence};
 use tuplelog_protocol::job::environment;
-use tuplelog_protocol::timing::POLLING;
+use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 
 use self::background::wait_for_background_processes;
 pub use self::calls::{Call, CheckpointMode};
@@ -193,6 +193,7 @@ impl Supervisor {
         child: &mut Child,
     ) -> anyhow::Result<Option<ExitStatus>> {
         let mut poll_at = tokio::time::Instant::now();
+        let mut accept_at = Some(poll_at + SUPERVISION.script_start_timeout);
         loop {
             tokio::select! {
                 biased;
@@ -212,6 +213,10 @@ impl Supervisor {
                 () = tokio::time::sleep_until(poll_at) => {
                     let started_at = tokio::time::Instant::now();
                     self.process.check_failure()?;
+                    // The script cannot call this, and its first call may be hours away.
+                    if accept_at.take_if(|time| *time <= started_at).is_some() {
+                        self.process.complete_restore().await?;
+                    }
                     self.dangling_links.forget_resolved_links();
                     if let Some(marker) = &mut self.marker {
                         marker.save_if_written(&mut self.process, self.restart_sequence).await?;

@@ -52,6 +52,9 @@ define_timing! {
         /// The same for a command on another machine of a gang, which cannot reconnect. The leases
         /// end the gang sooner.
         launch_user_timeout = 24 * HOUR;
+        /// How long a connection to another machine of a gang is retried after errors of the
+        /// network. It exceeds any practical lease, so only a route or a firewall rule lasts as long.
+        launch_retry_timeout = 5 * MINUTE;
         /// How long the side that reconnects lets a connection be silent before it probes the peer.
         /// With calls in datagrams most connections are silent, and an overdue request tests its
         /// own sooner.

@@ -31,6 +31,9 @@ define_timing! {
         /// then the servers in its partition confirm heartbeats. Their senders reach a new leader
         /// within this time of its election.
         min_promotion_uptime = 1500 * MILLISECOND;
+        /// A script under `tuplelog exec` that runs for this long has accepted its restored files.
+        /// One that fails sooner leaves the replay barrier of a resume closed.
+        script_start_timeout = 5 * SECOND;
         /// The shortest lease that a cluster file may set.
         min_lease = 3 * SECOND;
         /// The mean time between two renewals of a worker that has hot standbys. They show that it

@@ -151,6 +151,14 @@ impl ControlState {
         }
         let member_count =
             counted_ranks.len() as u32 + ensemble.count_departures(Departure::Succeeded);
+        // The members that keep crashing in the same way would be retired next.
+        let shares_crash = |other: &&u32| {
+            let name = format!("{}-{other}", record.groups[index].name);
+            self.find_log(record.space, &name, 0).is_some_and(|peer| self.repeats_crash(peer, id))
+        };
+        let member_count = member_count
+            - counted_ranks.iter().filter(|&&other| other != rank).filter(shares_crash).count()
+                as u32;
         let has_opened = self.tables.assignments[&id].state != AssignmentState::Starting;
         let has_crashed = (has_opened || record.groups[index].stream_count == 0)
             && self.get_failure_history(id).is_some_and(|history| {
@@ -172,6 +180,18 @@ impl ControlState {
         self.get_ensemble_mut(job, index).record_departure(rank, Departure::Retired);
         self.end_process(id, CheckpointDisposal::RetainWithLog);
         true
+    }
+
+    /// Returns whether the worker `peer` has repeatedly crashed without progress, last with the cause of the worker `id`.
+    fn repeats_crash(&self, peer: ProcessId, id: ProcessId) -> bool {
+        let histories = self.get_failure_history(peer).zip(self.get_failure_history(id));
+        histories.is_some_and(|(history, own)| {
+            // A fault of a machine explains two crashes there, after which a worker moves.
+            let counts = history.counts.values().map(|count| count.crash_count);
+            let is_repeated =
+                counts.clone().filter(|&count| count > 0).count() > 1 || counts.sum::<u64>() > 2;
+            is_repeated && history.last_cause == own.last_cause
+        })
     }
 
     /// Returns whether the group of the worker `id` retires a member that reaches its failure limit.

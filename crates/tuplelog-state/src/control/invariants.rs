@@ -130,7 +130,7 @@ impl ControlState {
         let awaited = self.get_awaited_processes(id);
         assert_eq!(awaited.is_some(), job.state == JobState::Suspending, "job {id}");
         if let Some(awaited) = awaited {
-            assert!(!awaited.is_empty() && !job.barrier.is_closed(), "job {id}");
+            assert!(!awaited.is_empty(), "job {id}");
             assert!(awaited.iter().all(|id| job.remaining.contains(id)), "job {id}");
         }
     }

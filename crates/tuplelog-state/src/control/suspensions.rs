@@ -37,8 +37,13 @@ impl ControlState {
         };
         let remaining = self.tables.jobs.records[&job].remaining.iter().copied();
         let awaited: Set<_> = remaining.filter(is_awaited).collect();
-        // Until the barrier opens, no worker has saved a checkpoint or extended its log.
-        if awaited.is_empty() || self.is_job_barrier_closed(job) {
+        // Until the barrier opens, no worker has saved a checkpoint or extended its log. So only a `suspend`
+        // is worth the wait.
+        let is_cooperative =
+            |id: &ProcessId| self.tables.logs[id].asking_incarnation > Incarnation(0);
+        let awaits_suspend =
+            awaits_restarts && !timeout.is_zero() && awaited.iter().any(is_cooperative);
+        if awaited.is_empty() || (self.is_job_barrier_closed(job) && !awaits_suspend) {
             return self.complete_suspension(job);
         }
         self.set_job_state(job, JobState::Suspending);
@@ -141,7 +146,8 @@ impl ControlState {
         }
         // A program that has not asked `is_suspend_requested` since its resume may have changed, so the
         // next suspension expects no `suspend` of it.
-        for &id in suspension.awaited.iter().filter(|_| !suspension.timeout.is_zero()) {
+        let has_waited = !suspension.timeout.is_zero() && !self.is_job_barrier_closed(job);
+        for &id in suspension.awaited.iter().filter(|_| has_waited) {
             let log = self.get_log_mut(id);
             if !log.has_asked_for_suspension() {
                 log.asking_incarnation = Incarnation(0);
@@ -176,6 +182,9 @@ impl ControlState {
         assert!(self.tables.jobs.records[&job].is_active(), "job {job} fails while it is stopped");
         self.unassign_worker(id, WorkerState::Failed);
         if self.tables.jobs.suspensions.contains_key(&job) {
+            if self.is_job_barrier_closed(job) {
+                return self.complete_suspension(job);
+            }
             return self.stop_awaiting_checkpoint(job, id);
         }
         self.begin_suspension(job, timeout);

@@ -1,8 +1,8 @@
 //! Keeps the files that a restore must not delete, under another name.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::session_driver::report_warning;
@@ -55,11 +55,30 @@ pub(crate) fn displace_path(path: &Path) -> io::Result<PathBuf> {
             Err(cause) if cause.kind() == ErrorKind::AlreadyExists => continue,
             result => result?,
         }
-        return fs::rename(path, &name).map(|()| PathBuf::from(&name)).inspect_err(|_| {
+        return move_path(path, name.as_ref()).map(|()| PathBuf::from(&name)).inspect_err(|_| {
             let _ = if is_directory { fs::remove_dir(&name) } else { fs::remove_file(&name) };
         });
     }
     unreachable!("a number is unused")
+}
+
+/// Like `fs::rename`. An overlay mount renames no directory of its lower layers, so the entries of one are moved
+/// separately. After a crash in between, each entry has one of the two paths.
+fn move_path(source: &Path, target: &Path) -> io::Result<()> {
+    match fs::rename(source, target) {
+        Err(cause)
+            if cause.kind() == ErrorKind::CrossesDevices && source.symlink_metadata()?.is_dir() => {
+        }
+        result => return result,
+    }
+    let permissions = source.metadata()?.permissions();
+    let _ = fs::set_permissions(source, Permissions::from_mode(permissions.mode() | 0o700));
+    fs::create_dir_all(target)?;
+    for entry in fs::read_dir(source)?.collect::<io::Result<Vec<_>>>()? {
+        move_path(&entry.path(), &target.join(entry.file_name()))?;
+    }
+    fs::set_permissions(target, permissions)?;
+    fs::remove_dir(source)
 }
 
 /// Returns whether every byte and link below `old_path` is also below `new_path`. It follows no link.

@@ -10,6 +10,7 @@ use crate::{AsyncProcess, Result};
 
 impl AsyncProcess {
     pub(crate) async fn run_file_restore(&mut self, path: &Path) -> Result<bool> {
+        self.check_no_exchange()?;
         self.check_locks_cover_machines(path)?;
         let is_restored = self.restore_saved_file(path).await?;
         self.check_initial_state(path).await.map(|()| is_restored)

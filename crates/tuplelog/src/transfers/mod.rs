@@ -57,6 +57,7 @@ impl AsyncProcess {
     /// `complete_restore`. A read-only handle is no incarnation, and passes.
     #[doc(hidden)]
     pub async fn confirm_incarnation(&mut self) -> Result<()> {
+        self.check_no_exchange()?;
         if self.is_read_only {
             return Ok(());
         }

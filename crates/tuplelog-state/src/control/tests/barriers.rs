@@ -182,3 +182,38 @@ fn finish_waits_for_no_barrier_and_the_success_of_its_worker_is_deferred() {
     state.start_worker(&workers[1]);
     assert_eq!(state.get_job().finished_count, 1);
 }
+
+/// Returns a resumed job with two workers that have asked `is_suspend_requested`, after a `job suspend`.
+fn suspend_cooperative_job_behind_barrier() -> (ControlState, Vec<Assignment>) {
+    let (mut state, workers) = start_job(2);
+    for worker in &workers {
+        let opened = state.open_worker(worker).unwrap();
+        state.report_progress(&opened, RecoveryProgress::Cooperative);
+    }
+    let (mut state, workers) = resume_job(state, 0);
+    state.change_first_job(SUSPEND).unwrap();
+    assert!(state.is_job_barrier_closed(JOB));
+    (state, workers)
+}
+
+#[test]
+fn suspension_behind_the_barrier_awaits_suspend_also_after_a_timeout() {
+    let (mut state, workers) = resume_job(suspend_cooperative_job_behind_barrier().0, 0);
+    state.change_first_job(SUSPEND).unwrap();
+
+    let opened = workers.iter().flat_map(|worker| state.start_worker(worker)).collect::<Vec<_>>();
+    opened.chunks(1).for_each(|parts| _ = state.commit_parts(parts, 1).unwrap());
+
+    assert_eq!(state.get_job().state, JobState::Suspending);
+}
+
+#[test]
+fn failure_behind_the_barrier_ends_a_suspension_at_once() {
+    let (mut state, workers) = suspend_cooperative_job_behind_barrier();
+    let Assignment { process, epoch, .. } = workers[0];
+    let report = ExitReport { process, epoch, cause: CRASH, output_tail: String::new() };
+
+    state.run_command(ControlCommand::ReportExit(report, FailureAction::FailJob)).unwrap();
+
+    assert_eq!(state.get_job().state, JobState::Failed);
+}

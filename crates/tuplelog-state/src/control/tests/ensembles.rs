@@ -66,6 +66,25 @@ fn members_are_retired_down_to_min_count_and_the_next_failure_fails_the_job() {
 }
 
 #[test]
+fn crash_that_would_leave_fewer_than_min_count_members_retires_nobody() {
+    let cases = [(3, 1, 1, true), (3, 2, 1, false), (3, 1, 2, true), (1, 1, 1, false)];
+    for (crash_count, peer_code, min_count, is_shared) in cases {
+        let mut state = start_ensemble(3, min_count, 3);
+        let workers = state.list_assignments(1);
+        for mut worker in workers[min_count as usize..].iter().cloned() {
+            for _ in 0..crash_count {
+                worker = state.exit_worker(&worker, ExitCause::Code(peer_code)).unwrap();
+            }
+        }
+        state.open_worker(&workers[0]).unwrap();
+
+        state.reach_failure_limit(&workers[0], ExitCause::Code(1));
+
+        assert_eq!(state.get_view().active_ranks.contains(&0), is_shared, "{crash_count}");
+    }
+}
+
+#[test]
 fn shards_keep_the_log_of_a_retired_member_until_an_operator_frees_it() {
     for is_job_deleted in [false, true] {
         let mut state = start_ensemble(3, 2, 3);

@@ -1,15 +1,22 @@
-"""Correct programs that crash, or whose job fails."""
+"""Correct programs do not crash, and their jobs do not fail."""
 
 import os
+import re
 import shutil
 import subprocess
 
 import pytest
 
 from testbed.cluster import Cluster
-from testbed.network import run_shell
+from testbed.network import drop_packets, run_shell
 from testbed.processes import kill_started_processes
-from testbed.regressions.scripts import IN_PLACE, create_arguments, write_file
+from testbed.regressions.scripts import (
+    IN_PLACE,
+    IN_SCRATCH,
+    create_arguments,
+    run_script,
+    write_file,
+)
 from testbed.regressions.test_stops import compile_program
 from testbed.space import Space, create_command
 from testbed.waiting import wait_until
@@ -24,15 +31,15 @@ def start_machines(cluster: Cluster, setup_command: str) -> None:
         cluster.start_node(name, ["unshare", "--mount", "--uts", "sh", "-c", script])
 
 
-def test_openmp_thread_opens_a_private_process(space: Space, is_control: bool) -> None:
-    """The `firstprivate` of the control copies the initialized variable."""
-    source = f"""
+@pytest.mark.parametrize("optimization", ["-O0", "-O2"])
+def test_openmp_thread_opens_a_private_process(space: Space, optimization: str) -> None:
+    source = """
     program member
       use omp_lib
       use tuplelog
       type(tuplelog_process) :: process
       integer :: stream
-      !$omp parallel num_threads(2) {"first" * is_control}private(process) private(stream)
+      !$omp parallel num_threads(2) private(process) private(stream)
       stream = omp_get_thread_num()
       call tuplelog_open(process, stream=stream)
       call tuplelog_complete_restore(process)
@@ -41,50 +48,66 @@ def test_openmp_thread_opens_a_private_process(space: Space, is_control: bool) -
       !$omp end parallel
     end program
     """
-    program = compile_program(space, "member.f90", source, "-O2", "-fopenmp")
+    program = compile_program(space, "member.f90", source, optimization, "-fopenmp")
     space.submit_job("--stream-count=2", "--max-failures=1", "--", program)
     assert space.wait_for_job_end(60) == "finished"
 
 
-def test_restore_file_during_an_exchange_keeps_its_result(space: Space, is_control: bool) -> None:
-    """The call may succeed or be refused. The control makes another invalid call."""
+def test_file_calls_during_an_exchange_are_refused_and_keep_its_result(space: Space) -> None:
     program = """
-    import contextlib, pathlib, sys, time, tuplelog
+    import pathlib, pytest, sys, tuplelog
     (path := pathlib.Path(sys.argv[1])).write_text("state")
     process = tuplelog.open(space="exchange", name="model")
     process.checkpoint_file(path, wait=True)
     process.close()
     process = tuplelog.open(space="exchange", name="model")
     process.start_exchange([("halo", 1)], [("halo", 1)])
-    time.sleep(1)
-    with contextlib.suppress(ValueError):
-        getattr(process, sys.argv[2])(path)
+    for name in ["restore_file", "restore_directory", "checkpoint_file", "checkpoint_directory"]:
+        with pytest.raises(ValueError, match="an exchange is in progress"):
+            getattr(process, name)(path)
     assert process.wait_exchange() == [("halo", 1)]
     """
     path = space.cluster.working_directory / "restart"
-    command = create_command(program, path, "checkpoint_file" if is_control else "restore_file")
+    command = create_command(program, path)
     assert subprocess.run(command[1:], env=space.cluster.get_environment()).returncode == 0
 
 
-def test_state_directory_in_a_lower_overlay_layer_is_restored(
-    space: Space, is_control: bool
-) -> None:
-    """The state directory comes from a container image. The control creates it after the mount."""
+def test_exchange_without_memory_for_its_copy_is_refused(space: Space) -> None:
+    program = """
+    import numpy, psutil, pytest, resource, tuplelog
+    with tuplelog.open(space="exchange", name="model") as process:
+        array = numpy.zeros(1 << 30, "u1")
+        limit = psutil.Process().memory_info().vms + (1 << 29)
+        resource.setrlimit(resource.RLIMIT_AS, (limit, limit))
+        with pytest.raises(MemoryError):
+            process.start_exchange([("halo", array)], [])
+        assert process.put_and_take_each([("halo", 1)], [("halo", tuplelog.ANY)]) == [("halo", 1)]
+    """
+    command = create_command(program)
+    assert subprocess.run(command[1:], env=space.cluster.get_environment()).returncode == 0
+
+
+def test_state_directory_in_a_lower_overlay_layer_is_restored(space: Space) -> None:
+    """The state directory comes from a container image."""
     script = """
-    echo state > RESTART/state
+    [ "$(cat RESTART/ocean/state)" = initial ]
     tuplelog checkpoint --wait
-    crash_once model
+    if is_first model; then
+        echo torn | tee RESTART/ocean/state > RESTART/ocean/later
+        kill -KILL $$
+    fi
+    [ ! -e RESTART/ocean/later ] && [ -e RESTART.displaced-1/ocean/later ]
     """
     root = space.cluster.working_directory
     layers, mount_point = root / "layers", root / "container"
     run_shell(f"mkdir {layers} {mount_point}; mount -t tmpfs tmpfs {layers}")
     try:
-        run_shell(f"cd {layers}; mkdir lower upper work {'' if is_control else 'lower/RESTART'}")
+        run_shell(f"cd {layers}; mkdir -p lower/RESTART/ocean upper work")
+        (layers / "lower/RESTART/ocean/state").write_text("initial")
         options = "lowerdir=lower,upperdir=upper,workdir=work,redirect_dir=off"
         mount = ["mount", "-t", "overlay", "-o", options, "overlay", str(mount_point)]
         if subprocess.run(mount, cwd=layers).returncode != 0:
             pytest.skip("cannot mount an overlay file system")
-        (mount_point / "RESTART").mkdir(exist_ok=True)
         space.cluster.working_directory = mount_point
         space.submit_job(*create_arguments(space, IN_PLACE, script))
         assert space.wait_for_job_end(60) == "finished"
@@ -93,10 +116,8 @@ def test_state_directory_in_a_lower_overlay_layer_is_restored(
         subprocess.run(["umount", "--lazy", "--quiet", mount_point, layers])
 
 
-def test_gang_on_local_disks_restarts_after_an_upgrade_of_the_command(
-    cluster: Cluster, is_control: bool
-) -> None:
-    """The new build differs only in its build id. The control shares one scratch disk."""
+def test_gang_on_local_disks_restarts_after_an_upgrade_of_the_command(cluster: Cluster) -> None:
+    """The new build differs only in its build id."""
     script = """
     tuplelog tuple put started
     touch "$home/started"
@@ -114,8 +135,8 @@ def test_gang_on_local_disks_restarts_after_an_upgrade_of_the_command(
     note_header = b"\x03\0\0\0GNU\0"
     contents[contents.index(note_header) + len(note_header)] ^= 1
     new_executable.write_bytes(contents)
-    start_machines(cluster, "true" if is_control else f"mount -t tmpfs tmpfs {root}/scratch")
-    options = f"--machine-count 2 --stream-count {1 if is_control else 2}"
+    start_machines(cluster, f"mount -t tmpfs tmpfs {root}/scratch")
+    options = "--machine-count 2 --stream-count 2"
     options += f" -- {executable} exec --scratch-dir scratch --state-dir RESTART"
     space.submit_job(*create_arguments(space, options, script))
     wait_until((root / "started").exists, 120)
@@ -124,14 +145,12 @@ def test_gang_on_local_disks_restarts_after_an_upgrade_of_the_command(
     assert space.wait_for_job_end(60) == "finished"
 
 
-def test_open_mpi_starts_a_gang_for_an_account_with_tcsh(
-    cluster: Cluster, is_control: bool
-) -> None:
+def test_open_mpi_starts_a_gang_for_an_account_with_tcsh(cluster: Cluster) -> None:
     """Open MPI only reads the name of the login shell, so tcsh need not be installed."""
     if not (prefix := os.environ.get("OPEN_MPI_PREFIX")):
         pytest.skip("OPEN_MPI_PREFIX names no installation of Open MPI")
     cluster.start("--", "--threads", "2")
-    space, shell = Space(cluster, "job"), "/bin/bash" if is_control else "/bin/tcsh"
+    space, shell = Space(cluster, "job"), "/bin/tcsh"
     passwd = write_file(space, "passwd", f"root:x:0:0::{cluster.working_directory}:{shell}\n")
     start_machines(cluster, f"mount --bind {passwd} /etc/passwd")
     options = f"--machine-count 2 --stream-count 0 --max-failures 1 --env SHELL={shell}"
@@ -143,3 +162,46 @@ def test_open_mpi_starts_a_gang_for_an_account_with_tcsh(
         assert space.wait_for_job_end(60) == "finished", space.control_job("logs")
     finally:
         run_shell("ip link delete mpi")
+
+
+def test_launch_command_tells_open_mpi_the_syntax_of_its_commands(cluster: Cluster) -> None:
+    """The test above needs Open MPI."""
+    script = """
+    [ "$OMPI_MCA_plm_rsh_assume_same_shell$PRTE_MCA_plm_ssh_assume_same_shell" = 00 ]
+    [ "$("$TUPLELOG_LAUNCH" "$(tail -1 "$TUPLELOG_HOST_FILE")" 'echo $SHELL')" = /bin/bash ]
+    """
+    cluster.start("--agents", "2", "--", "--threads", "2")
+    options = "--machine-count 2 --stream-count 0 --max-failures 1 --env SHELL=/bin/tcsh"
+    run_script(Space(cluster, "job"), options, script)
+
+
+@pytest.mark.parametrize("command", ["tuplelog checkpoint --wait", '"$TUPLELOG_LAUNCH" $host true'])
+def test_gang_survives_an_unreachable_machine_within_the_lease(
+    cluster: Cluster, command: str
+) -> None:
+    """Connections to the launch server of the second machine fail with EHOSTUNREACH."""
+    script = f"""
+    host=$(tail -1 "$TUPLELOG_HOST_FILE")
+    echo "$host" >> "$home/starts"
+    wait_for_file outage
+    touch RESTART/step
+    {command}
+    """
+    cluster.start("--agents", "2", "--lease=2m", "--", "--threads", "2")
+    space = Space(cluster, "job")
+    options = f"--env TUPLELOG_SYNC_OUTPUT={cluster.working_directory} --machine-count 2"
+    space.submit_job(*create_arguments(space, f"{options} {IN_SCRATCH}", script))
+    [ip] = wait_until(lambda: space.read_lines("starts"), 120)
+    selector = f"ip daddr {ip} tcp flags syn"
+
+    def count_rejections() -> int:
+        rules = subprocess.check_output(["nft", "list", "ruleset"], text=True)
+        return sum(map(int, re.findall(r"counter packets (\d+)", rules)))
+
+    try:
+        with drop_packets(f"{selector} counter reject with icmp type host-unreachable; {selector}"):
+            write_file(space, "outage", "")
+            wait_until(lambda: count_rejections() >= 5 or space.read_lines("starts")[1:])
+    except subprocess.CalledProcessError:
+        pytest.skip("the kernel has no `reject` statement for nftables")
+    assert (space.wait_for_job_end(60), space.read_lines("starts")) == ("finished", [ip])

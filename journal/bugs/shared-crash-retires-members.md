@@ -1,0 +1,14 @@
+# A crash of all members retired them down to `min_count`
+
+**Found by** the model that wrote elastic groups, as a limit of them.
+
+**How it showed.** A mistake that crashed every member retired them one by one, for good, before the job failed.
+
+**Cause.** A member counted toward `min_count` until its own retirement.
+
+**Fix.** A member does not count while it has crashed without progress, on two agents or three times, and last with the same exit code or signal. The job then fails at the first
+member instead of the last, and can be resumed with all.
+
+**Limit.** While `min_count` members have yet to repeat the crash, as when they reach it later, the others look like single blow-ups, and are retired.
+
+**Test.** `crash_that_would_leave_fewer_than_min_count_members_retires_nobody`.

@@ -1,0 +1,73 @@
+"""The replay barrier of a resume costs no checkpoint, and no cooperative stop."""
+
+import json
+import textwrap
+from concurrent.futures import ThreadPoolExecutor
+
+from testbed.regressions.scripts import IN_SCRATCH, PROLOGUE, write_file
+from testbed.space import Space, create_command
+from testbed.waiting import wait_until
+
+
+def resume_scripts(space: Space, scripts: dict[str, str]) -> None:
+    """Suspends a job with one group for each script after their checkpoints, and resumes it."""
+    job = ""
+    for name, script in scripts.items():
+        start = f"""
+        if [ ! -e RESTART/initial ]; then
+            touch RESTART/initial
+            tuplelog checkpoint --wait
+            echo {name} >> "$home/saved"
+            sleep 600
+        fi
+        """
+        text = PROLOGUE + textwrap.dedent(start) + script
+        write_file(space, f"{name}.sh", text).chmod(0o755)
+        command = [*IN_SCRATCH.split()[1:], "--", f"./{name}.sh"]
+        job += f'[[group]]\nname = "{name}"\ncommand = {json.dumps(command)}\n'
+    job_path = write_file(space, "job.toml", job)
+    space.submit_job("--env", "TUPLELOG_SYNC_OUTPUT=false", str(job_path))
+    wait_until(lambda: len(space.read_lines("saved")) == len(scripts), 120)
+    space.control_job("suspend", "--timeout", "0s")
+    space.control_job("resume")
+
+
+def test_resumed_job_keeps_checkpoints_beside_a_script_without_calls(space: Space) -> None:
+    member = "touch RESTART/step; tuplelog checkpoint --wait; tuplelog tuple put saved"
+    resume_scripts(space, {"member": member, "truth": "sleep 600"})
+    space.wait_for_tuples(("saved",), 1)
+
+
+def test_script_that_fails_at_its_start_keeps_the_barrier_closed(space: Space) -> None:
+    resume_scripts(space, {"member": "tuplelog tuple put result", "truth": "exit 1"})
+    assert space.wait_for_job_end(120) == "failed"
+    assert space.read_all(("result",)) == []
+
+
+def test_suspension_during_the_replay_of_a_resume_is_cooperative(space: Space) -> None:
+    """Only a cooperative stop leaves a state that `job branch` can copy."""
+    program = """
+    import os, time, tuplelog
+    with tuplelog.open() as process:
+        while process.is_replaying and not os.path.exists("replay"):
+            time.sleep(0.05)
+        while not process.is_suspend_requested():
+            process.put(("step",))
+            while process.incarnation == 1:
+                time.sleep(1)
+            time.sleep(0.1)
+        process.suspend(b"state")
+    """
+    space.submit_job(*create_command(program))
+    space.wait_for_tuples(("step",), 1)
+    space.control_job("suspend", "--timeout", "0s")
+    space.control_job("resume")
+
+    with ThreadPoolExecutor() as executor:
+        suspension = executor.submit(space.control_job, "suspend", "--timeout", "60s")
+        wait_until(lambda: space.get_job_state() != "running")
+        write_file(space, "replay", "")
+        suspension.result()
+
+    result = space.cluster.run("job", "branch", space.name, "copy")
+    assert result.returncode == 0, result.stderr
