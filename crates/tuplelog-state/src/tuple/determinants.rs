@@ -8,6 +8,7 @@ use tuplelog_protocol::call::{DeterminantPosition, LastCall};
 use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{CallHash, Sequence, TupleId};
 
+use super::byte_count::ByteCount;
 use super::match_block::MatchBlock;
 use super::store::TupleStore;
 use crate::PayloadChange;
@@ -56,7 +57,7 @@ pub(super) struct DeterminantSummary {
 pub(super) struct DeterminantLog {
     rows: PagedMap<RowKey, Row>,
     determinant_count: u64,
-    pinned_bytes: u64,
+    pinned_bytes: ByteCount,
     #[serde(with = "AddedIn::<6>")]
     blocks: BTreeMap<RowKey, MatchBlock>,
     #[serde(with = "AddedIn::<6>")]
@@ -92,7 +93,18 @@ impl DeterminantLog {
     }
 
     pub fn pinned_bytes(&self) -> u64 {
-        self.pinned_bytes
+        self.pinned_bytes.get_total()
+    }
+
+    /// Completes the byte count of a snapshot.
+    pub fn restore_byte_count(&mut self, store: &TupleStore) {
+        self.pinned_bytes = self.measure_pins(store);
+    }
+
+    fn measure_pins(&self, store: &TupleStore) -> ByteCount {
+        let mut total = ByteCount::default();
+        self.iter_pins().for_each(|tuple| total += store.get_length(tuple));
+        total
     }
 
     /// Recomputes the part of this log in the totals, and adds that to `totals`.
@@ -118,8 +130,7 @@ impl DeterminantLog {
     pub fn assert_counters(&self, store: &TupleStore) {
         let first_rows = self.rows.iter().filter(|(key, _)| key.offset == 0);
         assert_eq!(self.determinant_count, first_rows.count() as u64);
-        let pinned_bytes: u64 = self.iter_pins().map(|tuple| store.get_length(tuple)).sum();
-        assert_eq!(self.pinned_bytes, pinned_bytes);
+        assert_eq!(self.pinned_bytes, self.measure_pins(store));
     }
 
     /// Returns whether the log has a determinant of call `sequence` or of an earlier one.

@@ -1,5 +1,6 @@
 //! The state machine of the tuple shards: tuples, waiters, determinants and sessions.
 
+mod byte_count;
 mod calls;
 mod cleanup;
 mod determinants;
@@ -226,6 +227,7 @@ impl StateMachine for TupleState {
     fn restore_snapshot_chain(base: &Bytes, increments: &[Bytes]) -> Result<Self, DecodeError> {
         let mut state = Self::decode_chain(base, increments)?;
         state.store.rebuild_queues();
+        state.restore_byte_counts();
         state.indexes.rebuild(&state.store, &state.limits);
         state.waiters.rebuild();
         Ok(state)

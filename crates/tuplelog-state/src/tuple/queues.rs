@@ -12,6 +12,7 @@ use tuplelog_protocol::key::{FieldKey, Fields, TemplateKey};
 use tuplelog_protocol::value::FieldType;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::byte_count::ByteCount;
 use super::index_entries::IndexEntries;
 
 /// A hash of a space and a tag. The tuples whose first field is not a string share one queue. A
@@ -37,7 +38,7 @@ impl QueueId {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct QueueSize {
     pub tuple_count: usize,
-    pub bytes: u64,
+    pub bytes: ByteCount,
 }
 
 /// The queues that are not empty.
@@ -57,12 +58,12 @@ impl Queues {
         self.members.iter_candidates(queue.0, start)
     }
 
-    pub fn add_tuple(&mut self, queue: QueueId, id: TupleId, length: u64) {
+    pub fn add_tuple(&mut self, queue: QueueId, id: TupleId, length: ByteCount) {
         self.count_tuple(queue, length);
         self.members.insert((queue.0, id));
     }
 
-    pub fn remove_tuple(&mut self, queue: QueueId, id: TupleId, length: u64) {
+    pub fn remove_tuple(&mut self, queue: QueueId, id: TupleId, length: ByteCount) {
         let Entry::Occupied(mut size) = self.sizes.entry(queue) else {
             unreachable!("a live tuple is in its queue")
         };
@@ -79,16 +80,16 @@ impl Queues {
             + self.members.estimate_memory_bytes()
     }
 
-    fn count_tuple(&mut self, queue: QueueId, length: u64) {
+    fn count_tuple(&mut self, queue: QueueId, length: ByteCount) {
         let size = self.sizes.entry(queue).or_default();
         size.tuple_count += 1;
         size.bytes += length;
     }
 }
 
-impl FromIterator<(QueueId, TupleId, u64)> for Queues {
+impl FromIterator<(QueueId, TupleId, ByteCount)> for Queues {
     /// Takes the queue, the id and the length of each live tuple.
-    fn from_iter<T: IntoIterator<Item = (QueueId, TupleId, u64)>>(tuples: T) -> Self {
+    fn from_iter<T: IntoIterator<Item = (QueueId, TupleId, ByteCount)>>(tuples: T) -> Self {
         let mut queues = Self::default();
         for (queue, id, length) in tuples {
             queues.count_tuple(queue, length);

@@ -59,6 +59,18 @@ impl TupleState {
         Ok(last_state)
     }
 
+    /// Adds to the byte counts what a snapshot omits of tuples above 4 GiB.
+    pub(super) fn restore_byte_counts(&mut self) {
+        if !self.store.restore_byte_counts() {
+            return;
+        }
+        for process in Vec::from_iter(self.sessions.iter().map(|(process, _)| process)) {
+            let session = self.sessions.get_mut(process).expect("the table has listed it");
+            session.data.determinants.restore_byte_count(&self.store);
+        }
+        self.garbage.finished_logs.iter_mut().for_each(|log| log.restore_byte_count(&self.store));
+    }
+
     fn decode_without_derived_data(snapshot: &Bytes) -> Result<Self, DecodeError> {
         let (mut state, limits, queue_indexes): (Self, _, _) = match snapshot.first() {
             Some(1) => (decode_any_format(snapshot, 1)?, TupleLimits::INITIAL, None),

@@ -14,6 +14,7 @@ use tuplelog_protocol::key::{Fields, TupleKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 
 use super::TupleState;
+use super::byte_count::ByteCount;
 use super::queues::{QueueId, Queues};
 use super::scope::Scope;
 use crate::PayloadChange;
@@ -102,8 +103,8 @@ pub(super) struct TupleStore {
     /// The number of live tuples of each space that has had one and is not deleted.
     live_counts: BTreeMap<SpaceId, u64>,
     live_count: u64,
-    live_bytes: u64,
-    retained_bytes: u64,
+    live_bytes: ByteCount,
+    retained_bytes: ByteCount,
     key_heap_bytes: u64,
     /// Everything that was added to `retained_bytes` since the store was loaded.
     #[serde(skip)]
@@ -163,9 +164,19 @@ impl TupleStore {
         self.queues = tuples.collect();
     }
 
+    /// Completes the byte counts of a snapshot, and returns whether they lacked anything.
+    pub fn restore_byte_counts(&mut self) -> bool {
+        for (id, value) in self.chunked_values.iter() {
+            let is_live = self.records.get(id).is_some_and(|record| record.key.is_some());
+            let count = if is_live { &mut self.live_bytes } else { &mut self.retained_bytes };
+            count.restore_excess(ByteCount::new(value.length));
+        }
+        self.live_bytes.has_excess() || self.retained_bytes.has_excess()
+    }
+
     pub fn get_queue_size(&self, queue: QueueId) -> (u64, u64) {
         let size = self.queues.get_size(queue);
-        (size.tuple_count as u64, size.bytes)
+        (size.tuple_count as u64, size.bytes.get_total())
     }
 
     /// Returns the number of records that a scan of `scope` visits.
@@ -270,15 +281,15 @@ impl TupleStore {
             self.key_heap_bytes += key.measure_heap_bytes();
         } else {
             self.retained_bytes += length;
-            self.removed_bytes += length;
+            self.removed_bytes = self.removed_bytes.saturating_add(length.get_total());
         }
         self.records.insert(id, TupleRecord { space, key, payload_length, pin_count: 0 });
         id
     }
 
     /// Keeps each of `ids` until a matching [`Self::unpin`], and returns their encoded length.
-    pub fn pin_all(&mut self, ids: &[TupleId]) -> u64 {
-        let (mut pinned_count, mut total_length) = (0, 0);
+    pub fn pin_all(&mut self, ids: &[TupleId]) -> ByteCount {
+        let (mut pinned_count, mut total_length) = (0, ByteCount::default());
         self.records.update_each(ids, |id, record| {
             record.pin_count += 1;
             pinned_count += 1;
@@ -289,7 +300,7 @@ impl TupleStore {
     }
 
     /// Drops one pin of tuple `id`, and returns its encoded length.
-    pub fn unpin(&mut self, id: TupleId, payload_changes: &mut Vec<PayloadChange>) -> u64 {
+    pub fn unpin(&mut self, id: TupleId, payload_changes: &mut Vec<PayloadChange>) -> ByteCount {
         let record = self.records.get_mut(id).expect("a pinned tuple exists");
         record.pin_count -= 1;
         let is_unused = record.pin_count == 0 && record.key.is_none();
@@ -318,7 +329,7 @@ impl TupleStore {
         self.live_bytes -= length;
         self.queues.remove_tuple(QueueId::new(space, key.fields()), id, length);
         self.retained_bytes += length;
-        self.removed_bytes += length;
+        self.removed_bytes = self.removed_bytes.saturating_add(length.get_total());
         self.key_heap_bytes -= key.measure_heap_bytes();
         if pin_count == 0 {
             self.free(id, length, payload_changes);
@@ -352,8 +363,8 @@ impl TupleStore {
     pub fn get_statistics(&self) -> ShardStatistics {
         ShardStatistics {
             tuple_count: self.live_count,
-            live_bytes: self.live_bytes,
-            retained_bytes: self.retained_bytes,
+            live_bytes: self.live_bytes.get_total(),
+            retained_bytes: self.retained_bytes.get_total(),
             pending_release_count: self.outbox.len() as u64,
             ..ShardStatistics::default()
         }
@@ -368,7 +379,7 @@ impl TupleStore {
     }
 
     /// Returns the encoded length of tuple `id`, which must exist.
-    pub fn get_length(&self, id: TupleId) -> u64 {
+    pub fn get_length(&self, id: TupleId) -> ByteCount {
         measure_tuple(
             &self.chunked_values,
             id,
@@ -378,7 +389,8 @@ impl TupleStore {
 
     /// Panics unless the counters agree with the records, and the pins with `pin_counts`.
     pub fn assert_invariants(&self, pin_counts: &BTreeMap<TupleId, u32>) {
-        let (mut live_count, mut live_bytes, mut retained_bytes) = (0, 0, 0);
+        let (mut live_count, mut live_bytes, mut retained_bytes) =
+            <(u64, ByteCount, ByteCount)>::default();
         for (id, record) in self.iter_from(TupleId::default()) {
             assert_eq!(record.pin_count, pin_counts.get(&id).copied().unwrap_or(0), "pins of {id}");
             if record.key.is_some() {
@@ -393,7 +405,7 @@ impl TupleStore {
         assert_eq!(self.retained_bytes, retained_bytes);
     }
 
-    fn free(&mut self, id: TupleId, length: u64, payload_changes: &mut Vec<PayloadChange>) {
+    fn free(&mut self, id: TupleId, length: ByteCount, payload_changes: &mut Vec<PayloadChange>) {
         self.retained_bytes -= length;
         if self.records.remove(id).is_some_and(|record| record.payload_length > 0) {
             payload_changes.push(PayloadChange::Release(TupleState::get_payload_id(id)));
@@ -408,10 +420,9 @@ fn measure_tuple(
     chunked_values: &IdMap<TupleId, ChunkedValue>,
     id: TupleId,
     payload_length: u32,
-) -> u64 {
+) -> ByteCount {
     if payload_length > 0 {
-        return payload_length.into();
+        return ByteCount::new(payload_length.into());
     }
-    // The cap is above every valid length. It keeps the sums from overflowing on any command.
-    chunked_values.get(id).map_or(0, |value| value.length.min(u32::MAX.into()))
+    ByteCount::new(chunked_values.get(id).map_or(0, |value| value.length))
 }

@@ -88,6 +88,18 @@ impl Replica {
         }
         if !self.state.has_garbage() {
             let statistics = self.state.get_statistics();
+            let measure_tuple = |tuple| match self.state.store.describe_match(tuple).body {
+                MatchBody::Stored { length } => length.into(),
+                MatchBody::Chunked(value) => value.length,
+                MatchBody::Inline(_) => 0,
+            };
+            let live_bytes: u64 = model.tuples.iter().map(|tuple| measure_tuple(tuple.0)).sum();
+            let total_bytes: u64 =
+                list_reachable_tuples(model).into_iter().map(measure_tuple).sum();
+            assert_eq!(
+                (statistics.live_bytes, statistics.retained_bytes),
+                (live_bytes, total_bytes - live_bytes)
+            );
             assert_eq!(self.state.store.record_count(), list_reachable_tuples(model).len());
             assert_eq!(statistics.tuple_count, model.tuples.len() as u64);
             assert_eq!(statistics.determinant_count, model.determinants.len() as u64);
@@ -170,6 +182,8 @@ proptest! {
             let expected = write_snapshot(&*reference.state.capture_snapshot());
             let state = TupleState::restore_snapshot_chain(&base, &increments).unwrap();
             assert_eq!(write_snapshot(&*state.capture_snapshot()), expected);
+            assert_eq!(state.get_statistics(), reference.state.get_statistics());
+            assert_eq!(state.list_retention(), reference.state.list_retention());
             match random.u32(..8) {
                 0 => (base, increments) = (expected, Vec::new()),
                 1 | 2 => restored.state = state,

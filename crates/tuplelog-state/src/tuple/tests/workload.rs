@@ -206,8 +206,8 @@ impl Workload {
         let body = if self.random.u32(..4) == 0 {
             let owner =
                 ChunkOwner::Put { sequence: header.sequence, index, digest: Digest([0; 16]) };
-            let value =
-                ChunkedValue { process: header.process, owner, length: 1 << 20, shard_count: 1 };
+            let length = if header.sequence.0.is_multiple_of(2) { 1 << 20 } else { 100 << 30 };
+            let value = ChunkedValue { process: header.process, owner, length, shard_count: 1 };
             TupleBody::Chunked(Box::new(value))
         } else {
             TupleBody::Inline(Payload(tuple.encode()))
