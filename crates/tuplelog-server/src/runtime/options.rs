@@ -71,7 +71,7 @@ pub struct ServerOptions {
     /// machine or the cgroup]
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
-    /// The memory for recently written payloads [default: 128MiB for each log]
+    /// The memory for recently written log entries and their payloads, which all logs share equally [default: 128MiB for each log]
     #[arg(long, value_name = "SIZE")]
     pub cache_size: Option<ByteSize>,
     /// The most bytes of large values, checkpoints and snapshots that each drive has in flight; slow
@@ -218,6 +218,9 @@ impl ServerConfig {
     pub fn create_host_config(&self, layout: EngineLayout, kind: ShardKind) -> HostConfig {
         let mut host =
             HostConfig { replica_count: self.settings.replica_count, ..HostConfig::default() };
+        if let Some(cache_size) = self.cache_size {
+            host.storage.cache_bytes = cache_size.0 / layout.engines().count() as u64;
+        }
         if kind == ShardKind::Control {
             if let Some(quota) = self.disk_quota {
                 let segment_limit_bytes = quota.0 / CONTROL_SEGMENT_DIVISOR;
@@ -230,9 +233,6 @@ impl ServerConfig {
         let data_engine_count = layout.engines().count() as u64 - 1;
         host.state_memory_limit_bytes =
             self.memory_limit.0 / u64::from(layout.tuple_engine_count.get());
-        if let Some(cache_size) = self.cache_size {
-            host.storage.cache_bytes = cache_size.0 / data_engine_count;
-        }
         if let Some(period) = self.scrub_period {
             host.storage.scrub_period = Some(period).filter(|period| !period.is_zero());
         }
