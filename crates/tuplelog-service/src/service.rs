@@ -1,5 +1,6 @@
 //! The interface between a service and the replica that it runs on.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use crate::control::ControlConfig;
@@ -23,6 +24,14 @@ pub struct Origin {
     pub connection: ConnectionId,
     /// The id of the request on that connection.
     pub request: RequestId,
+}
+
+impl ConnectionId {
+    /// Returns every origin on this connection, as a range of the keys of an ordered collection.
+    pub fn get_origin_range(self) -> RangeInclusive<Origin> {
+        let build_origin = |id| Origin { connection: self, request: RequestId(id) };
+        build_origin(0)..=build_origin(u64::MAX)
+    }
 }
 
 /// The background work that a tuple or chunk shard needs from its server.

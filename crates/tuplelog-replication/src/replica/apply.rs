@@ -110,13 +110,14 @@ impl<M: StateMachine, T> Replica<M, T> {
             }
             for change in payload_changes.drain(..) {
                 let store = &mut context.resources.store;
-                match change {
+                // These change only the payload table of this replica, which a reopening reads again.
+                catch_panic(|| match change {
                     PayloadChange::Retain(id, bytes) => {
-                        let offset = catch_panic(|| locate_slice(&entry.data, &bytes))?;
+                        let offset = locate_slice(&entry.data, &bytes);
                         store.retain_payload(shard, id, entry.index, offset, &bytes);
                     }
                     PayloadChange::Release(id) => store.release_payload(shard, id),
-                }
+                })?;
             }
             self.applied_index = entry.index.0;
             if cfg!(debug_assertions) && self.is_invariant_check_due() {

@@ -5,6 +5,7 @@ mod fetches;
 mod flush_queue;
 mod layout;
 mod leader;
+mod panics;
 mod shard_engine;
 #[cfg(test)]
 mod tests;

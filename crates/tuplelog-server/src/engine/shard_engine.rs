@@ -1,7 +1,6 @@
 //! The engine for one kind of shard.
 
 use std::collections::BTreeMap;
-use std::panic::{self, AssertUnwindSafe};
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::ClusterMap;
@@ -20,6 +19,7 @@ use super::disk_timer::DiskTimer;
 use super::fetches::{Fetch, PendingFetches};
 use super::flush_queue::FlushQueue;
 use super::leader::{Continuation, LedShard, Replicas};
+use super::panics::{SuspectRequests, catch_panic, refuse_after_panic};
 use super::{
     ControlConfig, DriveIndex, Engine, EngineConfig, EngineId, EngineInput, EngineLayout,
     EngineOutput, EngineReport,
@@ -33,6 +33,7 @@ pub(super) struct ShardEngine<S: Service> {
     control: ControlConfig,
     /// One for each shard that this engine leads.
     services: BTreeMap<ShardId, S>,
+    suspect_requests: SuspectRequests,
     flushes: FlushQueue,
     fetches: PendingFetches,
     is_evicted: bool,
@@ -83,6 +84,7 @@ impl<S: Service> ShardEngine<S> {
                 outputs: Vec::new(),
             },
             services: BTreeMap::new(),
+            suspect_requests: SuspectRequests::default(),
             flushes: FlushQueue::default(),
             fetches: PendingFetches::default(),
             is_evicted: false,
@@ -110,8 +112,10 @@ impl<S: Service> ShardEngine<S> {
         if let Some(mode) = request.get_fetch_mode(shard.kind)
             && let Some(state) = host.get_state(shard)
         {
-            let payload_ids = S::resolve_fetch(state, &request);
-            self.start_fetch(origin, shard, &payload_ids, mode);
+            match catch_panic(shard, || S::resolve_fetch(state, &request)) {
+                Some(payload_ids) => self.start_fetch(origin, shard, &payload_ids, mode),
+                None => self.replicas.reply(origin, Err(refuse_after_panic(shard))),
+            }
         } else if self.services.contains_key(&shard) && host.get_state(shard).is_some() {
             if host.is_shard_overloaded(shard) && is_refusable(&request) {
                 return self.replicas.reply(origin, Err(Refusal::Busy(BusyCause::Overloaded)));
@@ -122,7 +126,7 @@ impl<S: Service> ShardEngine<S> {
                 }
                 return;
             }
-            self.call_service(now, shard, |service, leader| {
+            self.call_service(now, shard, Some(origin), |service, leader| {
                 service.handle_request(leader, origin, request)
             });
         } else {
@@ -189,13 +193,13 @@ impl<S: Service> ShardEngine<S> {
     ) {
         match event {
             Event::Applied { shard, index, token: Continuation::Proposal(origin), output } => {
-                self.call_service(now, shard, |service, leader| {
+                self.call_service(now, shard, origin, |service, leader| {
                     service.handle_applied(leader, index, origin, output)
                 });
             }
             Event::Confirmed { shard, token: Continuation::Confirmation(confirmation) } => {
                 let (origin, request) = *confirmation;
-                self.call_service(now, shard, |service, leader| {
+                self.call_service(now, shard, Some(origin), |service, leader| {
                     service.handle_confirmed(leader, origin, request)
                 });
             }
@@ -231,19 +235,23 @@ impl<S: Service> ShardEngine<S> {
     /// events, in which case `LeadershipEnded` follows.
     ///
     /// A service cannot change the replicated state, so its panic costs only the leadership. Clients
-    /// then send their requests to the next leader.
+    /// then send their requests to the next leader, so the one of `origin` is refused if it panics here again.
     fn call_service(
         &mut self,
         now: Instant,
         shard: ShardId,
+        origin: Option<Origin>,
         call: impl FnOnce(&mut S, &mut LedShard<'_, S>),
     ) {
         if let Some(service) = self.services.get_mut(&shard)
             && self.replicas.host.get_state(shard).is_some()
         {
             let mut leader = self.replicas.lead(now, shard);
-            if panic::catch_unwind(AssertUnwindSafe(|| call(service, &mut leader))).is_err() {
-                tracing::error!(%shard, "the service of a shard panicked; ending its leadership");
+            if catch_panic(shard, || call(service, &mut leader)).is_none() {
+                if let Some(origin) = origin.filter(|&own| self.suspect_requests.record_panic(own))
+                {
+                    self.replicas.reply(origin, Err(refuse_after_panic(shard)));
+                }
                 self.services.remove(&shard);
                 self.replicas.host.resign_leadership(shard);
             }
@@ -260,7 +268,7 @@ impl<S: Service> ShardEngine<S> {
                 self.replicas.reply(origin, Err(Refusal::Busy(BusyCause::Overloaded)));
                 continue;
             }
-            self.call_service(now, shard, |service, leader| {
+            self.call_service(now, shard, Some(origin), |service, leader| {
                 service.handle_request(leader, origin, Request::StoreChunk(store))
             });
         }
@@ -276,9 +284,14 @@ impl<S: Service> ShardEngine<S> {
             status.route.leader.take_if(|leader| *leader == self.replicas.store);
             status.leadership = None;
         }
-        let get_backlog = |&shard: &ShardId| Some((shard, S::get_backlog(host.get_state(shard)?)?));
+        let led_states =
+            self.services.keys().filter_map(|&shard| Some((shard, host.get_state(shard)?)));
+        let get_backlog =
+            |(shard, state)| Some((shard, catch_panic(shard, || S::get_backlog(state))??));
         let get_statistics =
-            |&shard: &ShardId| Some((shard, S::get_statistics(host.get_state(shard)?)?));
+            |(shard, state)| Some((shard, catch_panic(shard, || S::get_statistics(state))??));
+        let list_retirements = |(shard, state)| catch_panic(shard, || S::list_retirements(state));
+        let list_servers = |state| catch_panic(ShardId::CONTROL, || S::list_servers(state));
         let usage = host.get_disk_usage();
         EngineReport {
             engine: self.id,
@@ -292,13 +305,12 @@ impl<S: Service> ShardEngine<S> {
                 unrecorded_losses: Default::default(),
                 unverified_replicas: host.list_unverified_replicas(),
                 known_servers: (host.get_unverified_state(ShardId::CONTROL))
-                    .map_or_else(Vec::new, S::list_servers),
+                    .and_then(list_servers)
+                    .unwrap_or_default(),
             },
-            backlogs: self.services.keys().filter_map(get_backlog).collect(),
-            statistics: self.services.keys().filter_map(get_statistics).collect(),
-            retirements: (self.services.keys().filter_map(|&shard| host.get_state(shard)))
-                .flat_map(S::list_retirements)
-                .collect(),
+            backlogs: led_states.clone().filter_map(get_backlog).collect(),
+            statistics: led_states.clone().filter_map(get_statistics).collect(),
+            retirements: led_states.filter_map(list_retirements).flatten().collect(),
             transferred_bytes: usage.written_bytes + self.fetched_bytes,
             copied_bytes: host.get_copied_bytes(),
             disk_used_bytes: usage.used_bytes,
@@ -328,9 +340,11 @@ impl<S: Service> Engine for ShardEngine<S> {
             EngineInput::UnixTime(time) => self.replicas.opened_at = (now, time),
             EngineInput::Disconnected(connection) => {
                 self.flushes.remove_connection(connection);
-                self.services
-                    .values_mut()
-                    .for_each(|service| service.handle_disconnect(connection));
+                for shard in Vec::from_iter(self.services.keys().copied()) {
+                    self.call_service(now, shard, None, |service, _| {
+                        service.handle_disconnect(connection)
+                    });
+                }
             }
             EngineInput::Peer(from, message) => {
                 self.replicas.host.handle_peer_message(from, message)
@@ -360,7 +374,7 @@ impl<S: Service> Engine for ShardEngine<S> {
         let is_due = |service: &S| service.poll_timeout().is_some_and(|timeout| timeout <= now);
         let due_services = self.services.iter().filter(|(_, service)| is_due(service));
         for shard in due_services.map(|(&shard, _)| shard).collect::<Vec<_>>() {
-            self.call_service(now, shard, |service, leader| service.handle_timeout(leader));
+            self.call_service(now, shard, None, |service, leader| service.handle_timeout(leader));
         }
         self.propose_flush_chunks(now);
         if self.replicas.host.poll_timeout() <= now {

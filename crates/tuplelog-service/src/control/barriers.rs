@@ -62,7 +62,7 @@ impl BarrierWaiters {
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         for waiters in self.0.values_mut() {
-            waiters.retain(|origin, _| origin.connection != connection);
+            waiters.extract_if(connection.get_origin_range(), |_, _| true).for_each(drop);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Runs the proposed commands on the working copy, in order, and keeps their outputs until they apply.
 
 use std::collections::VecDeque;
+use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -29,10 +30,13 @@ struct Decision {
     origin: Option<Origin>,
 }
 
+type DecisionThread = JoinHandle<(WorkingCopy, Vec<Decision>)>;
+type Work = (WorkingCopy, Vec<(StateVersion, Proposal)>);
+
 pub(super) struct Decisions {
     /// The applied state and all unapplied changes. It is `None` if there are none, or `thread` has it.
     working_copy: Option<WorkingCopy>,
-    thread: Option<JoinHandle<(WorkingCopy, Vec<Decision>)>>,
+    thread: Option<DecisionThread>,
     /// The proposals that have not been run, each with the version that it creates.
     queue: Vec<(StateVersion, Proposal)>,
     last_version: StateVersion,
@@ -71,14 +75,14 @@ impl Decisions {
                 self.working_copy.take().unwrap_or_else(|| machine.create_working_copy());
             let queue = std::mem::take(&mut self.queue);
             let commands = queue.iter().map(|(_, proposal)| &proposal.command);
-            if copy.estimate_bytes_after(commands) <= MAX_INLINE_STATE_BYTES {
+            let is_large = copy.estimate_bytes_after(commands) > MAX_INLINE_STATE_BYTES;
+            // A machine without a free process id still decides, although its heartbeats are then late.
+            if let Some(Ok((sender, thread))) = is_large.then(start_thread) {
+                sender.send((copy, queue)).expect("the thread waits for its work");
+                self.thread = Some(thread);
+            } else {
                 decisions.extend(run_proposals(&mut copy, queue));
                 self.working_copy = Some(copy);
-            } else {
-                self.thread = Some(thread::spawn(move || {
-                    let decisions = run_proposals(&mut copy, queue);
-                    (copy, decisions)
-                }));
             }
         }
         let mut ready_entries = Vec::new();
@@ -105,9 +109,25 @@ impl Decisions {
     }
 }
 
+/// The work is sent afterwards, because a failed spawn drops its closure.
+fn start_thread() -> std::io::Result<(mpsc::Sender<Work>, DecisionThread)> {
+    let (sender, receiver) = mpsc::channel::<Work>();
+    let thread = thread::Builder::new().spawn(move || {
+        let (mut copy, queue) = receiver.recv().expect("the caller sends the work");
+        let decisions = run_proposals(&mut copy, queue);
+        (copy, decisions)
+    })?;
+    Ok((sender, thread))
+}
+
+/// A client would send its command to each successor. A command of the leader itself may come from its
+/// memory, so that panic ends the leadership.
 fn run_proposals(copy: &mut WorkingCopy, queue: Vec<(StateVersion, Proposal)>) -> Vec<Decision> {
-    let run_proposal = |(version, Proposal { command, unix_time, origin })| {
-        let (entries, output) = copy.execute(command, unix_time, version);
+    let run_proposal = |(version, Proposal { command, unix_time, origin }): (_, Proposal)| {
+        let (entries, output) = match origin {
+            Some(_) => copy.execute_or_refuse(command, unix_time, version),
+            None => copy.execute(command, unix_time, version),
+        };
         Decision { version, entries, output, origin }
     };
     queue.into_iter().map(run_proposal).collect()

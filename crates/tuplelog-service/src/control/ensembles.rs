@@ -39,7 +39,7 @@ impl EnsembleWatches {
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         for origins in self.0.values_mut() {
-            origins.retain(|origin| origin.connection != connection);
+            origins.extract_if(connection.get_origin_range(), |_| true).for_each(drop);
         }
     }
 }

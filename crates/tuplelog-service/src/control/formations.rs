@@ -4,7 +4,7 @@
 //! sees a list. Each request names the next member instead, so if any member gives another list, some
 //! request names a process that has.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tuplelog_protocol::control::ControlResponse;
@@ -42,6 +42,8 @@ struct Candidates {
 pub(super) struct Formations {
     /// The last request of each waiting process.
     requests: BTreeMap<ProcessId, (Origin, Join, GroupKey)>,
+    /// The keys of `requests`.
+    by_connection: BTreeSet<(ConnectionId, ProcessId)>,
     candidates: BTreeMap<GroupKey, Candidates>,
     /// The requests of each unapplied `FormGroup`, in the order of the log.
     proposed: VecDeque<Vec<(Origin, Join)>>,
@@ -79,6 +81,7 @@ impl Formations {
         candidates.processes.insert(join.group.rank, join.process);
         candidates.check_at = Some(now + CALLS.conflict_delay);
         let is_complete = candidates.processes.len() == join.group.size as usize;
+        self.by_connection.insert((origin.connection, join.process));
         self.requests.insert(join.process, (origin, join, key.clone()));
         if is_complete {
             let requests = self.take_requests(&key);
@@ -99,9 +102,8 @@ impl Formations {
     }
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
-        let closed =
-            self.requests.iter().filter(|(_, (origin, ..))| origin.connection == connection);
-        for process in Vec::from_iter(closed.map(|(process, _)| *process)) {
+        let range = (connection, ProcessId(0))..=(connection, ProcessId(u64::MAX));
+        while let Some(&(_, process)) = self.by_connection.range(range.clone()).next() {
             self.remove_request(process);
         }
     }
@@ -196,6 +198,7 @@ impl Formations {
 
     fn remove_request(&mut self, process: ProcessId) -> Option<(Origin, Join)> {
         let (origin, join, key) = self.requests.remove(&process)?;
+        self.by_connection.remove(&(origin.connection, process));
         self.get_candidates(&key).processes.remove(&join.group.rank);
         Some((origin, join))
     }

@@ -6,6 +6,7 @@
 //! The logs of the formats up to 7 hold commands, which `tuplelog-migration` applies. The first entry
 //! after those holds the whole converted state, so no stored log depends on the conversion either.
 
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tuplelog_migration::LAST_FORMAT;
 use tuplelog_migration::control as old;
 use tuplelog_protocol::codec::{self, DecodeError, Payload};
 use tuplelog_protocol::format::with_format;
+use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 
 use super::conversion::convert_state;
@@ -248,8 +250,38 @@ impl WorkingCopy {
         unix_time: Duration,
         version: StateVersion,
     ) -> (Vec<ControlEntry>, ControlOutput) {
+        self.log_changes(version, |state| state.execute(command, unix_time))
+    }
+
+    /// Like [`Self::execute`], but a `command` that panics is refused, and has no effect.
+    pub fn execute_or_refuse(
+        &mut self,
+        command: ControlCommand,
+        unix_time: Duration,
+        version: StateVersion,
+    ) -> (Vec<ControlEntry>, ControlOutput) {
+        self.log_changes(version, |state| {
+            let (old_state, event) = (state.clone(), command.describe_event());
+            let execute = AssertUnwindSafe(|| state.execute(command, unix_time));
+            panic::catch_unwind(execute).unwrap_or_else(|_| {
+                *state = old_state;
+                let result = Err(Refusal::Invalid(
+                    "the control shard panics on this request, which has had no effect; this is a bug \
+                     in tuplelog, and the log of its leader has the cause"
+                        .into(),
+                ));
+                ControlOutput { result, event, changed_agents: Vec::new(), needs_scheduling: false }
+            })
+        })
+    }
+
+    fn log_changes(
+        &mut self,
+        version: StateVersion,
+        change_state: impl FnOnce(&mut ControlState) -> ControlOutput,
+    ) -> (Vec<ControlEntry>, ControlOutput) {
         let old_state = self.state.clone();
-        let output = self.state.execute(command, unix_time);
+        let output = change_state(&mut self.state);
         let (base, mut bytes) = (self.version.replace(version), Vec::new());
         match base {
             Some(_) => _ = self.state.write_changes(&old_state, &mut bytes),

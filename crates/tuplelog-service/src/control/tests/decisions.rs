@@ -91,3 +91,19 @@ fn large_job_is_decided_on_another_thread_and_before_later_commands() {
     assert_eq!(replica.machine.get_state().list_jobs()[0].process_count, 2);
     replica.machine.assert_invariants();
 }
+
+#[test]
+fn command_of_a_client_that_panics_is_refused_without_an_effect() {
+    let mut replica = Replica::start();
+    // Validation refuses two groups of one name. The second panics after the rows of the first are written.
+    let mut spec = build_job(1);
+    spec.groups.push(spec.groups[0].clone());
+    let command = ControlCommand::SubmitJob { token: 1, spec };
+    let origin = Some(Origin { connection: ConnectionId(0), request: Default::default() });
+    replica.decisions.push_proposal(Proposal { command, unix_time: Duration::ZERO, origin });
+    replica.submit_job(2, 1);
+
+    assert_eq!(replica.commit_log(), [false, true]);
+    assert_eq!(replica.machine.get_state().list_jobs().len(), 1);
+    replica.machine.assert_invariants();
+}
