@@ -3,7 +3,10 @@
 //! A file in `testdata` has one line for each variant of each enum that one type of message can contain: the wire
 //! version that has added the variant, its name, the encoding of a message with it, and the `Debug` text of that.
 //! `TUPLELOG_RECORD_WIRE=1` makes the tests append the lines of new variants.
+//!
+//! The [`Fuzzer`] builds random messages in the same way.
 
+mod fuzzer;
 mod generator;
 
 use std::collections::BTreeSet;
@@ -14,6 +17,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::version::WIRE_VERSION;
+
+pub use self::fuzzer::{Fuzzer, list_seeds};
 
 /// Panics unless the file `name` has every variant of `T`, and each of its lines still decodes to the same value.
 /// Returns those values, each with its wire version.

@@ -66,7 +66,8 @@ impl DemandEstimator {
                 && uploads.clone().all(|upload| upload.priority < Priority::Drain)
             {
                 Priority::Drain
-            } else if bytes + uploads.map(|upload| upload.length).sum::<u64>() < disk_share
+            } else if uploads.map(|upload| upload.length).fold(bytes, u64::saturating_add)
+                < disk_share
                 && tuple_count * TUPLE_MEMORY_BYTES < memory_share
             {
                 Priority::TagShare

@@ -16,6 +16,8 @@ use crate::{ConnectionId, Leader, Origin, Proposer};
 /// in flight needs this many available ones.
 const IN_FLIGHT_FACTOR: u64 = 32;
 const MAX_WAITER_COUNT: usize = 1 << 16;
+/// No request adds more. The length of a waiting one is only the claim of its client, and the sums must not overflow.
+const MAX_NEEDED_BYTES: u64 = 4 << 30;
 
 /// Bytes of each resource.
 pub(super) type Size = PerResource<u64>;
@@ -223,10 +225,14 @@ impl AdmissionQueue {
         leader: &mut impl Leader<S>,
         origin: Origin,
         waiter: &mut Waiter,
-        assessment: Assessment,
+        mut assessment: Assessment,
         older: &mut Size,
     ) -> bool {
         let now = leader.now();
+        if let Assessment::Needs(Need { size, .. }) = &mut assessment {
+            size.disk = size.disk.min(MAX_NEEDED_BYTES);
+            size.memory = size.memory.min(MAX_NEEDED_BYTES);
+        }
         let shortfall = match assessment {
             Assessment::Answered(result) => Err(result),
             Assessment::Blocked(shortfall) => Ok(shortfall),

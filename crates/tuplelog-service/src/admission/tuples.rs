@@ -114,8 +114,8 @@ fn estimate_read_bytes(state: &TupleState, header: &CallHeader, selectors: &[Sel
 }
 
 fn measure_reads(state: &TupleState, header: &CallHeader, bytes: u64, priority: Priority) -> Need {
-    let is_allowed =
-        state.estimate_determinant_bytes(header.process) + bytes <= ALLOWED_DETERMINANT_BYTES;
+    let total_bytes = state.estimate_determinant_bytes(header.process).saturating_add(bytes);
+    let is_allowed = total_bytes <= ALLOWED_DETERMINANT_BYTES;
     let size = Size { disk: 0, memory: if is_allowed { 0 } else { bytes } };
     Need { size, priorities: PerResource { disk: priority, memory: priority } }
 }

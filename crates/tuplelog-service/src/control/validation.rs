@@ -58,7 +58,7 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         }
         &ControlRequest::AdmitFlush(FlushRequest { length, part_count, stored_bytes, .. }) => {
             require_range("part_count", part_count, 1..=MAX_STREAM_COUNT)?;
-            validate_checkpoint_length(length.div_ceil(part_count.into()))?;
+            validate_checkpoint_length(length)?;
             let stored_bytes = stored_bytes.unwrap_or(0);
             require(stored_bytes <= length, || {
                 format!("stored_bytes is {stored_bytes}; it must not exceed the length, {length}")
@@ -66,6 +66,10 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         }
         ControlRequest::CommitCheckpoint { manifests, .. } => {
             manifests.iter().try_for_each(|manifest| validate_checkpoint_length(manifest.length))
+        }
+        ControlRequest::ReportCopies(report) => {
+            require_range("idle_duration", report.idle_duration, Duration::ZERO..=MAX_DURATION)?;
+            report.copies.iter().try_for_each(|header| validate_checkpoint_length(header.length))
         }
         ControlRequest::JoinGroup(Join { group, members, .. }) => {
             validate_name("process", &members.next_member)?;
