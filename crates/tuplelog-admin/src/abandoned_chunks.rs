@@ -2,6 +2,9 @@
 //!
 //! Chunks are stored before their tuples, so only the last put of a process can lack those. A process that
 //! has finished on every tuple shard never adds one, so a chunk that no tuple has by then is garbage.
+//!
+//! The requests name the space, because the control shard may have forgotten the processes, and then cannot
+//! confirm them for a credential. Before wire version 14 is active, they name only the processes.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +13,7 @@ use tuplelog_protocol::chunk::{ChunkId, ChunkOwner};
 use tuplelog_protocol::ids::{ProcessId, Sequence, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{Inspection, Report};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
-use tuplelog_protocol::message::Request;
+use tuplelog_protocol::message::{Refusal, Request};
 use tuplelog_transport::RequestError;
 
 use crate::{Admin, AdminError, DelayReporter};
@@ -34,13 +37,19 @@ impl Admin {
         let mut owners = BTreeSet::new();
         for page in Vec::from_iter(puts).chunks(MAX_PAGE_LENGTH) {
             let shards = (0..space.tuple_shard_count).map(ShardId::tuple);
-            let listings = shards.map(|shard| self.list_chunk_owners(shard, page));
+            let listings = shards.map(|shard| self.list_chunk_owners(shard, space.id, page));
             owners.extend(try_join_all(listings).await?.into_iter().flatten());
         }
         for (shard, mut chunks) in chunk_shards.zip(candidates) {
             chunks.retain(|chunk| !owners.contains(&(chunk.process, chunk.owner)));
             for page in chunks.chunks(MAX_PAGE_LENGTH) {
-                self.request(shard, Request::ReleaseAbandonedChunks(page.to_vec())).await?;
+                let request = Request::ReleaseAbandonedChunksOfSpace(space.id, page.to_vec());
+                match self.request(shard, request).await {
+                    Err(error) if is_unsupported(&error) => {
+                        self.request(shard, Request::ReleaseAbandonedChunks(page.to_vec())).await?
+                    }
+                    result => result?,
+                };
             }
         }
         Ok(())
@@ -67,14 +76,20 @@ impl Admin {
     async fn list_chunk_owners(
         &self,
         shard: ShardId,
+        space: SpaceId,
         puts: &[(ProcessId, Sequence)],
     ) -> Result<Vec<(ProcessId, ChunkOwner)>, AdminError> {
         let (mut all_owners, mut cursor) = (Vec::new(), Some(TupleId(0)));
         while let Some(start) = cursor {
-            let inspection = Inspection::ChunkOwners { puts: puts.to_vec(), start };
-            let Report::ChunkOwners { owners, next_page } =
-                self.inspect_shard(shard, inspection).await?
-            else {
+            let inspection = Inspection::ChunkOwnersOfSpace { space, puts: puts.to_vec(), start };
+            let report = match self.inspect_shard(shard, inspection).await {
+                Err(error) if is_unsupported(&error) => {
+                    let inspection = Inspection::ChunkOwners { puts: puts.to_vec(), start };
+                    self.inspect_shard(shard, inspection).await?
+                }
+                result => result?,
+            };
+            let Report::ChunkOwners { owners, next_page } = report else {
                 return Err(RequestError::UnexpectedResponse.into());
             };
             all_owners.extend(owners);
@@ -82,4 +97,8 @@ impl Admin {
         }
         Ok(all_owners)
     }
+}
+
+fn is_unsupported(error: &AdminError) -> bool {
+    matches!(error, AdminError::Request(RequestError::Refused(Refusal::Unsupported)))
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::ControlRequest;
 use crate::ids::AgentId;
+use crate::inspect::Inspection;
 use crate::message::{
     ClientMessageBody, ForwardableRequest, ForwardedRequest, RelayRequest, Request, ServerRequest,
 };
@@ -78,6 +79,17 @@ impl ClientMessageBody {
                 if matches!(**request, ControlRequest::GetRedactedJobSpec { .. }) =>
             {
                 13
+            }
+            Self::Shard(
+                _,
+                Request::FetchChunkOfSpace(..)
+                | Request::ReleaseAbandonedChunksOfSpace(..)
+                | Request::Inspect(Inspection::ChunkOwnersOfSpace { .. }),
+            ) => 14,
+            Self::Shard(_, Request::Control(request))
+                if matches!(**request, ControlRequest::GetStatusOfSpace(_)) =>
+            {
+                14
             }
             _ => OLDEST_WIRE_VERSION,
         }

@@ -104,7 +104,10 @@ fn is_urgent(shard: ShardId, request: &Request) -> bool {
             **request,
             ControlRequest::ServerHeartbeat(_) | ControlRequest::ReportLiveness(_)
         ),
-        request => matches!(request, Request::FetchChunk(..) | Request::CollectSlice(..)),
+        Request::FetchChunk(..) | Request::FetchChunkOfSpace(..) | Request::CollectSlice(..) => {
+            true
+        }
+        _ => false,
     }
 }
 

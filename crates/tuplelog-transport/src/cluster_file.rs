@@ -23,7 +23,7 @@ use crate::empty_directory::check_restore_completion;
 use crate::error::ClusterFileError;
 use crate::restricted::Restriction;
 use crate::trusted_directory::{
-    check_file_permissions, check_permissions, create_trusted_directory,
+    check_file_permissions, check_permissions, check_replaceable_file, create_trusted_directory,
 };
 
 const RENDEZVOUS_DIRECTORY: &str = "rendezvous";
@@ -243,20 +243,23 @@ pub struct ClusterFile {
 }
 
 impl ClusterFile {
-    /// Reads the cluster file at `path` and the credential that it names.
+    /// Reads the cluster file at `path` and the credential that it names. It fails if any user can replace those
+    /// or the authority, and so could choose the cluster that gets the data of this process.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ClusterFileError> {
         let path = path.as_ref();
         let path = &expand_home(path).map_err(|cause| describe_invalid(path, cause))?;
         let describe_read = |cause| ClusterFileError::Read { path: path.to_owned(), cause };
+        check_replaceable_file(path).map_err(|cause| describe_invalid(path, cause))?;
         let path = fs::canonicalize(path).map_err(describe_read)?;
         let text = fs::read_to_string(&path).map_err(describe_read)?;
         let document: Document =
             toml::from_str(&text).map_err(|cause| describe_invalid(&path, cause))?;
         document.validate().map_err(|cause| describe_invalid(&path, cause))?;
-        let credentials = Credentials::load(
-            &path.with_file_name(&document.authority),
-            &path.with_file_name(&document.credential),
-        )?;
+        let [authority, credential] =
+            [&document.authority, &document.credential].map(|name| path.with_file_name(name));
+        let credentials = Credentials::load(&authority, &credential)?;
+        (check_replaceable_file(&authority).and(check_replaceable_file(&credential)))
+            .map_err(|cause| describe_invalid(&path, cause))?;
         if credentials.role == Role::Server && document.settings.is_none() {
             return Err(describe_invalid(&path, "a server file needs a [settings] table"));
         }

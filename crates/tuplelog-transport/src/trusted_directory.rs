@@ -101,6 +101,31 @@ pub(crate) fn check_file_permissions(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Fails if any user can write the file at `path`, or replace it or a directory above it. Modes below a
+/// directory that other users cannot search do not matter.
+pub(crate) fn check_replaceable_file(path: &Path) -> io::Result<()> {
+    // The reader of the file reports a missing one.
+    let Ok(canonical_path) = path.canonicalize() else { return Ok(()) };
+    let mut paths = vec![canonical_path, std::path::absolute(path)?];
+    paths.dedup();
+    paths.iter().try_for_each(|path| check_reachable_components(path))
+}
+
+fn check_reachable_components(path: &Path) -> io::Result<()> {
+    for directory in Vec::from_iter(path.ancestors().skip(1)).into_iter().rev() {
+        let mode = directory.metadata()?.mode();
+        if mode & SEARCHABLE_BY_OTHERS == 0 {
+            return Ok(());
+        }
+        if mode & (WORLD_WRITABLE | STICKY) == WORLD_WRITABLE {
+            let message =
+                format!("any user can replace the files in {directory:?}; run `chmod o-w` on it");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+        }
+    }
+    check_file_permissions(path).and_then(|()| check_owner(path, None))
+}
+
 /// Sets the times of `path` to the present, so that no cleaner of temporary files deletes it for its age.
 pub fn touch_file(path: &Path) -> io::Result<()> {
     let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };

@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tuplelog::{ANY, Error, OpenOptions, template, tuple};
 use tuplelog_admin::{Admin, AdminError};
-use tuplelog_protocol::call::{Call, CallHeader, Fence, Operation};
+use tuplelog_protocol::call::{Call, CallHeader, Fence, MatchBody, Operation};
 use tuplelog_protocol::control::{ControlRequest, JobChange};
 use tuplelog_protocol::ids::{Incarnation, JobId, Sequence, ShardId, TupleId};
+use tuplelog_protocol::inspect::{Inspection, Report};
 use tuplelog_protocol::message::{FetchMode, Refusal, Request, Response};
 use tuplelog_transport::RequestError;
 
@@ -101,7 +103,7 @@ fn credential_for_one_space_uses_that_and_reaches_no_other() {
 
 /// A shard takes the space of a process from the request, so each id must be checked by itself.
 async fn send_foreign_ids(file: &Path, other: &tuplelog::Process) {
-    let admin = Admin::connect(file).unwrap().with_timeout(std::time::Duration::from_secs(120));
+    let admin = Admin::connect(file).unwrap().with_timeout(Duration::from_secs(120));
     let own = admin.find_space("own").await.unwrap();
     let (space, process, incarnation) = (own.id, other.process_id(), Incarnation(9));
     let header = CallHeader {
@@ -140,6 +142,127 @@ async fn send_foreign_ids(file: &Path, other: &tuplelog::Process) {
         }
     }
     assert_eq!(payload_count, 1);
+}
+
+#[test]
+fn credential_for_one_space_neither_reads_nor_frees_a_chunk_of_another() {
+    let cluster = TestCluster::start(0);
+    let file = issue_credential(&cluster, "own", "--space own");
+    cluster.get_json("space create own");
+    let (mut producer, secret) = (cluster.open_process("producer"), tuple![vec![7u8; 1 << 20]]);
+    producer.put(secret.clone()).unwrap();
+    producer.finish().unwrap();
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let [admin, guest] = [&cluster.0.cluster_file(), &file]
+            .map(|file| Admin::connect(file).unwrap().with_timeout(Duration::from_secs(120)));
+        admin.wait_for_feed(|_| {}).await.unwrap();
+        let (other, own) =
+            (admin.find_space("test").await.unwrap(), guest.find_space("own").await.unwrap());
+        for shard in (0..other.tuple_shard_count).map(ShardId::tuple) {
+            let listing = Inspection::Tuples { space: other.id, template: None, start: TupleId(0) };
+            let Ok(Report::Tuples { tuples, .. }) = admin.inspect_shard(shard, listing).await
+            else {
+                panic!()
+            };
+            let Some((_, matched)) = tuples.first() else { continue };
+            let MatchBody::Chunked(value) = &matched.body else { panic!("{matched:?}") };
+            let (chunk_shard, chunk) = value.chunks().next().unwrap();
+
+            let fetch = Request::FetchChunk(chunk, FetchMode::Mandatory);
+            assert_eq!(
+                guest.request(chunk_shard, fetch).await.unwrap(),
+                Response::Payloads(vec![None])
+            );
+            let puts = vec![(value.process, Sequence(1))];
+            let listing = Inspection::ChunkOwnersOfSpace { space: own.id, puts, start: TupleId(0) };
+            let report = guest.inspect_shard(shard, listing).await.unwrap();
+            assert_eq!(report, Report::ChunkOwners { owners: Vec::new(), next_page: None });
+            let release = Request::ReleaseAbandonedChunksOfSpace(own.id, vec![chunk]);
+            return drop(guest.request(chunk_shard, release).await.unwrap());
+        }
+        panic!("no shard has the tuple");
+    });
+
+    assert!(cluster.open_process("consumer").take(&template![ANY]).unwrap() == secret);
+}
+
+#[test]
+fn connection_of_a_credential_follows_its_space_when_that_is_created_again() {
+    let cluster = TestCluster::start(0);
+    let file = issue_credential(&cluster, "own", "--space own");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let guest = runtime.block_on(async { Admin::connect(&file) }).unwrap();
+    let guest = guest.with_timeout(Duration::from_secs(120));
+    let count_payloads = |shard_count| {
+        let fetch = Request::FetchTuples((0..9).map(TupleId).collect(), FetchMode::Mandatory);
+        let count_on_shard = |shard| match runtime.block_on(guest.request(shard, fetch.clone())) {
+            Ok(Response::Payloads(payloads)) => payloads.iter().flatten().count(),
+            result => panic!("{result:?}"),
+        };
+        (0..shard_count).map(ShardId::tuple).map(count_on_shard).sum::<usize>()
+    };
+    assert_eq!(count_payloads(1), 0);
+    for tuple_count in [1, 2] {
+        for _ in 0..tuple_count {
+            cluster.get_json("tuple put --space own answer 42");
+        }
+        let shard_count = runtime.block_on(guest.find_space("own")).unwrap().tuple_shard_count;
+        wait_until("it gets the payloads", || {
+            (count_payloads(shard_count) == tuple_count).then_some(())
+        });
+        cluster.get_json("space delete own --force");
+    }
+}
+
+#[test]
+fn each_credential_runs_exactly_its_documented_commands() {
+    let cluster = TestCluster::start(1);
+    let files = [
+        ("all", "--read-only"),
+        ("reader", "--read-only --space test"),
+        ("writer", "--space test"),
+        ("guest", "--space guest"),
+    ]
+    .map(|(name, options)| issue_credential(&cluster, name, options));
+    cluster.open_process("external").checkpoint_and_wait("state").unwrap();
+    cluster.get_json("tuple put answer 42");
+    cluster.get_json("run --space test --detach --stream-count 0 -- sleep 1000");
+    let export = format!(
+        "process export --space test external {}/export --format raw",
+        cluster.0.directory().display()
+    );
+    let (readers, writer, nobody) =
+        ([true, true, true, false], [false, false, true, false], [false; 4]);
+    for (arguments, rights) in [
+        ("status", [true; 4]),
+        ("space list", [true; 4]),
+        ("job list", [true; 4]),
+        ("job events 1", readers),
+        ("process list --space test", readers),
+        ("process inspect --space test external", readers),
+        ("process history --space test external", readers),
+        (&export, readers),
+        ("tuple list --space test", readers),
+        ("run --space test --detach --name other -- true", nobody),
+        ("job update 1 --max-failures 9", nobody),
+        ("node drain agent-0", nobody),
+        ("tuple read --space test answer int", writer),
+        ("space set-limits test --replay-budget 1h", writer),
+        ("process restart --space test worker-0", writer),
+        ("process finish --space test external", writer),
+        ("job suspend 1 --timeout 0", writer),
+        ("job branch 1 copy", nobody),
+        ("job resume 1", writer),
+        ("job cancel 1", writer),
+        ("job delete 1", writer),
+        ("space delete test --force", writer),
+    ] {
+        for (file, is_allowed) in files.iter().zip(rights) {
+            let _ = fs::remove_file(cluster.0.directory().join("export"));
+            run_with(&cluster, file, arguments, i32::from(!is_allowed));
+        }
+    }
 }
 
 #[test]

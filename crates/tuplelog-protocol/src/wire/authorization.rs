@@ -122,7 +122,14 @@ impl ClientMessageBody {
                 let Some(id) = id else { return false };
                 *request = Request::FetchTuplesOfSpace(id, std::mem::take(tuples), *mode);
             }
+            &mut Request::FetchChunk(chunk, mode) if chunk.owner.get_put().is_some() => {
+                let Some(id) = id else { return false };
+                *request = Request::FetchChunkOfSpace(id, chunk, mode);
+            }
             Request::Control(request) => match &mut **request {
+                ControlRequest::GetStatus => {
+                    **request = ControlRequest::GetStatusOfSpace(name.into());
+                }
                 &mut ControlRequest::ListJobs(after) => {
                     **request = ControlRequest::ListJobsOfSpace { space: name.into(), after };
                 }
@@ -173,6 +180,7 @@ impl Request {
             Self::Watch(watch) => Write(Target::from_session(watch.space, watch.process)),
             Self::Fence(fence) => Write(Target::from_session(fence.space, fence.process)),
             Self::DeclineHint { space, .. }
+            | Self::ReleaseAbandonedChunksOfSpace(space, _)
             | Self::StageSlice(space, ..)
             | Self::CollectSlice(space, _) => Write(Target::from_space(*space)),
             Self::Revoke(revocation) => {
@@ -188,19 +196,20 @@ impl Request {
                 Read(Target::from_processes([*process]))
             }
             Self::FetchTuples(..) => Read(Target::Cluster),
-            Self::FetchTuplesOfSpace(space, ..) => Read(Target::from_space(*space)),
+            Self::FetchTuplesOfSpace(space, ..) | Self::FetchChunkOfSpace(space, ..) => {
+                Read(Target::from_space(*space))
+            }
             Self::FetchChunk(chunk, _) => Read(match chunk.owner {
                 ChunkOwner::Checkpoint(_) => Target::from_processes([chunk.process]),
-                // A tuple outlives the record of its producer. The id has the digest of the whole tuple,
-                // which only a match of that tuple reveals.
-                ChunkOwner::Put { .. } | ChunkOwner::RepeatedPut { .. } => Target::Public,
+                // A tuple outlives the record of its producer, so only the shard knows its space.
+                ChunkOwner::Put { .. } | ChunkOwner::RepeatedPut { .. } => Target::Cluster,
             }),
             Self::Inspect(inspection) => Read(match inspection {
                 Inspection::Statistics | Inspection::FeedCursor => Target::Public,
                 Inspection::Activity => Target::Cluster,
-                Inspection::Tuples { space, .. } | Inspection::LastPutChunks { space, .. } => {
-                    Target::from_space(*space)
-                }
+                Inspection::Tuples { space, .. }
+                | Inspection::LastPutChunks { space, .. }
+                | Inspection::ChunkOwnersOfSpace { space, .. } => Target::from_space(*space),
                 Inspection::ChunkOwners { puts, .. } => {
                     Target::from_processes(puts.iter().map(|(process, _)| *process))
                 }
@@ -223,10 +232,11 @@ impl ControlRequest {
         use Requirement::{Only, Read, Unrestricted, Write};
         let write_process = |process: ProcessId| Write(Target::from_processes([process]));
         match self {
-            Self::GetStatus | Self::ResolveDigests(_) => Read(Target::Public),
-            Self::ListJobs(_) | Self::ListSpaces(_) => Read(Target::Cluster),
+            Self::ResolveDigests(_) => Read(Target::Public),
+            Self::GetStatus | Self::ListJobs(_) | Self::ListSpaces(_) => Read(Target::Cluster),
             Self::Describe { space, .. }
             | Self::ListJobsOfSpace { space, .. }
+            | Self::GetStatusOfSpace(space)
             | Self::FindSpace(space) => Read(Target::Name(space)),
             Self::DescribeById { process, space, .. } => {
                 Read(Target::from_session(*space, *process))

@@ -186,6 +186,9 @@ pub enum ControlRequest {
     /// Like `GetJobSpec`, but see [`JobSpec::redact_variables`]. A server substitutes it for that request
     /// of a restricted credential.
     GetRedactedJobSpec { job: JobId },
+    /// Like `GetStatus`, with nothing about the other spaces. A server substitutes it for that request of a
+    /// credential for this space.
+    GetStatusOfSpace(String),
 }
 
 impl ControlRequest {

@@ -280,6 +280,15 @@ pub enum Inspection {
         /// Where the page starts.
         start: TupleId,
     },
+    /// Like `ChunkOwners`, without the tuples of other spaces.
+    ChunkOwnersOfSpace {
+        /// The space of the tuples.
+        space: SpaceId,
+        /// Lists only the tuples of these calls.
+        puts: Vec<(ProcessId, Sequence)>,
+        /// Where the page starts.
+        start: TupleId,
+    },
 }
 
 /// The answer to an [`Inspection`].

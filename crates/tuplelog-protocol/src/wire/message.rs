@@ -253,6 +253,10 @@ pub enum Request {
     ReleaseValue(Box<ChunkedValue>),
     /// Servers only, to tuple shards: like `ListReleases`, without the values before a position.
     ListReleasesFrom(OutboxPosition),
+    /// Like `FetchChunk`, but a chunk of another space has no payload.
+    FetchChunkOfSpace(SpaceId, ChunkId, FetchMode),
+    /// Like `ReleaseAbandonedChunks`, but it keeps the chunks of other spaces.
+    ReleaseAbandonedChunksOfSpace(SpaceId, Vec<ChunkId>),
 }
 
 /// The requests with which a server carries data between shards. Each stands for the request of its name.
@@ -310,7 +314,7 @@ impl Request {
 
     /// Returns whether any replica may answer, rather than only the leader.
     pub fn is_fetch(&self) -> bool {
-        matches!(self, Self::FetchTuples(..) | Self::FetchTuplesOfSpace(..) | Self::FetchChunk(..))
+        [ShardKind::Tuple, ShardKind::Chunk].iter().any(|&kind| self.get_fetch_mode(kind).is_some())
     }
 
     /// Returns the mode of this request, if it is a fetch that a shard of `kind` serves.
@@ -321,7 +325,11 @@ impl Request {
             {
                 Some(mode)
             }
-            Self::FetchChunk(_, mode) if kind.stores_chunks() => Some(mode),
+            Self::FetchChunk(_, mode) | Self::FetchChunkOfSpace(_, _, mode)
+                if kind.stores_chunks() =>
+            {
+                Some(mode)
+            }
             _ => None,
         }
     }

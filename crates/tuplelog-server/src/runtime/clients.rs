@@ -179,6 +179,9 @@ impl Clients {
         for (id, message) in &mut replies {
             set_reservation(message, self.reservation);
             let Some(client) = self.clients.get_mut(id) else { continue };
+            if let Some(guard) = &mut client.space_guard {
+                guard.handle_reply(message);
+            }
             if let ServerMessage::Reply { .. } = message {
                 client.unanswered_count = client.unanswered_count.saturating_sub(1);
             }

@@ -2,7 +2,7 @@
 //!
 //! Only the control shard knows the space of a process or a job. So the first request that names an id is
 //! refused as transient while the server asks, and the client repeats it. An id never changes its space, so
-//! the answer lasts as long as the connection.
+//! the answer lasts as long as the connection. The name gets another id if its space is deleted and created again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tuplelog_protocol::authorization::{Requirement, ScopedId, Target};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
-use tuplelog_protocol::message::{BusyCause, ClientMessageBody, Refusal};
+use tuplelog_protocol::message::{BusyCause, ClientMessageBody, Refusal, Response, ServerMessage};
 use tuplelog_transport::ClusterClient;
 
 /// A connection that has named this many ids starts again.
@@ -21,6 +21,7 @@ const MAX_CACHED_ID_COUNT: usize = 4 * MAX_PAGE_LENGTH;
 
 #[derive(Default)]
 struct Answers {
+    /// The last answer. It is 0, which no space has, if the space did not exist.
     space: Option<SpaceId>,
     is_inside: BTreeMap<ScopedId, bool>,
 }
@@ -41,15 +42,27 @@ impl SpaceGuard {
     /// Refuses `body` unless it stays within the space, and narrows a listing or a fetch to that.
     pub fn check_message(&mut self, body: &mut ClientMessageBody) -> Result<(), Refusal> {
         let space_id = self.answers.lock().space;
+        let was_unscoped = body.get_requirement() == Requirement::Read(Target::Cluster);
         if !body.restrict_to_space(&self.space, space_id) {
             return Err(self.start_lookup(Vec::new()));
         }
         let is_inside = match body.get_requirement() {
+            // `restrict_to_space` has supplied this target.
+            Requirement::Read(target) if was_unscoped => target != Target::Cluster,
             Requirement::Read(target) | Requirement::Write(target) => self.check_target(&target)?,
             // The role of such a credential meets neither, and its refusal says that.
             Requirement::Unrestricted | Requirement::Only(_) => true,
         };
         if is_inside { Ok(()) } else { Err(Refusal::OutsideSpace(self.space.clone())) }
+    }
+
+    /// Asks for the id of the space again if `message` lacks a payload, which its client will request again.
+    pub fn handle_reply(&mut self, message: &ServerMessage) {
+        if let ServerMessage::Reply { result: Ok(Response::Payloads(payloads)), .. } = message
+            && payloads.contains(&None)
+        {
+            self.start_lookup(Vec::new());
+        }
     }
 
     fn check_target(&mut self, target: &Target<'_>) -> Result<bool, Refusal> {
@@ -82,7 +95,7 @@ impl SpaceGuard {
                 if answers.is_inside.len() + ids.len() > MAX_CACHED_ID_COUNT {
                     answers.is_inside.clear();
                 }
-                answers.space = space;
+                answers.space = Some(space.unwrap_or_default());
                 answers.is_inside.extend(ids.into_iter().zip(results));
             }));
         }

@@ -89,6 +89,11 @@ impl ChunkService {
                 }
                 ChunkCommand::Release(chunks)
             }
+            Request::ReleaseAbandonedChunksOfSpace(space, mut chunks) => {
+                chunks.retain(|&chunk| leader.state().get_space(chunk) == Some(space));
+                let request = Request::ReleaseAbandonedChunks(chunks);
+                return self.dispatch_request(leader, origin, request);
+            }
             Request::ReleaseAbandonedChunks(chunks) => {
                 let sessions = leader.state().sessions();
                 require(chunks.iter().all(|chunk| sessions.is_finished(chunk.process)), || {
@@ -229,6 +234,9 @@ impl Service for ChunkService {
     fn resolve_fetch(state: &ChunkState, request: &Request) -> Vec<Option<PayloadId>> {
         match request {
             Request::FetchChunk(chunk, _) => vec![state.get_payload(*chunk)],
+            &Request::FetchChunkOfSpace(space, chunk, _) => {
+                vec![state.get_payload(chunk).filter(|_| state.get_space(chunk) == Some(space))]
+            }
             _ => Vec::new(),
         }
     }

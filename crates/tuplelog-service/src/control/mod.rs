@@ -35,6 +35,7 @@ mod scheduler;
 mod server_changes;
 mod server_heartbeats;
 mod servers;
+mod space_status;
 mod spares;
 mod standbys;
 mod suspensions;
@@ -399,7 +400,7 @@ impl ControlService {
             agents: self.health.summarize_agents(state, now),
             spares: self.spares.summarize_spares(state),
             peer_checkpoint_warnings: [
-                self.parts.list_warnings(state, now),
+                self.parts.list_warnings(state, now, |_| true),
                 self.holders.list_warnings(state, now),
             ]
             .concat(),

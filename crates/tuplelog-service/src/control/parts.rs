@@ -203,7 +203,12 @@ impl PartRelay {
     }
 
     /// Returns one line for each running worker whose checkpoints have waited for a stream for some time.
-    pub fn list_warnings(&self, state: &ControlState, now: Uptime) -> Vec<String> {
+    pub fn list_warnings(
+        &self,
+        state: &ControlState,
+        now: Uptime,
+        is_selected: impl Fn(ProcessId) -> bool,
+    ) -> Vec<String> {
         let describe = |(&worker, exchange): (&ProcessId, &Exchange)| {
             let is_open = |id: ProcessId| state.get_process(id).is_some_and(Process::is_open);
             let cause = match (exchange.progress.finished_stream, exchange.directive.awaited_stream)
@@ -219,7 +224,7 @@ impl PartRelay {
                 format!("checkpoints of {name:?}: {cause}; every stream must reach each checkpoint")
             })
         };
-        self.0.iter().filter_map(describe).collect()
+        self.0.iter().filter(|(worker, _)| is_selected(**worker)).filter_map(describe).collect()
     }
 }
 

@@ -84,6 +84,7 @@ impl ControlService {
             | Request::GetEnsemble { .. }
             | Request::ListProcesses { .. }
             | Request::ListSpaces(_)
+            | Request::GetStatusOfSpace(_)
             | Request::GetStatus => leader.confirm(origin, request.into()),
             request => match self.build_command(state, request) {
                 Ok(command) => leader.propose(command, Some(origin)),
@@ -300,6 +301,9 @@ impl ControlService {
                 ControlResponse::Spaces(state.list_space_page(after))
             }
             ControlRequest::GetStatus => ControlResponse::Status(self.build_status(state)?),
+            ControlRequest::GetStatusOfSpace(name) => {
+                ControlResponse::Status(self.build_space_status(state, &name)?)
+            }
             request => unreachable!("{request:?} is never passed to `confirm`"),
         })
     }

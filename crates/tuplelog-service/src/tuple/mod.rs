@@ -249,7 +249,12 @@ impl TupleService {
             }
             Inspection::ChunkOwners { puts, start } => {
                 let (owners, next_page) =
-                    state.list_chunk_owners(&puts.into_iter().collect(), start);
+                    state.list_chunk_owners(None, &puts.into_iter().collect(), start);
+                Report::ChunkOwners { owners, next_page }
+            }
+            Inspection::ChunkOwnersOfSpace { space, puts, start } => {
+                let (owners, next_page) =
+                    state.list_chunk_owners(Some(space), &puts.into_iter().collect(), start);
                 Report::ChunkOwners { owners, next_page }
             }
             Inspection::Tuples { space, template, start } => {

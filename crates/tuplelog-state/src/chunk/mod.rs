@@ -99,6 +99,11 @@ impl ChunkState {
         self.chunks.get(chunk).map(|record| record.payload)
     }
 
+    /// Returns the space of `chunk`, if the shard has it.
+    pub fn get_space(&self, chunk: ChunkId) -> Option<SpaceId> {
+        self.chunks.get(chunk).map(|record| record.space)
+    }
+
     /// Lists the chunks of `value` that the shard has.
     pub fn list_value_chunks(&self, value: &ChunkedValue) -> Vec<ChunkId> {
         let ChunkedValue { process, owner, .. } = *value;

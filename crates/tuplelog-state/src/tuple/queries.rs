@@ -309,14 +309,17 @@ impl TupleState {
     }
 
     /// Returns one page of the live or pinned tuples of `puts` that have chunks, and where the next starts.
+    /// With a `space`, it omits the tuples of the others.
     pub fn list_chunk_owners(
         &self,
+        space: Option<SpaceId>,
         puts: &BTreeSet<(ProcessId, Sequence)>,
         start: TupleId,
     ) -> (Vec<(ProcessId, ChunkOwner)>, Option<TupleId>) {
         let mut values = self.store.iter_chunked_values(start);
-        let owners = values.by_ref().take(MAX_LISTING_SCAN_LENGTH).filter_map(|(_, value)| {
-            puts.contains(&(value.process, value.owner.get_put()?.sequence))
+        let owners = values.by_ref().take(MAX_LISTING_SCAN_LENGTH).filter_map(|(id, value)| {
+            (puts.contains(&(value.process, value.owner.get_put()?.sequence))
+                && (space.is_none() || self.get_space(id) == space))
                 .then_some((value.process, value.owner))
         });
         (owners.collect(), values.next().map(|(id, _)| id))

@@ -121,7 +121,43 @@ fn nodes_and_renewals_refuse_an_existing_directory_that_any_user_can_write_or_re
             assert_eq!(error.is_none(), is_accepted, "{parent_mode:o} {mode:o}: {error:?}");
             assert!(error.is_none_or(|error| error.to_string().contains("chmod o-w")));
         }
-        ClusterFile::load(&paths.client_file).unwrap();
+    }
+}
+
+#[test]
+fn client_refuses_exactly_the_files_that_any_user_can_replace() {
+    let set_mode = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode));
+    for (name, mode, is_replaceable) in [
+        ("parent", 0o777, true),
+        ("parent", 0o1777, false),
+        ("parent/cluster", 0o777, true),
+        ("parent/cluster", 0o1777, false),
+        ("parent/cluster", 0o775, false),
+        ("parent/cluster/client.toml", 0o666, true),
+        ("parent/cluster/client.toml", 0o664, false),
+        ("parent/cluster/client.pem", 0o602, true),
+        ("parent/cluster/authority.pem", 0o666, true),
+        ("parent/cluster/server.toml", 0o666, false),
+        ("links", 0o777, true),
+    ] {
+        let outer = tempfile::tempdir().unwrap();
+        let (directory, links) = (outer.path().join("parent/cluster"), outer.path().join("links"));
+        let paths = create_cluster_files(&directory, ClusterSettings::new(3), &[]).unwrap();
+        fs::create_dir(&links).unwrap();
+        std::os::unix::fs::symlink(paths.client_file, links.join("client.toml")).unwrap();
+        for path in [&directory, &links, &outer.path().join("parent")] {
+            set_mode(path, 0o755).unwrap();
+        }
+        set_mode(&outer.path().join(name), mode).unwrap();
+        // The temporary directory itself may be below a private one.
+        let is_searchable = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o11 != 0;
+        for outer_mode in [0o700, 0o755] {
+            set_mode(outer.path(), outer_mode).unwrap();
+            let error = ClusterFile::load(links.join("client.toml")).err();
+            let is_refused = is_replaceable && outer.path().ancestors().all(is_searchable);
+            assert_eq!(error.is_some(), is_refused, "{name} {mode:o} {outer_mode:o}: {error:?}");
+            assert!(error.is_none_or(|error| error.to_string().contains("chmod o-w")));
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tuplelog_protocol::health::BrokenLink;
-use tuplelog_protocol::ids::AgentId;
+use tuplelog_protocol::ids::{AgentId, JobId};
 use tuplelog_protocol::inspect::AgentSummary;
 use tuplelog_state::control::{Agent, ControlState};
 
@@ -46,6 +46,12 @@ impl HealthTable {
             quarantine_reason: self.describe_penalty(id, now),
         };
         state.agents().iter().map(summarize).collect()
+    }
+
+    /// Returns the job whose failure the `quarantine_reason` of `agent` describes, if it describes one.
+    pub fn find_penalizing_job(&self, agent: AgentId) -> Option<JobId> {
+        let ((job, _), _) = self.diagnoses.get(&Machine::Agent(agent))?.failure.as_ref()?;
+        Some(*job)
     }
 
     fn describe_penalty(&self, agent: AgentId, now: Uptime) -> Option<String> {

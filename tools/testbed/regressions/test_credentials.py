@@ -1,27 +1,26 @@
-"""Credentials with more or fewer rights than documented, and files that any user can write."""
+"""A credential has exactly its documented rights, and no client trusts a world-writable file."""
 
 import shutil
 
 from testbed.space import Space, create_command
-from testbed.waiting import poll_until, wait_until
+from testbed.waiting import wait_until
 
 
 def issue_credential(space: Space, space_name: str) -> list[str]:
     """Returns the global options that select a credential for only `space_name`."""
-    cluster, directory = space.cluster, space.cluster.working_directory / "issued"
+    cluster, directory = space.cluster, space.cluster.working_directory / f"for-{space_name}"
     options = ["--dir", str(cluster.directory), "--output-dir", str(directory)]
     cluster.run_checked("credentials", "issue", *options, "--space", space_name)
     return ["--cluster", str(directory / "client.toml")]
 
 
-def test_status_names_no_other_space_to_a_space_credential(space: Space, is_control: bool) -> None:
+def test_status_names_no_other_space_to_a_space_credential(space: Space) -> None:
     """The row of a recovery target needs peer checkpoints, and so two agents."""
     program = """
     import time, tuplelog
     with tuplelog.open() as process:
         for step in range(int(process.restored_checkpoint or 0), 100_000):
             process.put(("step", step))
-            open("started", "w").close()
             time.sleep(0.1)
             if process.is_checkpoint_due():
                 process.checkpoint(b"%d" % (step + 1))
@@ -29,26 +28,29 @@ def test_status_names_no_other_space_to_a_space_credential(space: Space, is_cont
     cluster, options = space.cluster, issue_credential(space, "guest")
     cluster.start("--agents", "2")
     cluster.run_checked("tuple", "put", "--space", space.name, "parameters")
-    if not is_control:
-        space.submit_job(*create_command(program))
-        wait_until((cluster.working_directory / "started").exists, 120)
-    assert not poll_until(lambda: space.name in cluster.run(*options, "status").stdout, 20, 0.5)
+    owner_options = issue_credential(space, space.name)
+    space.submit_job(*create_command(program))
+    wait_until(lambda: space.name in cluster.run(*owner_options, "status").stdout, 120)
+    for format_options in ([], ["--json"]):
+        result = cluster.run(*options, *format_options, "status")
+        assert result.stdout and space.name not in result.stdout + result.stderr
 
 
-def test_run_refuses_a_cluster_file_that_any_user_can_write(space: Space, is_control: bool) -> None:
-    """The control submits with a private file, and expects success."""
+def test_run_refuses_a_cluster_file_that_any_user_can_write(space: Space) -> None:
     cluster = space.cluster
     cluster.working_directory.chmod(0o755)
     (directory := cluster.working_directory / "copy").mkdir()
     for name in ("client.toml", "client.pem", "authority.pem"):
         shutil.copy(cluster.directory / name, directory)
     (directory / "rendezvous").symlink_to(cluster.directory / "rendezvous")
-    (path := directory / "client.toml").chmod(0o600 if is_control else 0o666)
-    result = cluster.run("--cluster", str(path), "run", "--stream-count", "0", "--", "true")
-    assert (result.returncode == 0) == is_control, result.stderr
+    path = directory / "client.toml"
+    for mode, is_accepted in ((0o600, True), (0o666, False)):
+        path.chmod(mode)
+        result = cluster.run("--cluster", str(path), "run", "--stream-count", "0", "--", "true")
+        assert (result.returncode == 0) == is_accepted, result.stderr
 
 
-def test_space_credential_cancels_a_job_after_a_job_delete(space: Space, is_control: bool) -> None:
+def test_space_credential_cancels_a_job_after_a_job_delete(space: Space) -> None:
     """The deleted job has put a chunked tuple, which remains."""
     cluster, options = space.cluster, issue_credential(space, space.name)
     program = """
@@ -57,8 +59,7 @@ def test_space_credential_cancels_a_job_after_a_job_delete(space: Space, is_cont
         process.put(("input", bytes(100_000)))
     """
     cluster.run_checked("run", "--space", space.name, "--name", "loader", *create_command(program))
-    if not is_control:
-        space.control_job("delete")
+    space.control_job("delete")
     program = """
     import tuplelog
     with tuplelog.open() as process:
