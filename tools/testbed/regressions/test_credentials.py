@@ -33,7 +33,8 @@ def test_status_names_no_other_space_to_a_space_credential(space: Space) -> None
     wait_until(lambda: space.name in cluster.run(*owner_options, "status").stdout, 120)
     for format_options in ([], ["--json"]):
         result = cluster.run(*options, *format_options, "status")
-        assert result.stdout and space.name not in result.stdout + result.stderr
+        assert result.stdout, result.stderr
+        assert space.name not in result.stdout + result.stderr
 
 
 def test_run_refuses_a_cluster_file_that_any_user_can_write(space: Space) -> None:
