@@ -45,12 +45,14 @@ Nothing shows whose file an error has hit, so it restarts every worker of the ma
 
 The child of a Python fork does not flush the files that it has inherited: it usually ends with `os._exit`, and its buffers are copies of its parent's. In C and Fortran, those are the files that it has at its first open.
 
-Nothing is flushed while another thread can run the program, since [no runtime makes that safe](bugs/flush-raced-with-threads.md).
+[Libraries](bugs/library-buffers-lost.md) and [programs with threads](bugs/threaded-output-lost.md) have rules of their own.
 
 ## What remains
 
-- The buffers of libraries have no list, and an `std::ofstream` has [no lock](bugs/cpp-output-lost.md). Refusing a checkpoint while such a file is open would refuse every program that flushes it correctly.
-- A program with threads of its own, or with those of an unknown or a statically linked library, must flush its files itself.
+- The buffers of most libraries have no list, and an `std::ofstream` has [no lock](bugs/cpp-output-lost.md). Refusing a checkpoint while such a file is open would refuse every program that flushes it correctly.
+  So would a refusal at the restore: nothing shows how many bytes a buffer had.
+- The flush of a parallel HDF5 or NetCDF file is collective, and no call makes another OS process flush.
+- Beside another thread, HDF5, NetCDF, `gzip` and a Fortran unit from `newunit=` [cannot be flushed safely](bugs/threaded-output-lost.md#what-remains).
 - Before Linux 5.8, `syncfs` reports no failed writeback.
 - An undeclared network file system, other than that of the working directory, is synced but not checked, because opening an idle, hung mount blocks.
 - A `syncfs` of another user or of another program can take the error first, unless the checking process has had that file system open since before the error.

@@ -31,4 +31,4 @@ The Fortran `inquire` runs on another thread. If that waits for a mutex whose ow
 | Flush Fortran units by number | A number from `newunit=` can become an internal unit of another thread. |
 
 **Test.** `test_checkpoint_touches_no_buffer_that_may_be_in_use` in `tools/testbed/regressions/test_durable_output.py`. The programs of `test_checkpoint_flushes_open_files_or_fails_its_handle` have idle threads.
-`test_checkpoint_flushes_the_files_of_a_program_with_threads` is expected to fail.
+Most files of programs with threads [are flushed again](threaded-output-lost.md) since release 0.11.0.

@@ -627,8 +627,8 @@ tuplelog_status tuplelog_reject_argument(const char *message);
 
 // For a binding whose runtime buffers files. Calls `find_unit` on another thread with each descriptor of a
 // regular file that is open for writing, and then `flush` with each result other than -1. If that sets `errno`
-// to a write error, every later call on `process` fails. Nothing is flushed if the program has another thread,
-// or if `find_unit` needs a mutex that the caller holds.
+// to a write error, every later call on `process` fails. Nothing is flushed if `find_unit` needs a mutex that the
+// caller holds. Beside another thread of the program, only the non-negative units of a shared libgfortran are.
 tuplelog_status tuplelog_flush_files(tuplelog_process *process,
                                      int (*find_unit)(int descriptor),
                                      void (*flush)(int unit));

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Mutex, Once, PoisonError};
 
 use tuplelog::{
-    OutputFile, Process, Result, defer_fork, flush_c_streams, is_forked_child,
+    OutputFile, Process, Result, defer_fork, flush_native_files, is_forked_child,
     is_only_program_thread, list_output_files, map_without_deadlock,
 };
 
@@ -58,14 +58,20 @@ pub(crate) fn flush_output(process: &mut Process) -> Result<()> {
     // SAFETY: `stdout` is valid for the life of the program, and `fflush` locks it.
     unsafe { libc::fflush(symbols::stdout) };
     let inherited_files = list_inherited_files();
-    flush_c_streams(|file| !inherited_files.contains(file))
+    flush_native_files(|file| !inherited_files.contains(file))
         .map_err(|cause| process.fail_output(&cause))
+}
+
+/// Its statements lock their units. Another runtime may do that only with a compiler option.
+fn has_shared_libgfortran() -> bool {
+    // SAFETY: the name ends with a null byte, and the address is not used.
+    !unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"_gfortran_st_flush".as_ptr()) }.is_null()
 }
 
 /// For a binding whose runtime buffers files. Calls `find_unit` on another thread with each descriptor of a
 /// regular file that is open for writing, and then `flush` with each result other than -1. If that sets `errno`
-/// to a write error, every later call on `process` fails. Nothing is flushed if the program has another thread,
-/// or if `find_unit` needs a mutex that the caller holds.
+/// to a write error, every later call on `process` fails. Nothing is flushed if `find_unit` needs a mutex that the
+/// caller holds. Beside another thread of the program, only the non-negative units of a shared libgfortran are.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_flush_files(
     process: Option<&mut Handle>,
@@ -79,12 +85,15 @@ pub extern "C" fn tuplelog_flush_files(
         let flush = require_pointer(flush, "flush")?;
         let (mut files, inherited_files) = (list_output_files(), list_inherited_files());
         files.retain(|file| !inherited_files.contains(file));
-        if files.is_empty() || !is_only_program_thread() {
+        let is_only_thread = !files.is_empty() && is_only_program_thread();
+        if files.is_empty() || !is_only_thread && !has_shared_libgfortran() {
             return Ok(());
         }
+        // Another thread may close a unit from `newunit=`, whose number can then become that of an internal unit.
+        let is_flushable = |unit| unit >= 0 || unit != -1 && is_only_thread;
         let units = map_without_deadlock(files, move |file| (file, find_unit(file.descriptor)))
             .map_err(|cause| process.fail_output(&cause))?;
-        for (file, unit) in units.into_iter().flatten().filter(|&(_, unit)| unit != -1) {
+        for (file, unit) in units.into_iter().flatten().filter(|&(_, unit)| is_flushable(unit)) {
             // SAFETY: it is the address of a variable of this thread.
             unsafe { *libc::__errno_location() = 0 };
             flush(unit);

@@ -9,6 +9,7 @@ mod checkpoints;
 mod errors;
 mod exits;
 mod fields;
+mod file_objects;
 mod finalization;
 mod group;
 mod keyboard_interrupts;
@@ -29,8 +30,9 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     stdio::register_fork_handler(module)?;
     warnings::install_subscriber();
     signal_hooks::install_signal_hooks(module.py())?;
-    // PyO3 would create it at the first exception, in a `PyOnceLock` that a fork could interrupt.
+    // PyO3 would create them at their first use, in a `PyOnceLock` that a fork could interrupt.
     module.py().get_type::<pyo3::panic::PanicException>();
+    module.py().get_type::<file_objects::RawFile>();
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<group::Group>()?;
     module.add_class::<process::Process>()?;

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use crate::finalization::register_finalization_handler;
 
 const MODULE_NAMES: [&str; 15] = [
+    "_io",
     "_signal",
     "gc",
     "logging",
@@ -20,7 +21,6 @@ const MODULE_NAMES: [&str; 15] = [
     "tuplelog._fields",
     "tuplelog._imports",
     "tuplelog._interrupts",
-    "tuplelog._output_files",
     "tuplelog._program",
     "tuplelog._self_contained",
     "tuplelog._shutdown",

@@ -7,10 +7,11 @@ use pyo3::exceptions::{
     PyAttributeError, PyNotImplementedError, PyOSError, PyTypeError, PyValueError,
 };
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyList, PyType};
-use tuplelog::{OutputFile, flush_c_streams, is_forked_child, list_output_files};
+use pyo3::types::IntoPyDict;
+use tuplelog::{OutputFile, flush_native_files, is_forked_child, list_output_files};
 
 use crate::blocking::run_without_gil;
+use crate::file_objects::{clear_writer_cache, flush_file_objects};
 use crate::modules::get_module;
 
 /// The files that were open at the fork of this OS process. Their buffers are copies of those of its parent,
@@ -24,6 +25,7 @@ fn lock_inherited_files(_: Python<'_>) -> MutexGuard<'_, Vec<OutputFile>> {
 #[pyfunction]
 fn record_inherited_files(py: Python<'_>) {
     *lock_inherited_files(py) = list_output_files();
+    clear_writer_cache(py);
 }
 
 pub fn register_fork_handler(module: &Bound<'_, PyModule>) -> PyResult<()> {
@@ -53,12 +55,8 @@ pub fn flush_output(py: Python<'_>) -> PyResult<io::Result<()>> {
     if files.is_empty() {
         return Ok(Ok(()));
     }
-    let keys = Vec::from_iter(files.iter().map(|file| (file.descriptor, file.identity)));
-    let arguments = (keys, wrap_pyfunction!(find_instances, py)?);
-    let failures =
-        get_module(py, "tuplelog._output_files").call_method1("flush_writers", arguments)?;
-    for (descriptor, error) in failures.extract::<Vec<(i32, Bound<'_, PyAny>)>>()? {
-        let error = extract_stream_error(Err(PyErr::from_value(error)), &handlers)?;
+    for (descriptor, error) in flush_file_objects(py, &files)? {
+        let error = extract_stream_error(Err(error), &handlers)?;
         // Any other error is that of a stream that has been closed since the search.
         let errno = error.and_then(|error| error.value(py).getattr("errno").ok()?.extract().ok());
         if let Some(errno) = errno
@@ -68,32 +66,7 @@ pub fn flush_output(py: Python<'_>) -> PyResult<io::Result<()>> {
         }
     }
     // The thread that has locked a stream may wait for the GIL.
-    Ok(run_without_gil(py, || flush_c_streams(|file| files.contains(file))))
-}
-
-/// Returns the objects whose class derives from one of `classes`. `isinstance` would run the code of proxies.
-#[pyfunction]
-fn find_instances<'py>(
-    py: Python<'py>,
-    classes: Vec<Bound<'py, PyType>>,
-    generation: Option<u32>,
-) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let objects =
-        get_module(py, "gc").call_method1("get_objects", (generation,))?.cast_into::<PyList>()?;
-    let mut other_class = std::ptr::null_mut();
-    let is_instance = |object: &Bound<'py, PyAny>| {
-        let class = object.get_type_ptr();
-        // SAFETY: both are live type objects, and this thread has the GIL.
-        let is_base = |base: &Bound<'py, PyType>| unsafe {
-            pyo3::ffi::PyType_IsSubtype(class, base.as_type_ptr()) != 0
-        };
-        let is_instance = class != other_class && classes.iter().any(is_base);
-        if !is_instance {
-            other_class = class;
-        }
-        is_instance
-    };
-    Ok(objects.iter().filter(is_instance).collect())
+    Ok(run_without_gil(py, || flush_native_files(|file| files.contains(file))))
 }
 
 /// Returns the error of the flush of a stream, and raises any other exception.

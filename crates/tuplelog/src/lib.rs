@@ -47,6 +47,8 @@ pub mod collectives;
 mod exit_hooks;
 mod fork;
 mod host_program;
+mod library_buffers;
+mod loaded_objects;
 mod options;
 mod output_buffers;
 mod output_sync;
@@ -84,7 +86,7 @@ pub use host_program::{
 };
 pub use options::OpenOptions;
 #[doc(hidden)]
-pub use output_buffers::{OutputFile, flush_c_streams, is_forked_child, list_output_files};
+pub use output_buffers::{OutputFile, flush_native_files, is_forked_child, list_output_files};
 pub use process::Process;
 #[doc(hidden)]
 pub use program::{Script, get_start_time};

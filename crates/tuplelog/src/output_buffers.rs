@@ -2,11 +2,15 @@
 //!
 //! Only regular files are flushed. The reader of a pipe or a socket could block the program for ever.
 
+use std::ffi::CStr;
 use std::fs;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::RawFd;
+use std::time::{Duration, Instant};
 
+use crate::library_buffers::flush_library_files;
+use crate::loaded_objects::visit_loaded_objects;
 use crate::{Error, Process, is_only_program_thread};
 
 /// A descriptor of a named regular file that is open for writing.
@@ -62,6 +66,23 @@ pub fn is_forked_child() -> bool {
 
 /// Without `/proc` or a free descriptor, each number below this costs a system call.
 const MAX_PROBED_DESCRIPTORS: libc::c_long = 1 << 16;
+/// A thread that has called `flockfile` may be waiting for the caller.
+const STREAM_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const STREAM_LOCK_INTERVAL: Duration = Duration::from_micros(200);
+const FSETLOCKING_QUERY: libc::c_int = 0;
+const FSETLOCKING_INTERNAL: libc::c_int = 1;
+/// The suffixes of the functions that write to a stream without its lock. Their inline versions call the first two.
+const UNLOCKED_WRITERS: [&CStr; 9] = [
+    c"__overflow",
+    c"__woverflow",
+    c"fflush_unlocked",
+    c"fwrite_unlocked",
+    c"putc_unlocked",
+    c"putchar_unlocked",
+    c"puts_unlocked",
+    c"putwc_unlocked",
+    c"putws_unlocked",
+];
 
 unsafe extern "C" {
     fn _IO_list_lock();
@@ -71,22 +92,60 @@ unsafe extern "C" {
     fn _IO_iter_next(iterator: *mut libc::c_void) -> *mut libc::c_void;
     fn _IO_iter_file(iterator: *mut libc::c_void) -> *mut libc::FILE;
     fn __fpending(stream: *mut libc::FILE) -> usize;
+    fn __fsetlocking(stream: *mut libc::FILE, mode: libc::c_int) -> libc::c_int;
+    fn ftrylockfile(stream: *mut libc::FILE) -> libc::c_int;
+    fn funlockfile(stream: *mut libc::FILE);
 }
 
-/// Flushes each C stream of an output file that `is_selected` accepts, unless the program has another thread.
-/// The lock of a stream does not exclude a thread that calls `fwrite_unlocked`.
-pub fn flush_c_streams(is_selected: impl Fn(&OutputFile) -> bool) -> io::Result<()> {
+/// Flushes the C streams and the libraries that buffer an output file that `is_selected` accepts.
+pub fn flush_native_files(is_selected: impl Fn(&OutputFile) -> bool) -> io::Result<()> {
+    flush_library_files(&is_selected)?;
+    flush_c_streams(is_selected)
+}
+
+/// The lock of a stream does not exclude a thread that calls `fwrite_unlocked`. If one may, nothing is flushed.
+fn flush_c_streams(is_selected: impl Fn(&OutputFile) -> bool) -> io::Result<()> {
     let (mut has_pending_data, mut result) = (false, Ok(()));
     visit_pending_streams(|_, file| has_pending_data |= is_selected(&file));
-    if has_pending_data && is_only_program_thread() {
-        visit_pending_streams(|stream, file| {
-            // SAFETY: `stream` is open during the visit.
-            if is_selected(&file) && unsafe { libc::fflush(stream) } != 0 && result.is_ok() {
+    if !has_pending_data {
+        return result;
+    }
+    let is_only_thread = is_only_program_thread();
+    let deadline = Instant::now() + STREAM_LOCK_TIMEOUT;
+    has_pending_data = is_only_thread || !has_unlocked_writer();
+    while std::mem::take(&mut has_pending_data) {
+        // SAFETY: `stream` is open during the visit.
+        visit_pending_streams(|stream, file| unsafe {
+            if !is_selected(&file)
+                || !is_only_thread
+                    && __fsetlocking(stream, FSETLOCKING_QUERY) != FSETLOCKING_INTERNAL
+            {
+                return;
+            }
+            if ftrylockfile(stream) != 0 {
+                has_pending_data = Instant::now() < deadline;
+                return;
+            }
+            if libc::fflush(stream) != 0 && result.is_ok() {
                 result = Err(file.describe_error(&io::Error::last_os_error()));
             }
+            funlockfile(stream);
         });
+        if has_pending_data {
+            std::thread::sleep(STREAM_LOCK_INTERVAL);
+        }
     }
     result
+}
+
+/// Returns whether any loaded code can write to a stream without its lock. A static link hides the imports.
+fn has_unlocked_writer() -> bool {
+    let (mut is_static, mut has_import) = (true, false);
+    visit_loaded_objects(&mut |object| match object.has_file_name_prefix("libc.so") {
+        true => is_static = false,
+        false => has_import |= UNLOCKED_WRITERS.iter().any(|name| object.has_symbol_suffix(name)),
+    });
+    is_static || has_import
 }
 
 /// Visits each C stream of an output file that has buffered data. Unlike `fflush(NULL)`, it locks no stream.

@@ -142,20 +142,6 @@ def test_checkpoint_flushes_open_files_or_fails_its_handle(space: Space, name: s
 
 # Each saves and finishes while the buffer of the file "a" is in use, and prints its size.
 CONCURRENT_SOURCES = {
-    "python-thread.py": """
-    import os, threading, tuplelog
-    barrier = threading.Barrier(2)
-    def write_file():
-        file = open("a", "w")
-        file.write("pending")
-        barrier.wait(), barrier.wait()
-    threading.Thread(target=write_file).start()
-    barrier.wait()
-    with tuplelog.open() as process:
-        process.checkpoint(b"1")
-    print(os.path.getsize("a"))
-    barrier.wait()
-    """,
     "unlocked-stream.c": r"""
     #include <pthread.h>
     #include <stdio.h>
@@ -205,12 +191,12 @@ CONCURRENT_SOURCES = {
       use omp_lib
       use tuplelog
       type(tuplelog_process) :: process
-      integer :: status(13)
+      integer :: status(13), unit
       call tuplelog_open(process)
       !$omp parallel num_threads(2)
       if (omp_get_thread_num() == 1) then
-        open (10, file="a", access="stream")
-        write (10) "pending"
+        open (newunit=unit, file="a", access="stream")
+        write (unit) "pending"
       end if
       !$omp barrier
       if (omp_get_thread_num() == 0) call tuplelog_finish(process)
