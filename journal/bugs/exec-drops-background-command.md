@@ -11,6 +11,8 @@ that connects meanwhile fails the incarnation. Refusing every such process would
 which the manual allows. `(sleep 60; tuplelog publish ...) &` cannot be told from a monitor, and is killed like one.
 The first version looked only in the session of the worker, so `setsid` still lost the file.
 
+A job that was still busy after 20 s was killed too, until [release 0.11.0](busy-background-job-killed.md).
+
 **Cost.** One scan of `/proc` at the exit, and 2 to 20 s for a script that leaves a process.
 
 **Tests.** `test_script_that_leaves_a_command_in_the_background_fails`, `test_command_in_another_session_is_not_lost`, and `test_script_that_leaves_a_monitor_in_the_background_finishes`.

@@ -28,6 +28,6 @@ pub use directory::{DataDirectory, WorkerMetadata, list_workers};
 pub use error::AgentError;
 pub use runtime::{AgentOptions, run_agent};
 pub use shim::descendants::{
-    count_processes_with_variable, kill_all_at_once, kill_processes_with_variable,
+    kill_all_at_once, kill_processes_with_variable, list_processes_with_variable,
 };
 pub use shim::{SHIM_SUBCOMMAND, kill_workers, read_worker_command, run_shim};

@@ -167,8 +167,29 @@ def test_script_that_leaves_a_command_in_the_background_fails(space: Space, pref
     )
 
 
-def test_script_that_leaves_a_monitor_in_the_background_finishes(space: Space) -> None:
-    run_script(space, f"--max-failures 1 {IN_SCRATCH}", "sleep 1000 &")
+@pytest.mark.parametrize(
+    "work",
+    [
+        "until [ $SECONDS -ge 23 ]; do :; done",
+        # It sleeps at nearly every scan, as a copy over the network does.
+        f"{sys.executable} -c 'import os, time; file = os.open(os.devnull, os.O_WRONLY); "
+        "[(os.write(file, bytes(1 << 16)), time.sleep(0.05)) for _ in range(460)]'",
+    ],
+    ids=["computation", "transfer"],
+)
+def test_worker_does_not_finish_before_a_busy_background_job(space: Space, work: str) -> None:
+    script = f'({work}; echo result > "$home/archive") &'
+    run_script(space, f"--max-failures 1 {IN_SCRATCH}", script)
+    assert read_file(space, "archive") == "result\n"
+
+
+@pytest.mark.parametrize("monitor", ["sleep 1000", "while sleep 0.5; do ps -e > processes; done"])
+def test_script_that_leaves_a_monitor_in_the_background_finishes(
+    space: Space, monitor: str
+) -> None:
+    space = Space(space.cluster, "monitor")
+    output = run_script(space, f"--max-failures 1 {IN_SCRATCH}", f"{monitor} &")
+    assert "killing the idle background processes" in output
 
 
 def test_snapshot_whose_writeback_has_failed_is_no_checkpoint(space: Space) -> None:

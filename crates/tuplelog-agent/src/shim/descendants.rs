@@ -40,10 +40,10 @@ pub fn kill_processes_with_variable(name: &str, value: &str) -> ! {
     std::process::abort()
 }
 
-/// Returns how many other OS processes were started with `value` in the variable `name`, and how
-/// many of those are runnable. The variables of one that has not completed an `exec` may be about to change.
-pub fn count_processes_with_variable(name: &str, value: &str) -> (usize, usize) {
-    let Ok(Some(own)) = ProcessStat::read(getpid().as_raw_pid()) else { return (0, 0) };
+/// Lists the other OS processes that were started with `value` in the variable `name`. The variables of one that has
+/// not completed an `exec` may be about to change.
+pub fn list_processes_with_variable(name: &str, value: &str) -> Vec<RawPid> {
+    let Ok(Some(own)) = ProcessStat::read(getpid().as_raw_pid()) else { return Vec::new() };
     let leader = ProcessStat::read(own.session).ok().flatten();
     let processes = list_process_trees(|process| {
         // The shim is the parent of the session leader, and of every orphan, also after a `setsid`.
@@ -55,7 +55,7 @@ pub fn count_processes_with_variable(name: &str, value: &str) -> (usize, usize) 
                 || has_variables(process.identity.pid, &[(name, value)]))
     });
     let others = processes.iter().filter(|process| process.identity != own.identity);
-    (others.clone().count(), others.filter(|process| process.is_runnable).count())
+    others.map(|process| process.identity.pid.as_raw_pid()).collect()
 }
 
 /// Kills what could start a next stage after the exit of the program `pid`, or of a rank beside it: every

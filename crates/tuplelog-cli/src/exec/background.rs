@@ -1,39 +1,84 @@
 //! The OS processes that a script has left running when it exits with 0. The end of the worker kills them.
+//!
+//! Invariant: a worker does not finish while one of them is *busy*: it computes, waits for a disk or transfers data.
+//! One that sleeps looks like a monitor, which may never end.
 
-use std::time::Instant;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use anyhow::bail;
-use tuplelog_agent::count_processes_with_variable;
+use anyhow::{bail, ensure};
+use procfs::process::Process;
+use rustix::process::RawPid;
+use tuplelog_agent::list_processes_with_variable;
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 
 use super::connection::Listener;
+use crate::report::print_notice;
 
-/// Waits until they have ended or are idle, for `cleanup_timeout` at most, because a monitor may never end. Fails if
-/// one starts a `tuplelog` command, whose call would otherwise be lost without an error.
+/// A process that spins may never end either.
+const MAX_BUSY_DURATION: Duration = Duration::from_secs(600);
+/// A monitor reads or writes less between two scans, except at its samples.
+const MIN_TRANSFER_BYTES: u64 = 16 << 10;
+
+/// Waits until they have ended, or have been idle for `exit_timeout` in a row or for `cleanup_timeout` in total. Fails
+/// if one starts a `tuplelog` command, whose call would otherwise be lost without an error.
 pub(super) async fn wait_for_background_processes(listener: &Listener) -> anyhow::Result<()> {
-    let wait_until_idle = async {
-        let (start_time, mut runnable_at) = (Instant::now(), Instant::now());
-        while let (1.., runnable_count) =
-            count_processes_with_variable(environment::EXEC_SOCKET, &listener.name)
-            && start_time.elapsed() < SUPERVISION.cleanup_timeout
-        {
-            if runnable_count > 0 {
-                runnable_at = Instant::now();
-            } else if runnable_at.elapsed() >= SUPERVISION.exit_timeout {
-                break;
-            }
-            // A scan reads every process of the machine.
-            let interval = start_time.elapsed() / 10;
-            tokio::time::sleep(interval.clamp(POLLING.local_interval, POLLING.retry_interval))
-                .await;
-        }
-    };
     tokio::select! {
         biased;
         _ = listener.accept_caller() => bail!(
             "the command exited before a `tuplelog` command that it had started in the background; wait for that"
         ),
-        () = wait_until_idle => Ok(()),
+        result = wait_until_idle(&listener.name) => result,
     }
+}
+
+async fn wait_until_idle(socket_name: &str) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    let (mut busy_at, mut scanned_at, mut idle_duration) = (start_time, start_time, Duration::ZERO);
+    let mut byte_counts = BTreeMap::new();
+    loop {
+        let pids = list_processes_with_variable(environment::EXEC_SOCKET, socket_name);
+        if pids.is_empty() {
+            return Ok(());
+        }
+        let (now, busy_count) =
+            (Instant::now(), pids.iter().filter(|&&pid| is_busy(pid, &mut byte_counts)).count());
+        match busy_count {
+            0 => idle_duration += now - scanned_at,
+            _ => busy_at = now,
+        }
+        scanned_at = now;
+        if now - busy_at >= SUPERVISION.exit_timeout || idle_duration >= SUPERVISION.cleanup_timeout
+        {
+            print_notice!(
+                "tuplelog: killing the idle background processes {:?}",
+                list_names(&pids)
+            );
+            return Ok(());
+        }
+        ensure!(
+            now - start_time < MAX_BUSY_DURATION + idle_duration,
+            "the background processes {:?} are still busy {MAX_BUSY_DURATION:?} after the exit of the \
+             command; wait for them, or kill them",
+            list_names(&pids)
+        );
+        // A scan reads every process of the machine.
+        let interval = start_time.elapsed() / 10;
+        tokio::time::sleep(interval.clamp(POLLING.local_interval, POLLING.retry_interval)).await;
+    }
+}
+
+/// `byte_counts` has what each process had read and written at the last scan.
+fn is_busy(pid: RawPid, byte_counts: &mut BTreeMap<RawPid, u64>) -> bool {
+    let Ok(process) = Process::new(pid) else { return false };
+    let byte_count = process.io().map_or(0, |counters| counters.rchar + counters.wchar);
+    let previous_count = byte_counts.insert(pid, byte_count).unwrap_or(byte_count);
+    let mut threads = process.tasks().into_iter().flatten().flatten();
+    byte_count.saturating_sub(previous_count) >= MIN_TRANSFER_BYTES
+        || threads.any(|thread| thread.stat().is_ok_and(|stat| matches!(stat.state, 'R' | 'D')))
+}
+
+fn list_names(pids: &[RawPid]) -> Vec<String> {
+    pids.iter().filter_map(|&pid| Some(Process::new(pid).ok()?.stat().ok()?.comm)).collect()
 }

@@ -1,0 +1,24 @@
+# `exec` killed a background job that was still compressing or copying a result
+
+**Found by** a model that tested the [first fix](exec-drops-background-command.md), and did not write it.
+
+**How it showed.** A script left `(gzip history; tuplelog publish ...) &` without `wait`. If that took over 20 s, or waited for a disk or a network for 2 s, the job exited with 0 and without the file.
+
+**Cause.** `exec` waited for 20 s at most, and only for processes whose main thread was runnable.
+
+**Fix.** A process is busy if any thread is runnable or waits for a disk, or if it has transferred 16 KiB since the last scan. Only idle time counts toward the 2 s and the 20 s. After 10 minutes of
+work the worker fails. `exec` names the idle processes that it kills.
+
+**What remains.** `(sleep 60; tuplelog publish ...) &` and `(sleep 60; date >> log) &` make the same system calls until the sleep ends, and a monitor may sleep for any time. So each rule fails one of them:
+
+| Rule | Result |
+|---|---|
+| Fail for any process that is left | It fails each script that leaves a monitor, as the manual and batch systems allow, at the end of its whole run. |
+| Wait for all | Such a script never ends. |
+| End the sleep, and see what follows | A watchdog such as `(sleep 86400; scancel ...) &` would act. |
+
+`test_late_background_publish_is_not_lost` is expected to fail.
+
+**Cost.** A script that leaves a process which never sleeps now fails, and must kill it.
+
+**Tests.** `test_worker_does_not_finish_before_a_busy_background_job` and `test_script_that_leaves_a_monitor_in_the_background_finishes`.
