@@ -26,8 +26,8 @@ Release 0.9.0 is right in the first two, and its manual forbids the third. So th
 price of the other two. To tell the first from the others, the library would have to see the reads of the model.
 
 The record of the digest is deleted at the first checkpoint call that finds a durable checkpoint, or with the lock files of its directory. After a `finish` it stays until the worker
-exits with 0, because any other end restarts that. A machine that is lost between that exit and its report still restarts the worker from its final files, and so does
-a model that deletes the directory of the record. A cancelled job leaves its record.
+exits with 0, because any other end restarts that. It [stays for ever](bugs/initial-record-lost.md) if the worker has changed its initial files without a
+checkpoint. A cancelled job leaves its record too: the command that cancels it may run on a machine that lacks the file system.
 
 ## Links
 
@@ -44,4 +44,4 @@ The samples are hashed into the mode of the link, which no release applies. A ne
 upgrade. 16 bits name the canonical target, so that a link that now leads elsewhere is not compared, and 15 its contents.
 
 A linked directory may hold millions of inputs, and gain more. So the lengths and samples of its first 256 entries are compared between two checkpoints, which shows
-a model that rewrites its state there in the first cycle. A new file there, or a write that a crash follows before any checkpoint, is still not noticed.
+a model that rewrites its state there in the first cycle. A restore [compares them too](bugs/write-below-linked-directory.md).

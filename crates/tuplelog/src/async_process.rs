@@ -343,7 +343,8 @@ impl AsyncProcess {
     /// Must follow a `finish` or a `suspend`, which a fenced handle cannot complete.
     pub(crate) fn confirm_restores(&self) -> Result<()> {
         if !self.is_read_only {
-            self.lock_restart_files()?.confirm_restores();
+            let has_checkpoint = self.has_saved_checkpoint || self.restored_checkpoint().is_some();
+            self.lock_restart_files()?.confirm_restores(has_checkpoint);
         }
         Ok(())
     }

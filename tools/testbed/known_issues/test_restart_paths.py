@@ -1,40 +1,53 @@
 """Restart paths whose state a restore does not bring back, or does not clean up."""
 
 import contextlib
-import shutil
-
-import pytest
 
 from testbed.regressions.scripts import IN_SCRATCH, create_arguments, write_file
-from testbed.space import Space
+from testbed.space import MIB, Space
 
 
-def test_restore_notices_a_write_below_a_linked_directory(space: Space, is_control: bool) -> None:
+def test_restore_notices_a_write_beside_a_new_file_of_a_linked_directory(
+    space: Space, is_control: bool
+) -> None:
     directory = space.create_directory()
     for name in ("RESTART", "spinup"):
         (directory / name).mkdir()
     (path := directory / "spinup/ocean").write_text("100")
-    (directory / "RESTART/link").symlink_to(path if is_control else path.parent)
+    (directory / "RESTART/link").symlink_to(path.parent)
     with contextlib.closing(space.open()) as process:
         process.checkpoint_directory(directory / "RESTART", wait=True)
         path.write_text("101")
+        if not is_control:
+            path.with_name("ice").write_text("101")
     with contextlib.closing(space.open()) as process, contextlib.suppress(ValueError):
         process.restore_directory(directory / "RESTART")
         assert path.read_text() == "100"
 
 
-@pytest.mark.parametrize("trigger", ["cold start", "recreated parent"])
-def test_successor_without_a_checkpoint_reads_no_file_of_the_crash(
-    space: Space, is_control: bool, trigger: str
+def test_restore_notices_a_write_between_the_samples_of_a_link(
+    space: Space, is_control: bool
 ) -> None:
-    (path := space.create_directory() / "RESTART/state").parent.mkdir()
-    if is_control or trigger != "cold start":
+    (path := space.create_directory() / "RESTART").mkdir()
+    (target := path.with_name("ocean")).write_bytes(contents := bytes(16 * MIB))
+    (path / "ocean").symlink_to(target)
+    with contextlib.closing(space.open()) as process, target.open("r+b") as file:
+        process.checkpoint_directory(path, wait=True)
+        file.seek(0 if is_control else MIB // 2)
+        file.write(b"1")
+    with contextlib.closing(space.open()) as process, contextlib.suppress(ValueError):
+        process.restore_directory(path)
+        is_unchanged = target.read_bytes() == contents
+        assert is_unchanged
+
+
+def test_successor_without_a_checkpoint_reads_no_file_of_the_crash(
+    space: Space, is_control: bool
+) -> None:
+    path = space.create_directory() / "state"
+    if is_control:
         path.write_text("100")
     with contextlib.closing(space.open()) as process:
         process.restore_file(path)
-        if not is_control and trigger == "recreated parent":
-            shutil.rmtree(path.parent)
-            path.parent.mkdir()
         path.write_text("101")
     with contextlib.closing(space.open()) as process, contextlib.suppress(ValueError):
         process.restore_file(path)
@@ -48,7 +61,7 @@ def test_cancelled_process_leaves_no_initial_state(space: Space, is_control: boo
         if is_control:
             process.checkpoint_file(path, wait=True)
     space.cluster.run_checked("process", "finish", "main", "--force")
-    assert list(path.parent.glob(".tuplelog-initial-*")) == []
+    assert list(space.cluster.working_directory.rglob(".tuplelog-initial-*")) == []
 
 
 def test_successor_accepts_a_delivery_that_was_in_progress_at_the_first_start(

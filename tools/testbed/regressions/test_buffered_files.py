@@ -97,7 +97,7 @@ def test_checkpoint_makes_no_collective_call_of_hdf5(space: Space) -> None:
     (directory / "model.c").write_text(PARALLEL_HDF5_SOURCE)
     run_shell(f"cd {directory}; mpicc model.c $(pkg-config --cflags --libs tuplelog hdf5-mpich)")
     result = run_client(space, "mpiexec", "-n", "2", "./a.out")
-    assert result.returncode == 0 and "HDF5-DIAG" not in result.stderr, result
+    assert (result.returncode, "HDF5-DIAG" in result.stderr) == (0, False), result
 
 
 # Each writes "before" to the file "a" beside a thread of its own, saves, and is killed.

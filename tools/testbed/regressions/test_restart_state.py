@@ -74,7 +74,7 @@ def test_restore_without_a_checkpoint_accepts_or_refuses_but_changes_nothing(spa
             assert not getattr(process, f"restore_{kind}")(path)
         expected_state = read_state(path)
         if is_refused:
-            (record,) = list_records(directory)
+            (record,) = list_records(root)
             with (
                 contextlib.closing(space.open(f"model-{index}")) as process,
                 pytest.raises(ValueError, match=f"delete .*{record.name}"),
@@ -87,8 +87,8 @@ def test_restore_without_a_checkpoint_accepts_or_refuses_but_changes_nothing(spa
             assert read_state(path) == expected_state, (case, name)
             if index % 2:
                 getattr(process, f"checkpoint_{kind}")(path, wait=True)
-                assert list_records(directory) == []
-        assert list_records(directory) == []
+                assert list_records(root) == []
+        assert list_records(root) == []
         assert list(directory.rglob("*.displaced-*")) == []
 
 
@@ -118,6 +118,46 @@ def test_successor_is_refused_an_initial_file_that_has_become_a_link(space: Spac
         pytest.raises(ValueError, match="has changed since its first start"),
     ):
         process.restore_file(path)
+
+
+@pytest.mark.parametrize("is_below_working_directory", [False, True])
+def test_successor_is_refused_the_files_in_a_recreated_parent(
+    space: Space, monkeypatch: pytest.MonkeyPatch, is_below_working_directory: bool
+) -> None:
+    root = space.create_directory()
+    write_state(path := root / "run/RESTART/state", "100")
+    if is_below_working_directory:
+        monkeypatch.chdir(root)
+    with contextlib.closing(space.open()) as process:
+        assert not process.restore_file(path)
+        shutil.rmtree(root / "run" if is_below_working_directory else path.parent)
+        write_state(path, "101")
+    with (
+        contextlib.closing(space.open()) as process,
+        pytest.raises(ValueError, match="has changed since its first start"),
+    ):
+        process.restore_file(path)
+
+
+@pytest.mark.parametrize(("increment", "is_saved"), [(10, False), (10, True), (0, False)])
+def test_worker_whose_exit_is_lost_repeats_no_step(
+    space: Space, increment: int, is_saved: bool
+) -> None:
+    """The wrapper loses exit code 0 of the program, as the loss of its machine would."""
+    program = f"""
+        import pathlib, tuplelog
+        with tuplelog.open() as process:
+            path = pathlib.Path("RESTART/day")
+            if not process.restore_directory("RESTART") and {is_saved}:
+                process.checkpoint_directory("RESTART")
+            path.write_text(str(int(path.read_text()) + {increment}))
+    """
+    path = write_file(space, "RESTART/day", "100")
+    wrapper = ["--", "sh", "-c", '"$@" && ! mkdir has-exited', "sh"]
+    result = space.run_job("--max-failures", "2", *wrapper, *create_command(program)[1:])
+    is_refused = increment != 0 and not is_saved
+    assert (result.returncode != 0, path.read_text()) == (is_refused, str(100 + increment)), result
+    assert len(list_records(space.cluster.working_directory)) == is_refused
 
 
 def test_restore_replaces_a_link_to_a_newer_restart_file(space: Space) -> None:
@@ -247,7 +287,9 @@ def test_write_through_a_link_is_refused_by_the_next_checkpoint_and_restore(
         assert process.restore_directory(path)
 
 
-def test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint(space: Space) -> None:
+def test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint_and_restore(
+    space: Space,
+) -> None:
     target = write_file(space, "spinup/tiles/1", "1")
     (path := space.create_directory() / "RESTART").mkdir()
     (path / "ocean").symlink_to(target.parents[1])
@@ -260,6 +302,31 @@ def test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint(space:
             target.write_text(text)
             with pytest.raises(ValueError, match="has changed since the last checkpoint"):
                 process.checkpoint_directory(path, wait=True)
+        with (
+            contextlib.closing(space.open()) as process,
+            pytest.raises(ValueError, match="has changed since the checkpoint"),
+        ):
+            process.restore_directory(path)
+        target.write_text("1")
+    write_file(space, "spinup/later-input", "1")
+    with space.open() as process:
+        assert process.restore_directory(path)
+
+
+def test_successor_rewrites_the_new_files_of_a_linked_directory(space: Space) -> None:
+    """The crash follows two files that no checkpoint has seen. Each has its creation time."""
+    (path := space.cluster.working_directory / "RESTART").mkdir()
+    (path / "archive").symlink_to(write_file(space, "archive/readme", "").parent)
+    script = """
+        for ((day = $(cat RESTART/day || echo 0); day < 4; day++)); do
+            date +%N > archive/day-$day
+            if [ $day = 1 ] && is_first model; then date +%N > archive/day-2; kill -KILL $$; fi
+            [ $day != 2 ] || crash_once successor
+            echo $((day + 1)) > RESTART/day
+            tuplelog checkpoint --wait
+        done
+    """
+    assert "has changed" not in run_script(space, IN_PLACE, script)
 
 
 def test_other_names_of_an_input_may_change_during_a_checkpoint(space: Space) -> None:
@@ -323,7 +390,12 @@ def test_status_change_of_the_marker_saves_nothing(space: Space, change: str) ->
 
 
 @pytest.mark.parametrize(
-    "change", ["os.unlink('RESTART/flag')", "os.rename('RESTART/ice/flag', 'moved')"]
+    "change",
+    [
+        "os.unlink('RESTART/flag')",
+        "os.rename('RESTART/ice/flag', 'moved')",
+        "os.unlink('RESTART/flag'); open('RESTART/marker', 'r+').close()",
+    ],
 )
 def test_marker_does_not_save_a_change_in_the_same_tick(space: Space, change: str) -> None:
     script = f"""
@@ -339,6 +411,23 @@ def test_marker_does_not_save_a_change_in_the_same_tick(space: Space, change: st
     assert export_state(space) == {"flag": "", "ice": {"flag": ""}}
     write_file(space, "next", "")
     wait_until(lambda: "second" in str(export_state(space)))
+
+
+@pytest.mark.parametrize("is_watched", [False, True])
+def test_marker_does_not_save_a_change_in_a_new_directory(space: Space, is_watched: bool) -> None:
+    """An unwatched directory changes at the first tick of the clock after the marker."""
+    model = f"""if True:
+        import os, pathlib, time
+        path, marker = pathlib.Path('RESTART/day-1/ocean'), pathlib.Path('RESTART/marker')
+        path.parent.mkdir(), path.touch(), time.sleep({is_watched}), marker.touch()
+        path.rename('archived')
+        while os.stat(path.parent).st_ctime_ns <= marker.stat().st_ctime_ns:
+            path.touch(), path.unlink()
+    """
+    script = f'{sys.executable} -c "{model}"; wait_for_file end'
+    space.submit_job(*create_arguments(space, f"{IN_PLACE} --marker RESTART/marker", script))
+    space.wait_for_output("are not saved", 1)
+    assert export_state(space) == {}
 
 
 def test_launched_command_in_exec_never_runs_in_the_original_directory(gang_space: Space) -> None:

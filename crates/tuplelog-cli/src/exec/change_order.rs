@@ -8,25 +8,19 @@ use std::ffi::OsString;
 use std::fs;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
-/// `CLOSE_WRITE` also follows a read through a writable descriptor, so it is no change. It only ends a write or a
-/// `touch` of the marker. `EXCL_UNLINK` omits the writes to a file that is no longer in its directory.
+/// `CLOSE_WRITE` also follows a read through a writable descriptor, and `ATTRIB` a `chmod`, so they are no changes. They
+/// only end a write or a `touch` of the marker. `EXCL_UNLINK` omits the writes to a file that is no longer in its directory.
 const WATCHED_EVENTS: WatchFlags = (WatchFlags::MODIFY.union(WatchFlags::CLOSE_WRITE))
+    .union(WatchFlags::ATTRIB)
     .union(WatchFlags::CREATE)
     .union(WatchFlags::DELETE)
     .union(WatchFlags::MOVE)
     .union(WatchFlags::EXCL_UNLINK);
-
-#[derive(Default)]
-pub(super) struct ObservedChanges {
-    /// Whether the marker has been written or replaced since the last [`ChangeOrder::read_events`].
-    pub is_marker_written: bool,
-    /// Whether the state directory has changed after the marker. False if the order is unknown.
-    pub has_later_change: bool,
-}
 
 pub(super) struct ChangeOrder {
     /// `None` beyond the limit of the user.
@@ -37,6 +31,10 @@ pub(super) struct ChangeOrder {
     state_watches: HashSet<i32>,
     /// `None` unless this machine has written the marker since [`Self::forget_marker`].
     has_later_change: Option<bool>,
+    /// Whether the next `CLOSE_WRITE` of the marker ends a write or a `touch`.
+    is_marker_open: bool,
+    /// Whether a directory has appeared since the last [`Self::watch_tree`].
+    has_new_directory: bool,
 }
 
 impl ChangeOrder {
@@ -48,6 +46,8 @@ impl ChangeOrder {
             marker_watch: None,
             state_watches: HashSet::new(),
             has_later_change: None,
+            is_marker_open: false,
+            has_new_directory: false,
         }
     }
 
@@ -55,8 +55,15 @@ impl ChangeOrder {
         inotify::add_watch(self.inotify.as_ref()?, directory, WATCHED_EVENTS).ok()
     }
 
-    /// Adds the two directories that the script may have created or replaced.
-    pub fn watch_roots(&mut self) {
+    /// Adds the directories that the script has created or replaced.
+    pub fn watch_new_directories(&mut self) {
+        match self.has_new_directory {
+            true => self.watch_tree(),
+            false => self.watch_roots(),
+        }
+    }
+
+    fn watch_roots(&mut self) {
         self.marker_watch = self.marker_path.parent().and_then(|parent| self.add_watch(parent));
         self.state_watches.extend(self.add_watch(&self.state_directory));
     }
@@ -65,9 +72,19 @@ impl ChangeOrder {
     pub fn watch_tree(&mut self) {
         let earlier_watches = std::mem::take(&mut self.state_watches);
         self.watch_roots();
+        self.has_new_directory = false;
         let mut pending = vec![self.state_directory.clone()];
         while let Some(directory) = pending.pop() {
-            self.state_watches.extend(self.add_watch(&directory));
+            let watch = self.add_watch(&directory);
+            // Its earlier changes have no events. Only the directory of the marker changes together with that.
+            if watch.is_some_and(|watch| !earlier_watches.contains(&watch))
+                && watch != self.marker_watch
+                && let Some(marked_at) = read_change_time(&self.marker_path)
+                && read_change_time(&directory) > Some(marked_at)
+            {
+                self.has_later_change = self.has_later_change.map(|_| true);
+            }
+            self.state_watches.extend(watch);
             let entries = fs::read_dir(directory).into_iter().flatten().flatten();
             let is_directory =
                 |entry: &fs::DirEntry| entry.file_type().is_ok_and(|kind| kind.is_dir());
@@ -82,8 +99,9 @@ impl ChangeOrder {
         }
     }
 
-    pub fn read_events(&mut self) -> ObservedChanges {
-        let Some(inotify) = &self.inotify else { return ObservedChanges::default() };
+    /// Returns whether the marker has been written or replaced since the last call.
+    pub fn read_events(&mut self) -> bool {
+        let Some(inotify) = &self.inotify else { return false };
         let mut is_marker_written = false;
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut events = inotify::Reader::new(inotify, &mut buffer);
@@ -93,22 +111,39 @@ impl ChangeOrder {
                 && event
                     .file_name()
                     .is_some_and(|name| name.to_bytes() == marker_name.as_encoded_bytes());
-            let is_change =
-                event.file_name().is_some() && !event.events().contains(ReadFlags::CLOSE_WRITE);
-            if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+            let flags = event.events();
+            let is_change = event.file_name().is_some()
+                && !flags.intersects(ReadFlags::CLOSE_WRITE | ReadFlags::ATTRIB);
+            self.has_new_directory |= is_change
+                && flags.contains(ReadFlags::ISDIR)
+                && self.state_watches.contains(&event.wd());
+            if flags.contains(ReadFlags::QUEUE_OVERFLOW) {
                 self.has_later_change = None;
             } else if is_marker {
-                self.has_later_change = Some(false);
+                if is_change || self.is_marker_open && flags.contains(ReadFlags::CLOSE_WRITE) {
+                    self.has_later_change = Some(false);
+                }
+                self.is_marker_open =
+                    flags.intersects(ReadFlags::CREATE | ReadFlags::MODIFY | ReadFlags::ATTRIB);
                 is_marker_written |= is_change;
             } else if is_change && self.state_watches.contains(&event.wd()) {
                 self.has_later_change = self.has_later_change.map(|_| true);
             }
         }
-        ObservedChanges { is_marker_written, has_later_change: self.has_later_change == Some(true) }
+        is_marker_written
+    }
+
+    /// Returns whether the state directory has changed after the marker. It is false if the order is unknown.
+    pub fn has_later_change(&self) -> bool {
+        self.has_later_change == Some(true)
     }
 
     /// Another machine may write the next version, which then has no event.
     pub fn forget_marker(&mut self) {
         self.has_later_change = None;
     }
+}
+
+fn read_change_time(path: &Path) -> Option<(i64, i64)> {
+    path.metadata().ok().map(|metadata| (metadata.ctime(), metadata.ctime_nsec()))
 }

@@ -53,21 +53,21 @@ impl Marker {
     async fn poll_files(&mut self, update_watches: fn(&mut ChangeOrder)) -> bool {
         let (path, mut order) = (self.path.clone(), self.order.take().expect("no poll is running"));
         let poll = move || {
-            let changes = order.read_events();
+            let is_marker_written = order.read_events();
             update_watches(&mut order);
-            (changes, read_write_version(&path).ok(), order)
+            (is_marker_written, read_write_version(&path).ok(), order)
         };
-        let (changes, current, order) =
+        let (is_marker_written, current, order) =
             tokio::task::spawn_blocking(poll).await.expect("a poll does not panic");
-        self.order = Some(order);
+        let has_later_change = self.order.insert(order).has_later_change();
         // `cp -p` of a constant file repeats the version, and advances only the status change time, like a `chmod`.
-        let is_rewritten = changes.is_marker_written && current != self.newest;
+        let is_rewritten = is_marker_written && current != self.newest;
         if is_rewritten
             || current.map(|(version, _)| version) != self.newest.map(|(version, _)| version)
         {
             (self.newest, self.is_handled, self.is_reported) = (current, false, false);
         }
-        changes.has_later_change
+        has_later_change
     }
 
     fn complete_version(&mut self) {
@@ -86,7 +86,7 @@ impl Marker {
         process: &mut AsyncProcess,
         restart_sequence: Sequence,
     ) -> tuplelog::Result<()> {
-        self.poll_files(ChangeOrder::watch_roots).await;
+        self.poll_files(ChangeOrder::watch_new_directories).await;
         let Some((_, marked_at)) = self.newest.filter(|_| !self.is_handled) else { return Ok(()) };
         match self.save_state(process, restart_sequence, marked_at).await {
             Err(error) if !error.is_fatal() => {

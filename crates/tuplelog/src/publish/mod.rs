@@ -3,7 +3,7 @@
 //! The program writes each file in a *staging directory* with a unique name, beside its destination.
 //! `publish` syncs the file, logs that name, and only then renames the file. Any incarnation may do the
 //! rename, but it succeeds once, because it consumes its source. So a fenced incarnation cannot replace a
-//! newer file, and a replay only [recreates](recreation) a file that is missing.
+//! newer file, and a replay only [recreates](recreation) a file that is missing, or that it has undone.
 
 mod existing_file;
 mod recreation;
@@ -20,8 +20,9 @@ use tempfile::TempDir;
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_session::DivergenceCause;
 
+pub(crate) use self::recreation::format_origin;
 use self::recreation::{RecreationMarkers, remove_process_markers};
-use crate::restart_file::{StableReader, resolve_destination};
+use crate::restart_file::{StableReader, resolve_destination, resolve_parent};
 use crate::{AsyncProcess, Bytes, Error, Result, Value};
 
 /// The start of the name of every staging directory. It continues with `CLUSTER-PROCESS-INCARNATION-RANDOM`.
@@ -40,6 +41,8 @@ pub(crate) struct StagedFiles {
     cleaned_directories: BTreeSet<PathBuf>,
     /// The same, for the files that they were downloading.
     pub download_directories: BTreeSet<PathBuf>,
+    /// The [`format_origin`] of each file that a replay has downloaded, by canonical path.
+    pub download_origins: BTreeMap<PathBuf, String>,
     /// Where a replay may have left markers, which the `finish` deletes.
     marker_roots: BTreeSet<PathBuf>,
 }
@@ -59,6 +62,7 @@ impl StagedFiles {
             staging_directories: BTreeMap::new(),
             cleaned_directories: BTreeSet::new(),
             download_directories: BTreeSet::new(),
+            download_origins: BTreeMap::new(),
             marker_roots: BTreeSet::new(),
         }
     }
@@ -182,7 +186,7 @@ impl AsyncProcess {
         let files = self.staged_files.get_mut()?;
         let is_read_only = files.is_read_only;
         let staging_directory = files.staging_directories.remove(&destination.get_path());
-        let (destination, mut staging_directory) = self
+        let (canonical_path, destination, mut staging_directory) = self
             .run_file_operation(move || {
                 let message =
                     "it is not staged; write it to the result of `create_staging_path` first";
@@ -191,11 +195,15 @@ impl AsyncProcess {
                 if !is_read_only {
                     destination.sync_staged_file(staging_directory.path())?;
                 }
-                Ok((destination, staging_directory))
+                Ok((resolve_parent(&destination.get_path())?, destination, staging_directory))
             })
             .await
             .map_err(|cause| self.fail_publication(path, &cause))?;
 
+        // No other incarnation or process writes a restart file of this handle.
+        let is_restart_file =
+            !self.is_standby() && self.lock_restart_files()?.is_claimed(&canonical_path);
+        self.mark_replayed_download(canonical_path, &destination).await?;
         // A call that fails may be logged all the same, and a successor then needs the file.
         staging_directory.disable_cleanup(!is_read_only);
         let started_at = Instant::now();
@@ -225,7 +233,7 @@ impl AsyncProcess {
                 (logged_path.clone(), markers.clone(), destination.get_path());
             let inspect_paths = move || {
                 let is_renamed = !logged_path.try_exists()?;
-                Ok((is_renamed, is_renamed && markers.may_need_copy(&target)?))
+                Ok((is_renamed, is_renamed && (is_restart_file || markers.may_need_copy(&target)?)))
             };
             self.run_file_operation(inspect_paths)
                 .await
@@ -242,6 +250,7 @@ impl AsyncProcess {
                     &destination.get_path(),
                     &copy_path,
                     sequence,
+                    is_restart_file,
                 ))?;
             } else if !is_renamed {
                 destination.rename_logged_file(&logged_path, &markers)?;
@@ -276,6 +285,24 @@ impl AsyncProcess {
         let message =
             format!("its staged file would be lost; publish or delete that before the {operation}");
         Err(self.fail_publication(&path, &io::Error::other(message)))
+    }
+
+    /// A download of this replay may have replaced the file of the `publish` that it is about to repeat. This must
+    /// precede that call, after which a checkpoint can be durable whose successor does not repeat the download.
+    async fn mark_replayed_download(
+        &mut self,
+        canonical_path: PathBuf,
+        destination: &Destination,
+    ) -> Result<()> {
+        let is_replaying = self.is_replaying();
+        let files = self.staged_files.get_mut()?;
+        let origin = files.download_origins.remove(&canonical_path);
+        let Some(origin) = origin.filter(|_| is_replaying) else { return Ok(()) };
+        let markers = RecreationMarkers::new(destination, &files.process_prefix);
+        files.marker_roots.insert(markers.root.clone());
+        let mark_download = move || markers.mark_download(&canonical_path, &origin);
+        (self.run_file_operation(mark_download).await)
+            .map_err(|cause| self.fail_publication(&destination.get_path(), &cause))
     }
 
     /// Must follow a `finish`, before which every recreated file has got its last version.

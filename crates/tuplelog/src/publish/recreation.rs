@@ -7,11 +7,15 @@
 //! identity of the copy. A replay moves its copy into its marker, and only then lists the others. It yields to
 //! a later one, and deletes the copies in the earlier ones. A live call of any process removes all markers of
 //! its file. So the rename of a replay fails once its copy is obsolete, however long it has been paused.
+//!
+//! A replay also undoes publications: it restores its restart file, and repeats its downloads. A copy replaces such an
+//! *undone* file too.
 
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use tempfile::TempPath;
 use tuplelog_protocol::ids::Sequence;
@@ -59,20 +63,23 @@ impl RecreationMarkers {
 
     /// Returns whether `path` is missing, or may be a copy of this process.
     pub fn may_need_copy(&self, path: &Path) -> io::Result<bool> {
-        Ok(read_identity(path)?.is_none() || !self.list_markers()?.is_empty())
+        Ok(read_metadata(path)?.is_none() || !self.list_markers()?.is_empty())
     }
 
     /// Makes `copy_path`, the file of the replayed call `sequence`, the file at `path`, if that is missing
-    /// or the copy of an earlier call. Fails with `NotFound` if the copy has become obsolete meanwhile.
+    /// or the copy of an earlier call, a marked download or a restart file of the caller. Fails with `NotFound` if
+    /// the copy has become obsolete meanwhile.
     pub fn recreate_file(
         &self,
         path: &Path,
         copy_path: &Path,
         sequence: Sequence,
+        is_restart_file: bool,
     ) -> io::Result<()> {
-        let identity = format_identity(&copy_path.metadata()?);
-        let marker = self.parent.join(format!("{}{}-{identity}", self.process_prefix, sequence.0));
-        self.create_marker(&marker)?;
+        if is_restart_file {
+            self.remove_own_markers()?;
+        }
+        let marker = self.add_marker(sequence, &format_identity(&copy_path.metadata()?))?;
         let marked_copy = marker.join(COPY_NAME);
         fs::rename(copy_path, &marked_copy)?;
         let mut earlier_markers = self.list_markers()?;
@@ -85,11 +92,14 @@ impl RecreationMarkers {
         }
         // A copy that outlasted its marker in a power loss would pass for the last version.
         self.parent.ancestors().take(3).try_for_each(sync_directory)?;
-        let is_recreated = match read_identity(path)? {
+        let is_replaceable = |file: &Metadata| {
+            let identities = [format_identity(file), format_origin(file)];
+            is_restart_file
+                || earlier_markers.iter().any(|other| identities.contains(&other.identity))
+        };
+        let is_recreated = match read_metadata(path)? {
             None => self.create_missing_file(&marked_copy, path)?,
-            Some(identity) if earlier_markers.iter().any(|other| other.identity == identity) => {
-                fs::rename(&marked_copy, path).map(|()| true)?
-            }
+            Some(file) if is_replaceable(&file) => fs::rename(&marked_copy, path).map(|()| true)?,
             Some(_) => false,
         };
         // For the same reason, the earlier copy must be gone before its marker is.
@@ -101,13 +111,30 @@ impl RecreationMarkers {
         Ok(())
     }
 
-    /// Another process may remove the parents of `marker` while they are empty.
-    fn create_marker(&self, marker: &Path) -> io::Result<()> {
+    /// Lets each replayed call of any incarnation replace `path`, if that is still the download with `origin`.
+    pub fn mark_download(&self, path: &Path, origin: &str) -> io::Result<()> {
+        if read_metadata(path)?.is_none_or(|file| format_origin(&file) != origin) {
+            return Ok(());
+        }
+        self.remove_own_markers()?;
+        self.add_marker(Sequence(0), origin)?;
+        self.parent.ancestors().take(3).try_for_each(sync_directory)
+    }
+
+    /// Must follow a write that has replaced their copies, so that no call yields to them.
+    fn remove_own_markers(&self) -> io::Result<()> {
+        let markers = self.list_markers()?;
+        markers.into_iter().try_for_each(|marker| ignore_not_found(fs::remove_dir_all(marker.path)))
+    }
+
+    /// Another process may remove the parents of the marker while they are empty.
+    fn add_marker(&self, sequence: Sequence, identity: &str) -> io::Result<PathBuf> {
+        let marker = self.parent.join(format!("{}{}-{identity}", self.process_prefix, sequence.0));
         let has_directory = || self.root.parent().is_some_and(Path::is_dir);
         loop {
-            match fs::create_dir_all(marker) {
+            match fs::create_dir_all(&marker) {
                 Err(cause) if cause.kind() == ErrorKind::NotFound && has_directory() => {}
-                result => return result,
+                result => return result.map(|()| marker),
             }
         }
     }
@@ -172,14 +199,22 @@ pub(super) fn remove_process_markers(root: &Path, process_prefix: &str) {
 }
 
 /// Returns `None` if `path` is missing.
-fn read_identity(path: &Path) -> io::Result<Option<String>> {
+fn read_metadata(path: &Path) -> io::Result<Option<Metadata>> {
     match path.symlink_metadata() {
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
-        result => Ok(Some(format_identity(&result?))),
+        result => result.map(Some),
     }
 }
 
 /// A rename keeps it. It omits the device number, which differs between the clients of a network file system.
 fn format_identity(file: &Metadata) -> String {
     format!("{}.{}.{}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec())
+}
+
+/// Like [`format_identity`], but a write keeps it too, if the file system has birth times.
+pub(crate) fn format_origin(file: &Metadata) -> String {
+    match file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()) {
+        Some(birth_time) => format!("{}.{}", file.ino(), birth_time.as_nanos()),
+        None => format_identity(file),
+    }
 }

@@ -21,9 +21,9 @@ const SAMPLE_BYTES: u64 = 64 << 10;
 const MAX_LISTED_COUNT: usize = 256;
 const LISTED_SAMPLE_BYTES: u64 = 4 << 10;
 
-/// No restore uses the mode of a link, so that holds the *fingerprint* of a regular file outside the tree: this
-/// flag, a hash of its canonical path and one of its contents. Its time would differ between copies on local disks.
-/// Any other link of `resolved_links` has only the flag.
+/// No restore uses the mode of a link, so that holds the *fingerprint* of the regular files outside the tree to which
+/// it leads: this flag, a hash of their canonical paths and one of their contents. Their times would differ between
+/// copies on local disks. Any other link of `resolved_links` has only the flag.
 const FINGERPRINT_FLAG: u32 = 1 << 31;
 const CONTENTS_MASK: u32 = (1 << 15) - 1;
 
@@ -33,6 +33,9 @@ struct Target {
     version: (u64, i64, i64),
     /// `None` if the file is not readable.
     contents_hash: Option<u64>,
+    /// Whether a crashed incarnation may have written this version after the restored checkpoint. A replay then
+    /// writes the file again.
+    is_unverified: bool,
 }
 
 /// What one handle knows about the links of its trees.
@@ -70,24 +73,25 @@ impl LinkTargets {
                      restore has; copy the file, or link to a permanent path"
                 ));
             }
-            let mut fingerprint = None;
+            let mut files = Vec::new();
             for (path, metadata) in list_target_files(root, target_path.as_deref()) {
                 let is_direct = Some(&path) == target_path.as_ref();
                 let earlier = self.targets.get(&(path.clone(), is_direct)).copied();
                 let target = earlier
                     .filter(|earlier| earlier.version == get_version(&metadata))
                     .unwrap_or_else(|| read_target(&path, &metadata, is_direct));
-                if earlier.is_some_and(|earlier| has_other_contents(earlier, target)) {
+                let verified = earlier.filter(|earlier| !earlier.is_unverified);
+                if verified.is_some_and(|earlier| has_other_contents(earlier, target)) {
                     return refuse(format!(
                         "it leads to {path:?}, which has changed since the last checkpoint, and \
                          no checkpoint has its contents; replace the link by a copy"
                     ));
                 }
-                fingerprint = compute_fingerprint(&path, target).filter(|_| is_direct);
+                files.push((path.clone(), target));
                 targets.insert((path, is_direct), target);
             }
             if target_path.is_some() || self.resolved_links.contains(entry.get_path()) {
-                entry.mode = fingerprint.unwrap_or(FINGERPRINT_FLAG);
+                entry.mode = compute_fingerprint(&files).unwrap_or(FINGERPRINT_FLAG);
                 resolved_links.insert(entry.get_path().to_owned());
             }
         }
@@ -107,19 +111,27 @@ impl LinkTargets {
                 self.resolved_links.insert(entry.get_path().to_owned());
             }
             let target_path = get_link_text(entry).and_then(|_| find_outside_target(root, entry));
-            for (path, metadata) in list_target_files(root, target_path.as_deref()) {
-                let is_direct = Some(&path) == target_path.as_ref();
-                let target = read_target(&path, &metadata, is_direct);
-                let fingerprint = compute_fingerprint(&path, target).filter(|_| is_direct);
-                let difference = fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
-                if entry.mode != FINGERPRINT_FLAG && (1..=CONTENTS_MASK).contains(&difference) {
-                    let message = format!(
-                        "its target {path:?} has changed since the checkpoint, which lacks its contents; \
-                         bring those back, or accept the change by moving the file and leaving a link to it"
-                    );
-                    return Err(name_path(entry.get_path(), &io::Error::other(message)));
-                }
-                self.targets.insert((path, is_direct), target);
+            let Some(target_path) = target_path else { continue };
+            let read_file = |(path, metadata): (PathBuf, Metadata)| {
+                let target = read_target(&path, &metadata, path == target_path);
+                (path, target)
+            };
+            let files = Vec::from_iter(
+                list_target_files(root, Some(&target_path)).into_iter().map(read_file),
+            );
+            let fingerprint = compute_fingerprint(&files);
+            for (path, target) in files {
+                let is_direct = path == target_path;
+                let is_unverified = !is_direct && fingerprint != Some(entry.mode);
+                self.targets.insert((path, is_direct), Target { is_unverified, ..target });
+            }
+            let difference = fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
+            if entry.mode != FINGERPRINT_FLAG && (1..=CONTENTS_MASK).contains(&difference) {
+                let message = format!(
+                    "its target {target_path:?} has changed since the checkpoint, which lacks its contents; \
+                     bring those back, or accept the change by moving it and leaving a link to it"
+                );
+                return Err(name_path(entry.get_path(), &io::Error::other(message)));
             }
         }
         Ok(())
@@ -162,7 +174,7 @@ fn get_version(metadata: &Metadata) -> (u64, i64, i64) {
 fn read_target(path: &Path, metadata: &Metadata, is_direct: bool) -> Target {
     let sample_bytes = if is_direct { SAMPLE_BYTES } else { LISTED_SAMPLE_BYTES };
     let contents_hash = hash_samples(path, metadata.len(), sample_bytes).ok();
-    Target { version: get_version(metadata), contents_hash }
+    Target { version: get_version(metadata), contents_hash, is_unverified: false }
 }
 
 /// A new modification time alone is no change: a script may copy or touch a constant input.
@@ -173,9 +185,17 @@ fn has_other_contents(earlier: Target, current: Target) -> bool {
     }
 }
 
-fn compute_fingerprint(path: &Path, target: Target) -> Option<u32> {
-    let path_hash = xxh3_64(path.as_os_str().as_bytes()) as u32 & !CONTENTS_MASK;
-    Some(FINGERPRINT_FLAG | path_hash | (target.contents_hash? as u32 & CONTENTS_MASK))
+/// Each hash is a sum, because the order of a listing differs between copies. With other paths, as after a new file in
+/// a linked directory, the contents are not comparable.
+fn compute_fingerprint(files: &[(PathBuf, Target)]) -> Option<u32> {
+    let (mut path_hash, mut contents_hash) = (0_u32, 0_u32);
+    for (path, target) in files {
+        path_hash = path_hash.wrapping_add(xxh3_64(path.as_os_str().as_bytes()) as u32);
+        contents_hash = contents_hash
+            .wrapping_add(target.contents_hash.filter(|_| !target.is_unverified)? as u32);
+    }
+    let fingerprint = FINGERPRINT_FLAG | path_hash & !CONTENTS_MASK | contents_hash & CONTENTS_MASK;
+    (!files.is_empty()).then_some(fingerprint)
 }
 
 /// The samples include the start and the end, and cover a file of up to `SAMPLE_COUNT * sample_bytes`.

@@ -3,7 +3,7 @@
 //! A successor without a checkpoint starts from the beginning. If the path has changed, nothing tells whether a crashed
 //! incarnation, another process or the user has written it. So a restore without a checkpoint never changes its path.
 //!
-//! The first one writes a *record* beside the path, and each later one is refused unless the path still matches it.
+//! The first one writes a *record* above the path, and each later one is refused unless the path still matches it.
 //! Whoever sees the files of the crash sees the record too, so it needs no server. A record has the digest of the
 //! initial files. It is empty if there were none, and then any files are accepted.
 
@@ -27,6 +27,21 @@ unsafe extern "C" {
     fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
 }
 
+/// The path of a record, and the path that it describes.
+pub(super) struct InitialRecord {
+    path: PathBuf,
+    target: PathBuf,
+}
+
+impl InitialRecord {
+    /// Returns whether a successor without a checkpoint would be refused.
+    fn has_changed_target(&self) -> bool {
+        fs::read(&self.path).is_ok_and(|contents| {
+            !contents.is_empty() && compute_record(&self.target).ok() != Some(contents)
+        })
+    }
+}
+
 impl RestartFiles {
     /// Must follow a durable checkpoint, or the end of the process.
     pub(crate) fn delete_initial_states(&mut self) {
@@ -35,29 +50,34 @@ impl RestartFiles {
 
     /// Lets the program remove the canonical `directory`.
     pub(super) fn delete_initial_states_in(&mut self, directory: Option<&Path>) {
-        let records = self.initial_records.extract_if(.., |record| record.parent() == directory);
+        let records =
+            self.initial_records.extract_if(.., |record| record.target.parent() == directory);
         delete_records(records.collect());
     }
 
-    /// Must follow a `finish`. A worker is still restarted unless it then exits with 0.
-    pub(super) fn delete_initial_states_at_end(&mut self) {
-        extern "C" fn handle_exit(status: c_int, records: *mut c_void) {
+    /// Must follow a `finish`. A worker is still restarted unless it then exits with 0, and its machine reports that.
+    /// So without a checkpoint, the record of changed files stays for ever.
+    pub(super) fn delete_initial_states_at_end(&mut self, has_checkpoint: bool) {
+        extern "C" fn handle_exit(status: c_int, argument: *mut c_void) {
             if status == 0 {
                 // SAFETY: it is the box below, and the handler runs once.
-                delete_records(*unsafe { Box::from_raw(records.cast()) });
+                let (mut records, has_checkpoint): (Vec<InitialRecord>, bool) =
+                    *unsafe { Box::from_raw(argument.cast()) };
+                records.retain(|record| has_checkpoint || !record.has_changed_target());
+                delete_records(records);
             }
         }
         if !self.is_worker || self.initial_records.is_empty() {
             return self.delete_initial_states();
         }
-        let records = Box::into_raw(Box::new(std::mem::take(&mut self.initial_records)));
+        let argument = Box::new((std::mem::take(&mut self.initial_records), has_checkpoint));
         // SAFETY: the handler does not unwind, and the library is never unloaded.
-        unsafe { on_exit(handle_exit, records.cast()) };
+        unsafe { on_exit(handle_exit, Box::into_raw(argument).cast()) };
     }
 }
 
-fn delete_records(records: Vec<PathBuf>) {
-    records.into_iter().for_each(|record| _ = fs::remove_file(record));
+fn delete_records(records: Vec<InitialRecord>) {
+    records.into_iter().for_each(|record| _ = fs::remove_file(record.path));
 }
 
 impl AsyncProcess {
@@ -72,12 +92,14 @@ impl AsyncProcess {
             let hash =
                 xxhash_rust::xxh3::xxh3_64_with_seed(target.as_os_str().as_bytes(), files.owner_id);
             let name = format!(".tuplelog-initial-{hash:016x}");
-            let is_repeated = files.initial_records.iter().any(|record| record.ends_with(&name));
+            let is_repeated =
+                files.initial_records.iter().any(|record| record.path.ends_with(&name));
             if self.is_read_only || is_repeated || files.is_private(&target) {
                 return Ok(());
             }
             name
         };
+        let described_path = target.clone();
         let record = match find_record(&target, &name).map_err(describe)? {
             record if self.restored_checkpoint().is_some() || self.has_saved_checkpoint => record,
             None => self
@@ -89,12 +111,12 @@ impl AsyncProcess {
                 self.run_file_operation(check).await.map_err(describe)?
             }
         };
+        let record = record.map(|path| InitialRecord { path, target: described_path });
         self.lock_restart_files()?.initial_records.extend(record);
         Ok(())
     }
 }
 
-/// It is in the nearest directory that existed at its creation.
 fn find_record(target: &Path, name: &str) -> io::Result<Option<PathBuf>> {
     for record in target.ancestors().skip(1).map(|directory| directory.join(name)) {
         match record.symlink_metadata() {
@@ -126,6 +148,33 @@ fn create_record(target: &Path, name: &str) -> io::Result<Option<PathBuf>> {
     let Some(directory) = target.ancestors().skip(1).find(|path| path.is_dir()) else {
         return Ok(None);
     };
+    // Only a record of initial files protects anything.
+    if has_contents(target).unwrap_or(true)
+        && let Some(outer_directory) = find_outer_directory(directory)
+        && let Some(record) = write_record(target, &outer_directory, name)?
+    {
+        return Ok(Some(record));
+    }
+    write_record(target, directory, name)
+}
+
+/// A model may delete and recreate the `directory` of its restart path, but not its working directory. So this returns
+/// the latter if it contains `directory`, and otherwise the parent of `directory`. It must be on the same file system, so
+/// that whoever sees the record sees the files too.
+fn find_outer_directory(directory: &Path) -> Option<PathBuf> {
+    let outer_directory = match std::env::current_dir() {
+        Ok(working_directory) if working_directory.starts_with(directory) => return None,
+        Ok(working_directory) if directory.starts_with(&working_directory) => working_directory,
+        _ => directory.parent()?.to_owned(),
+    };
+    let (outer, inner) = (outer_directory.metadata().ok()?, directory.metadata().ok()?);
+    let is_writable = rustix::fs::access(directory, rustix::fs::Access::WRITE_OK).is_ok();
+    (is_writable && (outer.dev(), outer.uid()) == (inner.dev(), inner.uid()))
+        .then_some(outer_directory)
+}
+
+/// Returns `None` if `directory` is not writable.
+fn write_record(target: &Path, directory: &Path, name: &str) -> io::Result<Option<PathBuf>> {
     // A crash during the write leaves the second file.
     let (record, partial_path) = (directory.join(name), directory.join(format!("{name}.partial")));
     let _ = fs::remove_file(&partial_path);

@@ -34,6 +34,7 @@ pub(crate) use self::destination::copy_access;
 pub use self::destination::{resolve_destination, sync_name};
 pub(crate) use self::displacement::{displace_foreign_path, displace_path};
 use self::displacement::{is_link_to_input, would_change_input};
+use self::initial_state::InitialRecord;
 use self::lock_list::LockList;
 pub(crate) use self::lock_list::SHARED_LIST_DIRECTORY;
 pub(crate) use self::predecessor_wait::PredecessorWait;
@@ -68,7 +69,7 @@ pub struct RestartFiles {
     writable_directories: Option<Vec<PathBuf>>,
     pub(crate) link_targets: LinkTargets,
     /// The [records](initial_state) of the restored paths.
-    initial_records: Vec<PathBuf>,
+    initial_records: Vec<InitialRecord>,
     is_worker: bool,
 }
 
@@ -113,9 +114,9 @@ impl RestartFiles {
     }
 
     /// Records that the handle was not fenced before its restores, so that it leaves no lock file behind.
-    pub fn confirm_restores(&mut self) {
+    pub fn confirm_restores(&mut self, has_checkpoint: bool) {
         self.claims.iter_mut().for_each(DirectoryClaim::confirm_restore);
-        self.delete_initial_states_at_end();
+        self.delete_initial_states_at_end(has_checkpoint);
     }
 
     /// Returns a path in a temporary directory that exists until `self` is dropped.
@@ -274,6 +275,11 @@ impl RestartFiles {
                 .is_ok_and(|path| self.claims.iter().any(|claim| path.starts_with(claim.path())))
     }
 
+    /// `target` is canonical.
+    pub(crate) fn is_claimed(&self, target: &Path) -> bool {
+        self.claims.iter().any(|claim| claim.path() == target)
+    }
+
     pub(crate) fn is_private(&self, target: &Path) -> bool {
         let directory = self
             .private_directory
@@ -314,7 +320,7 @@ fn stage_file(target: &Path, data: &[u8]) -> io::Result<tempfile::NamedTempFile>
 }
 
 /// Returns `path` with a canonical parent, which need not exist. Its last component may be a symbolic link.
-fn resolve_parent(path: &Path) -> io::Result<PathBuf> {
+pub(crate) fn resolve_parent(path: &Path) -> io::Result<PathBuf> {
     let path = std::path::absolute(path)?;
     match (path.parent(), path.file_name()) {
         (Some(parent), Some(name)) => Ok(resolve_missing_path(parent)?.join(name)),

@@ -240,7 +240,7 @@ fn successor_removes_the_lock_files_of_a_crash() {
             let mut files = run_steps(3, crash_step + 1..=crash_step + 1);
 
             (1..=crash_step).for_each(|step| fs::remove_dir(get_directory(step)).unwrap());
-            files.confirm_restores();
+            files.confirm_restores(true);
             drop(files);
             let mut names = fs::read_dir(&root).unwrap().map(|entry| entry.unwrap().file_name());
             assert_eq!(names.find(|name| name.to_string_lossy().starts_with('.')), None);

@@ -28,6 +28,7 @@ use super::ActiveTransfer;
 use super::match_reader::{MatchReader, MatchWait};
 use crate::host_program::{run_blocking, spawn_work};
 use crate::limits::{CHUNK_BYTES, MAX_FIELD_COUNT};
+use crate::publish::format_origin;
 use crate::restart_file::{StableReader, copy_access, resolve_destination, sync_name};
 use crate::{ArgumentError, AsyncProcess, Bytes, Error, FieldType, Result, Template, Tuple};
 
@@ -301,8 +302,13 @@ impl AsyncProcess {
                 confirmed_at = Instant::now();
                 reader.transfer.run_call(Transfer::CheckIncarnation).await?;
             }
-            let rename = move || staging_file.replace_destination(name);
             let process = &mut *reader.transfer.process;
+            if is_replayed {
+                let origin = format_origin(&staging_file.file.metadata().map_err(fail)?);
+                let origins = &mut process.staged_files.get_mut()?.download_origins;
+                origins.insert(staging_file.destination.clone(), origin);
+            }
+            let rename = move || staging_file.replace_destination(name);
             if let Err(cause) = process.rename_unless_finished(Some(confirmed_at), rename).await? {
                 // A successor may have deleted the staging file.
                 reader.transfer.run_call(Transfer::CheckIncarnation).await?;

@@ -1,0 +1,18 @@
+# `--marker` saved a set whose new directory the script had changed
+
+**Found by** a model that tested it with unmodified models, and did not write it.
+
+**How it showed.** The model wrote each set in a new directory, and the script moved a file out of the last one at once. The successor restored the set without that file, and made a cold start.
+
+**Cause.** A directory got its inotify watch only after its set was saved. Until then only its timestamp counted, with a tolerance of one tick.
+
+**Fix.** Each poll watches the directories that have appeared. One that gets its watch after the marker has no tolerance, unless it contains the marker.
+
+A read of the marker through a writable descriptor, as in Fortran, also hid every earlier change. Its close now counts only after a write or a `touch`.
+
+**What remains.** A directory that is under 0.25 s old, and changes within the clock tick of the marker. Skipping a set with equal times would skip every set that a model renames into the tree just
+before its marker.
+
+**Cost.** One listing of the tree at each poll that follows a new directory. Not measured.
+
+**Tests.** `test_marker_does_not_save_a_change_in_a_new_directory` and `test_marker_does_not_save_a_change_in_the_same_tick`.

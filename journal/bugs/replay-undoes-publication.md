@@ -1,0 +1,19 @@
+# A replayed download or a restore replaced a published file for good
+
+**Found by** a model that tested models as a user, and did not write the code.
+
+**How it showed.** A worker downloaded `state.nc`, published its analysis at that path, and was killed. The job exited with 0, and the file had the download. With `restore_file` the file had
+the state of the checkpoint, and a `checkpoint_file` after the `publish` then saved that, so a second crash lost a task.
+
+**Cause.** A replay repeats each download and restore, but a replayed `publish` used its copy only for a missing file.
+
+**Fix.** The copy also replaces a restart file of the handle, whose lock excludes all others, and a file that this replay has downloaded. The latter gets a marker with its inode and birth time just
+before the call, so the fence of [markers](../durable-output.md#a-missing-file) covers it, and so does a successor whose checkpoint follows the download.
+
+**Rejected.** A marker for every replayed download would be saved in restart directories, and would fail an `rmdir`. Refusing such a `publish` would end programs that run today.
+
+**What remains.** A program that writes a path itself, and later publishes another file there, still keeps the first after a replay. That write looks like a newer file of another process.
+
+**Cost.** One `realpath` for each `publish`, and three syncs of directories for a replayed one that follows a download.
+
+**Test.** `tools/testbed/regressions/test_undone_publications.py`.

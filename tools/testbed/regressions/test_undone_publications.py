@@ -1,0 +1,57 @@
+"""A replay that restores or downloads a file over a later publication repeats that too."""
+
+import contextlib
+from pathlib import Path
+
+import pytest
+
+import tuplelog
+from testbed.space import Space
+
+
+def publish_text(process: tuplelog.Process, path: Path, text: str) -> None:
+    process.create_staging_path(path).write_text(text)
+    process.publish(path)
+
+
+@pytest.mark.parametrize("method", ["take_file", "read_file"])
+def test_replayed_download_keeps_each_later_publication(space: Space, method: str) -> None:
+    (path := space.create_directory() / "state.nc").write_text("background")
+    with space.open("producer") as producer:
+        producer.put_file(("state",), path)
+    for _ in range(3):
+        with contextlib.closing(space.open()) as process:
+            getattr(process, method)(("state",), path)
+            for cycle in range(2):
+                publish_text(process, path, f"analysis {cycle}")
+                assert path.read_text() == f"analysis {cycle}"
+
+
+def test_replay_keeps_a_file_that_has_replaced_its_download(space: Space) -> None:
+    (path := space.create_directory() / "state.nc").write_text("background")
+    with space.open("producer") as producer:
+        producer.put_file(("state",), path)
+    for is_replay in (False, True):
+        with contextlib.closing(space.open()) as process:
+            process.read_file(("state",), path)
+            if is_replay:
+                with space.open("other") as other:
+                    publish_text(other, path, "newer")
+            publish_text(process, path, "analysis")
+    assert path.read_text() == "newer"
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_published_restart_file_has_the_state_of_the_replay(
+    space: Space, has_checkpoint: bool
+) -> None:
+    """A `checkpoint_file` may follow each `publish`."""
+    path = space.create_directory() / "restart.nc"
+    for _ in range(3):
+        with contextlib.closing(space.open()) as process:
+            if not process.restore_file(path) and has_checkpoint:
+                path.write_text("0")
+                process.checkpoint_file(path, wait=True)
+            for step in ("1", "2"):
+                publish_text(process, path, step)
+                assert path.read_text() == step
