@@ -1,6 +1,6 @@
 # A successor took final restart files for initial ones, because their record was gone
 
-**Found by** two models that tested the [initial state](../restart-state.md#the-initial-state), and did not write it.
+**Found by** three models that tested the [initial state](../restart-state.md#the-initial-state), and did not write it.
 
 **How it showed.** A model without a checkpoint applied its run twice, with exit code 0.
 
@@ -8,11 +8,12 @@
 |---|---|---|
 | Its wrapper fails in a later stage, or its machine is lost before it reports the exit. | The program deleted the record at its exit with 0, which does not yet finish the worker. | Without a checkpoint, it deletes only a record that the files still match. A successor would write the same one. |
 | The model deletes and recreates the directory of its restart file. | The record was in that directory. | A record of initial files is in the working directory if that contains the path, and otherwise one level higher. It stays on the same file system. |
+| Its job is resumed in a cluster that was restored from a backup. | The name of the record depended on the id of the cluster. | Only its contents do. A first incarnation deletes the record of another cluster. |
 
 **Rejected.** A deletion by the shim still precedes the report. A record in the directory of the agent is not seen by a successor on another machine.
 
 **What remains.** A model that deletes two levels of directories outside its working directory loses the record.
 
-**Cost.** A worker without a checkpoint reads its initial files again at its exit, and leaves a file of 16 bytes if it has changed them.
+**Cost.** A worker without a checkpoint reads its initial files again at its exit, and leaves a file of 24 bytes if it has changed them.
 
-**Tests.** `test_worker_whose_exit_is_lost_repeats_no_step` and `test_successor_is_refused_the_files_in_a_recreated_parent`.
+**Tests.** `test_worker_whose_exit_is_lost_repeats_no_step`, `test_record_of_initial_files_belongs_to_a_restored_cluster_but_to_no_new_one` and `test_successor_is_refused_the_files_in_a_recreated_parent`.

@@ -19,3 +19,17 @@ def test_restore_accepts_an_input_that_the_program_copies_again(
     with contextlib.closing(space.open()) as process, contextlib.suppress(ValueError):
         is_restored = process.restore_directory(path)
     assert is_restored
+
+
+def test_restore_notices_a_deleted_target(space: Space, is_control: bool) -> None:
+    """The model has linked its next restart file, and deleted the saved one."""
+    (path := space.create_directory() / "RESTART").mkdir()
+    (target := path.with_name("day-1")).write_text("100")
+    (path / "ocean").symlink_to(target)
+    with contextlib.closing(space.open()) as process:
+        process.checkpoint_directory(path, wait=True)
+    if not is_control:
+        target.unlink()
+    with contextlib.closing(space.open()) as process, contextlib.suppress(ValueError):
+        process.restore_directory(path)
+        assert (path / "ocean").exists()

@@ -1,5 +1,12 @@
-"""`restore_file` does not take the program's own restart file for an input."""
+"""The program's own restart files are not taken for inputs, nor for initial files."""
 
+import contextlib
+import os
+import shutil
+
+import pytest
+
+from testbed.cluster import Cluster
 from testbed.space import Space, create_command
 
 
@@ -29,3 +36,48 @@ def test_restore_writes_through_a_link_that_the_program_renews(space: Space) -> 
     result = space.run_job("--max-failures", "2", *create_command(program))
     totals = space.read_all(("total", int))
     assert (result.returncode, totals) == (0, [("total", 1111)]), result.stdout
+
+
+@pytest.mark.parametrize("is_input", [False, True])
+def test_checkpoint_refuses_a_second_link_to_a_new_file(space: Space, is_input: bool) -> None:
+    (path := space.create_directory() / "RESTART").mkdir()
+    (path / "ocean").symlink_to(link := path.with_name("latest"))
+
+    def save_day(day: int) -> None:
+        (target := link.with_name(f"day-{day}")).write_text(str(day))
+        if is_input:
+            os.utime(target, (1, 1))
+        link.unlink(missing_ok=True)
+        link.symlink_to(target)
+        process.checkpoint_directory(path, wait=True)
+
+    for day in (2, 3):
+        with contextlib.closing(space.open()) as process:
+            if not process.restore_directory(path):
+                save_day(1)
+            refusal = pytest.raises(ValueError, match="has changed since the last checkpoint")
+            with contextlib.nullcontext() if is_input else refusal:
+                save_day(day)
+
+
+def test_record_of_initial_files_belongs_to_a_restored_cluster_but_to_no_new_one(
+    cluster: Cluster,
+) -> None:
+    (path := cluster.working_directory / "state").write_text("100")
+    space = Space(cluster, "ocean")
+    for _ in range(2):
+        shutil.rmtree(cluster.directory, ignore_errors=True)
+        cluster.start("--servers", "1")
+        with contextlib.closing(space.open()) as process:
+            assert not process.restore_file(path)
+            path.write_text(path.read_text() + "1")
+        cluster.stop()
+    cluster.run_checked("backup", "--dir", "cluster", "backup")
+    shutil.rmtree(cluster.directory)
+    cluster.run_checked("restore", "backup", "--dir", "cluster")
+    cluster.run_checked("local", "start", "--dir", "cluster")
+    with (
+        contextlib.closing(space.open()) as process,
+        pytest.raises(ValueError, match="has changed since its first start"),
+    ):
+        process.restore_file(path)

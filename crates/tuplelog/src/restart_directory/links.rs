@@ -9,6 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::index::{Entry, EntryKind};
@@ -48,6 +49,10 @@ pub(crate) struct LinkTargets {
     /// The regular files to which the last saved or restored tree links, by canonical path and by whether the link names
     /// the file itself.
     targets: HashMap<(PathBuf, bool), Target>,
+    /// The regular file to which each link of that tree has led, by the path and the text of the link.
+    direct_targets: HashMap<(PathBuf, PathBuf), Target>,
+    /// When that tree was checked, on the clock of file times.
+    checked_at: (i64, i64),
 }
 
 impl LinkTargets {
@@ -58,6 +63,7 @@ impl LinkTargets {
         entries: &mut [Entry],
     ) -> io::Result<()> {
         let (mut targets, mut resolved_links) = (HashMap::new(), HashSet::new());
+        let (mut direct_targets, checked_at) = (HashMap::new(), read_file_clock());
         for entry in entries {
             let Some(text) = get_link_text(entry) else { continue };
             let refuse =
@@ -80,7 +86,15 @@ impl LinkTargets {
                 let target = earlier
                     .filter(|earlier| earlier.version == get_version(&metadata))
                     .unwrap_or_else(|| read_target(&path, &metadata, is_direct));
-                let verified = earlier.filter(|earlier| !earlier.is_unverified);
+                let mut verified = earlier.filter(|earlier| !earlier.is_unverified);
+                if is_direct {
+                    // A further link, such as `latest`, may now lead to a new restart file. An old one is an input.
+                    let link = (entry.get_path().to_owned(), text.to_owned());
+                    let is_new = (metadata.mtime(), metadata.mtime_nsec()) >= self.checked_at;
+                    verified =
+                        verified.or(self.direct_targets.get(&link).copied().filter(|_| is_new));
+                    direct_targets.insert(link, target);
+                }
                 if verified.is_some_and(|earlier| has_other_contents(earlier, target)) {
                     return refuse(format!(
                         "it leads to {path:?}, which has changed since the last checkpoint, and \
@@ -96,6 +110,7 @@ impl LinkTargets {
             }
         }
         (self.targets, self.resolved_links) = (targets, resolved_links);
+        (self.direct_targets, self.checked_at) = (direct_targets, checked_at);
         Ok(())
     }
 
@@ -106,6 +121,7 @@ impl LinkTargets {
         root: &Path,
         entries: &[Entry],
     ) -> io::Result<()> {
+        self.checked_at = read_file_clock();
         for entry in entries {
             if entry.mode & FINGERPRINT_FLAG != 0 {
                 self.resolved_links.insert(entry.get_path().to_owned());
@@ -122,6 +138,9 @@ impl LinkTargets {
             let fingerprint = compute_fingerprint(&files);
             for (path, target) in files {
                 let is_direct = path == target_path;
+                if let Some(text) = get_link_text(entry).filter(|_| is_direct) {
+                    self.direct_targets.insert((entry.get_path().into(), text.into()), target);
+                }
                 let is_unverified = !is_direct && fingerprint != Some(entry.mode);
                 self.targets.insert((path, is_direct), Target { is_unverified, ..target });
             }
@@ -165,6 +184,11 @@ fn list_target_files(root: &Path, target: Option<&Path>) -> Vec<(PathBuf, Metada
         }
     }
     files
+}
+
+fn read_file_clock() -> (i64, i64) {
+    let time = clock_gettime(ClockId::RealtimeCoarse);
+    (time.tv_sec, time.tv_nsec)
 }
 
 fn get_version(metadata: &Metadata) -> (u64, i64, i64) {

@@ -4,8 +4,10 @@
 //! incarnation, another process or the user has written it. So a restore without a checkpoint never changes its path.
 //!
 //! The first one writes a *record* above the path, and each later one is refused unless the path still matches it.
-//! Whoever sees the files of the crash sees the record too, so it needs no server. A record has the digest of the
-//! initial files. It is empty if there were none, and then any files are accepted.
+//! Whoever sees the files of the crash sees the record too, so it needs no server. A record has the id of its owner,
+//! and the digest of the initial files. That is empty if there were none, and then any files are accepted.
+//!
+//! Its name omits the cluster, whose id a restore of a backup changes.
 
 use std::ffi::{OsString, c_int, c_void};
 use std::fs::{self, File};
@@ -16,7 +18,8 @@ use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 use tuplelog_protocol::codec;
-use tuplelog_protocol::ids::DigestBuilder;
+use tuplelog_protocol::ids::{Digest, DigestBuilder, Incarnation};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{RestartFiles, describe_error, resolve_parent};
 use crate::limits::CHUNK_BYTES;
@@ -36,7 +39,7 @@ pub(super) struct InitialRecord {
 impl InitialRecord {
     /// Returns whether a successor without a checkpoint would be refused.
     fn has_changed_target(&self) -> bool {
-        fs::read(&self.path).is_ok_and(|contents| {
+        read_digest(&self.path).is_ok_and(|contents| {
             !contents.is_empty() && compute_record(&self.target).ok() != Some(contents)
         })
     }
@@ -87,23 +90,40 @@ impl AsyncProcess {
         // The program may point a link at `path` to another file.
         let target = resolve_parent(path).or_else(|_| std::path::absolute(path));
         let target = target.map_err(describe)?;
-        let name = {
+        let owner_id = self.lock_restart_files()?.owner_id;
+        let format_name = |seed| {
+            format!(
+                ".tuplelog-initial-{:016x}",
+                xxh3_64_with_seed(target.as_os_str().as_bytes(), seed)
+            )
+        };
+        let identity = format!("{}\n{}\n{}", self.process_id(), self.space(), self.name());
+        // Release 0.10.0 has used the second.
+        let [name, old_name] = [xxh3_64(identity.as_bytes()), owner_id].map(format_name);
+        {
             let files = self.lock_restart_files()?;
-            let hash =
-                xxhash_rust::xxh3::xxh3_64_with_seed(target.as_os_str().as_bytes(), files.owner_id);
-            let name = format!(".tuplelog-initial-{hash:016x}");
-            let is_repeated =
-                files.initial_records.iter().any(|record| record.path.ends_with(&name));
+            let is_repeated = files.initial_records.iter().any(|record| record.target == target);
             if self.is_read_only || is_repeated || files.is_private(&target) {
                 return Ok(());
             }
-            name
+        }
+        let mut record = match find_record(&target, &name).map_err(describe)? {
+            None => find_record(&target, &old_name).map_err(describe)?,
+            record => record,
         };
+        // A process of an earlier cluster has left it, with the same id and names.
+        if let Some(path) = record.take_if(|path| {
+            self.incarnation() == Incarnation(1)
+                && !fs::read(path)
+                    .is_ok_and(|contents| contents.starts_with(&owner_id.to_le_bytes()))
+        }) {
+            fs::remove_file(path).map_err(describe)?;
+        }
         let described_path = target.clone();
-        let record = match find_record(&target, &name).map_err(describe)? {
+        let record = match record {
             record if self.restored_checkpoint().is_some() || self.has_saved_checkpoint => record,
             None => self
-                .run_file_operation(move || create_record(&target, &name))
+                .run_file_operation(move || create_record(&target, &name, owner_id))
                 .await
                 .map_err(describe)?,
             Some(record) => {
@@ -144,18 +164,18 @@ fn is_in_sticky_directory(record: &Path) -> bool {
 }
 
 /// Returns `None` if the directory is not writable, in which case no restore can replace `target` either.
-fn create_record(target: &Path, name: &str) -> io::Result<Option<PathBuf>> {
+fn create_record(target: &Path, name: &str, owner_id: u64) -> io::Result<Option<PathBuf>> {
     let Some(directory) = target.ancestors().skip(1).find(|path| path.is_dir()) else {
         return Ok(None);
     };
     // Only a record of initial files protects anything.
     if has_contents(target).unwrap_or(true)
         && let Some(outer_directory) = find_outer_directory(directory)
-        && let Some(record) = write_record(target, &outer_directory, name)?
+        && let Some(record) = write_record(target, &outer_directory, name, owner_id)?
     {
         return Ok(Some(record));
     }
-    write_record(target, directory, name)
+    write_record(target, directory, name, owner_id)
 }
 
 /// A model may delete and recreate the `directory` of its restart path, but not its working directory. So this returns
@@ -174,7 +194,12 @@ fn find_outer_directory(directory: &Path) -> Option<PathBuf> {
 }
 
 /// Returns `None` if `directory` is not writable.
-fn write_record(target: &Path, directory: &Path, name: &str) -> io::Result<Option<PathBuf>> {
+fn write_record(
+    target: &Path,
+    directory: &Path,
+    name: &str,
+    owner_id: u64,
+) -> io::Result<Option<PathBuf>> {
     // A crash during the write leaves the second file.
     let (record, partial_path) = (directory.join(name), directory.join(format!("{name}.partial")));
     let _ = fs::remove_file(&partial_path);
@@ -193,15 +218,21 @@ fn write_record(target: &Path, directory: &Path, name: &str) -> io::Result<Optio
     };
     let mut file =
         NamedTempFile::from_parts(file, tempfile::TempPath::try_from_path(partial_path)?);
-    file.write_all(&compute_record(target)?)?;
+    file.write_all(&[&owner_id.to_le_bytes(), &compute_record(target)?[..]].concat())?;
     file.as_file().sync_all()?;
     // A predecessor that was paused until now may have read what its successor has written.
     file.persist_noclobber(&record)?;
     File::open(directory)?.sync_all().map(|()| Some(record))
 }
 
+/// A record of release 0.10.0 has no owner.
+fn read_digest(record: &Path) -> io::Result<Vec<u8>> {
+    let mut contents = fs::read(record)?;
+    Ok(contents.split_off(contents.len() % size_of::<Digest>()))
+}
+
 fn check_record(record: &Path, target: &Path) -> io::Result<()> {
-    let expected_contents = fs::read(record)?;
+    let expected_contents = read_digest(record)?;
     if expected_contents.is_empty() {
         if has_contents(target)? {
             report_warning(&format!(
