@@ -48,7 +48,7 @@ the job clears that.
 | When is a late module pinned? | Before the next call, if the length of `sys.modules` has changed. A library is pinned then too, or at the next checkpoint or `finish`. | Inside the import: it would block on the cluster while it holds the lock of the module. |
 | Under which name? | Its path | The module name: the manual tells members to load the files that differ after the open. |
 | Which version was loaded? | A finder records when each import began. A file that changed later fails the worker before its next call, and the restart loads it again. For a source file that is under an hour old, the finder keeps the contents, so that it [may be written again](bugs/regenerated-module-restarted-workers.md). | The start of the OS process, as at the open: each module that the program generates would cost a failure. |
-| Generated code | Not pinned in `TMPDIR`, in a new directory of that, or below a directory with `cache` in its name | Pinning it: compilers of kernels write other bytes at each start or on each machine. |
+| Generated code | Not pinned in `TMPDIR`, in a new directory of that, in an [old one](bugs/generated-code-in-old-directory-is-pinned.md) if the file is new, or below a directory with `cache` in its name | Pinning it: compilers of kernels write other bytes at each start or on each machine. |
 | Which connection? | One of its own, for each check with a new file | The session: it may be in an exchange. |
 
 Only a tracer could see a model or a wrapper that is neither loaded nor declared. An interpreter does not keep a script from standard input.

@@ -355,3 +355,26 @@ def test_library_whose_name_begins_like_the_client_is_pinned(
     edit = COMPILE.format(2, "sha1", name)
     result = run_program(job_cluster, space, "--", sys.executable, program, edit)
     assert f"library {name}" in result.stderr
+
+
+@pytest.mark.parametrize("temporary_directory", ["temporary", "link"])
+def test_files_that_are_generated_in_an_old_directory_of_tmpdir_are_not_pinned(
+    job_cluster: Path, space: str, tmp_path: Path, temporary_directory: str
+) -> None:
+    Path("temporary/kernels").mkdir(parents=True)
+    Path("link").symlink_to("temporary")
+    program = """if True:
+        import ctypes, os, pathlib, subprocess, sys, tuplelog
+        with tuplelog.open() as process:
+            directory = pathlib.Path(os.environ["TMPDIR"], "kernels")
+            (directory / "kernel.py").write_text(f"PID = {os.getpid()}")
+            command = sys.argv[1].format(os.getpid(), "sha1", directory / "libkernel.so")
+            subprocess.run(command, shell=True, check=True)
+            sys.path.append(str(directory))
+            import kernel
+            ctypes.CDLL(directory / "libkernel.so")
+            process.put(("loaded",))
+            assert process.incarnation == 2
+    """
+    command = ["env", f"TMPDIR={tmp_path / temporary_directory}", sys.executable, "-c", program]
+    run_job(job_cluster, space, "--", *command, COMPILE)

@@ -140,17 +140,28 @@ fn get_change_time(metadata: &Metadata) -> SystemTime {
     UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32)
 }
 
+/// Returns whether the file `path` has been written or renamed since this OS process started.
+pub(super) fn is_newer_than_process(path: &Path) -> bool {
+    let times = path.metadata().ok().map(|metadata| get_change_time(&metadata));
+    times.zip(get_start_time().ok()).is_none_or(|(change_time, start_time)| change_time > start_time)
+}
+
+/// Returns `path` relative to `TMPDIR`, if it is below that. The path of a library has no symbolic links.
+pub(super) fn strip_temporary_directory(path: &Path) -> Option<&Path> {
+    let directory = env::temp_dir();
+    (path.strip_prefix(&directory).ok())
+        .or_else(|| path.strip_prefix(directory.canonicalize().ok()?).ok())
+}
+
 /// Returns whether `path` is in a directory of `TMPDIR` that is newer than this OS process. Libraries
 /// generate modules there, and load them at once.
 pub(super) fn is_in_new_temporary_directory(path: &Path) -> bool {
-    let temporary_directory = env::temp_dir();
+    let depth = strip_temporary_directory(path).map_or(0, |path| path.iter().count());
     let is_new = |directory: &Path| {
         let birth_time = directory.metadata()?.created()?;
         io::Result::Ok(birth_time + START_TIME_TOLERANCE > get_start_time()?)
     };
-    (path.ancestors().skip(1))
-        .filter(|directory| directory.starts_with(&temporary_directory))
-        .any(|directory| is_new(directory).unwrap_or(false))
+    path.ancestors().skip(1).take(depth).any(|directory| is_new(directory).unwrap_or(false))
 }
 
 /// Returns whether the program has loaded the version of the file `path` that has `digest`.

@@ -2,28 +2,33 @@
 //! read again.
 //!
 //! A later file is pinned by its path, since the members of a group may load different files under one name.
+//!
+//! Calls need no control shard (P5), so they wait only briefly for the pin of a file that is older than this OS process.
+//! A checkpoint and a `finish` wait for every pin. So a replay compares all calls that an unpinned file has caused.
 
 use std::collections::BTreeSet;
-use std::ffi::{c_int, c_void};
+use std::ffi::{OsString, c_int, c_void};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::{Duration, Instant, SystemTime};
 use std::{env, io};
 
+use tokio::task::JoinSet;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{Digest, ShardId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::Refusal;
-use tuplelog_protocol::program::{Program, ProgramCheckResult, ProgramFile};
-use tuplelog_protocol::timing::POLLING;
+use tuplelog_protocol::program::{Program, ProgramCheck, ProgramCheckResult, ProgramFile};
+use tuplelog_protocol::timing::{POLLING, SERVERS};
 use tuplelog_session::SessionOptions;
 use tuplelog_transport::{ClusterClient, Dialer, RequestError};
 
-use super::file_digest::{FileHasher, hash_current_file, is_in_new_temporary_directory};
+use super::file_digest::{FileHasher, hash_current_file, is_in_new_temporary_directory, is_newer_than_process, strip_temporary_directory};
 use super::libraries::list_libraries;
 use super::versions::{Version, read_version};
 use super::{CLIENT_PACKAGE, Script, is_client_library, is_system_file, name_declared_file};
+use crate::fork::ProcessLocal;
 use crate::host_program::run_blocking;
 use crate::{AsyncProcess, Error, Process, Result};
 
@@ -37,6 +42,8 @@ pub(crate) struct ProgramSnapshot {
     /// The script of `tuplelog exec`, which a shell reads while it runs, and whose models read the declared files.
     running_script: Option<(PathBuf, Version)>,
     loaded_paths: BTreeSet<PathBuf>,
+    /// The entries of `TMPDIR` that contain the working directory, or a file that was loaded at the open.
+    installation_names: BTreeSet<OsString>,
     library_load_count: u64,
     cache_directory: Option<PathBuf>,
 }
@@ -56,12 +63,18 @@ impl ProgramSnapshot {
         let libraries = list_libraries().into_iter().flatten().map(|library| library.path);
         let modules =
             script.iter().flat_map(|script| &script.modules).map(|(_, path)| path.clone());
+        let loaded_paths: BTreeSet<_> = libraries.chain(modules).collect();
+        let other_paths = [env::current_dir().ok(), script.and_then(|script| script.path.clone())];
+        let installation_names = (loaded_paths.iter().chain(other_paths.iter().flatten()))
+            .filter_map(|path| find_temporary_entry(path))
+            .collect();
         Self {
             declared_files: declared_paths.into_iter().map(add_version).collect(),
             // An interpreter that links the client always has modules.
             running_script: (script.filter(|script| script.modules.is_empty()))
                 .and_then(|script| script.path.clone().map(add_version)),
-            loaded_paths: libraries.chain(modules).collect(),
+            loaded_paths,
+            installation_names,
             library_load_count,
             cache_directory,
         }
@@ -97,12 +110,12 @@ impl ProgramSnapshot {
         Ok(())
     }
 
-    /// Adds the modules and the libraries to `program` that are new.
+    /// Adds the modules and the libraries to `program` that are new. Returns whether one may have been edited.
     fn hash_new_files(
         &mut self,
         modules: Vec<LoadedModule>,
         program: &mut Program,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let load_count = count_library_loads();
         let has_new_library =
             std::mem::replace(&mut self.library_load_count, load_count) != load_count;
@@ -120,8 +133,10 @@ impl ProgramSnapshot {
                     .map(|library| (library.path, library.build_id_digest, None, None)),
             );
         let mut hasher = FileHasher::lock(self.cache_directory.as_deref());
+        let mut has_edit = false;
         for (path, digest, load_time, source) in files {
-            if self.loaded_paths.insert(path.clone()) && is_pinnable(&path) {
+            if self.loaded_paths.insert(path.clone()) && self.is_pinnable(&path) {
+                has_edit |= is_newer_than_process(&path);
                 let loaded_digest = source.map(|source| Digest::compute(&source));
                 let digest = digest
                     .map_or_else(|| hasher.hash_late_file(&path, load_time, loaded_digest), Ok);
@@ -131,8 +146,25 @@ impl ProgramSnapshot {
                     .extend(ignore_missing(digest)?.map(|digest| ProgramFile { name, digest }));
             }
         }
-        hasher.check_versions()
+        hasher.check_versions().map(|()| has_edit)
     }
+
+    /// Libraries generate code in temporary and cache directories, with other bytes at each start or on each machine.
+    fn is_pinnable(&self, path: &Path) -> bool {
+        let is_cached = path.parent().is_some_and(|parent| parent.to_string_lossy().contains("cache"));
+        let is_temporary = find_temporary_entry(path).is_some_and(|name| {
+            strip_temporary_directory(path) == Some(name.as_ref())
+                || is_in_new_temporary_directory(path)
+                || (!self.installation_names.contains(&name) && is_newer_than_process(path))
+        });
+        !(is_system_file(path) || is_cached || is_client_library(path) || is_temporary)
+            && path.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
+    }
+}
+
+/// Returns the name of the entry of `TMPDIR` that is `path`, or contains it.
+fn find_temporary_entry(path: &Path) -> Option<OsString> {
+    Some(strip_temporary_directory(path)?.iter().next()?.into())
 }
 
 fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -140,15 +172,6 @@ fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
-}
-
-/// Libraries generate code in temporary and cache directories, with other bytes at each start or on each machine.
-fn is_pinnable(path: &Path) -> bool {
-    let is_cached = path.parent().is_some_and(|parent| parent.to_string_lossy().contains("cache"));
-    let is_temporary =
-        path.parent() == Some(&env::temp_dir()) || is_in_new_temporary_directory(path);
-    !(is_system_file(path) || is_cached || is_client_library(path) || is_temporary)
-        && path.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
 }
 
 /// Returns how many shared objects this OS process has ever loaded.
@@ -179,6 +202,8 @@ pub(crate) struct ProgramMonitor {
     assignment: AssignmentId,
     main: ProgramFile,
     deadline: Option<Duration>,
+    /// The checks whose results have yet to be read.
+    pins: ProcessLocal<JoinSet<Result<()>>>,
 }
 
 impl ProgramMonitor {
@@ -195,12 +220,45 @@ impl ProgramMonitor {
             assignment: options.assignment?,
             main: options.program.as_ref()?.main.clone(),
             deadline: options.deadline,
+            pins: ProcessLocal::new(JoinSet::new()),
         }))
+    }
+}
+
+/// Sends `check`, and `files` on request. It has a connection of its own, because the session may be in an exchange.
+async fn pin_program(
+    dialer: Dialer,
+    process: String,
+    mut check: ProgramCheck,
+    mut files: Vec<ProgramFile>,
+) -> Result<()> {
+    let client = ClusterClient::new(dialer);
+    loop {
+        let error = match client.request_control(ControlRequest::CheckProgram(check.clone())).await {
+            Ok(Some(ControlResponse::Program(ProgramCheckResult::Pinned))) => return Ok(()),
+            Ok(Some(ControlResponse::Program(ProgramCheckResult::FilesNeeded)))
+                if check.files.is_none() =>
+            {
+                check.files = Some(std::mem::take(&mut files));
+                continue;
+            }
+            Ok(Some(ControlResponse::Program(ProgramCheckResult::Changed(cause)))) => {
+                Error::ProgramChanged { process, cause }
+            }
+            Ok(_) => Error::InvalidResponse("a check of the program got another answer".into()),
+            Err(RequestError::Refused(Refusal::Fenced { current })) => {
+                Error::Fenced { process, current }
+            }
+            Err(RequestError::Refused(Refusal::Finished)) => Error::AlreadyFinished { process },
+            Err(cause) => Error::Refused(cause.to_string()),
+        };
+        return Err(error);
     }
 }
 
 impl AsyncProcess {
     /// Pins `modules` and the libraries that are new, and compares the files that have changed. An error is fatal.
+    /// Without `modules`, it leaves no pin pending.
     pub(crate) async fn check_program(&mut self, modules: Vec<LoadedModule>) -> Result<()> {
         let Some(monitor) = self.program_monitor.as_mut() else { return Ok(()) };
         let Some(mut snapshot) = monitor.snapshot.take() else {
@@ -209,23 +267,24 @@ impl AsyncProcess {
             return self.check_failure();
         };
         let mut program = Program { main: monitor.main.clone(), files: Vec::new() };
+        let is_import = !modules.is_empty();
+        let mut result = Ok(false);
         // `tuplelog exec` has one thread, which a hung file system must not block.
-        let result = if monitor.checks_each_call || !modules.is_empty() || snapshot.is_outdated() {
+        if monitor.checks_each_call || is_import || snapshot.is_outdated() {
             let hash_files = move || {
-                let result = (snapshot.hash_changed_files(&mut program))
-                    .and_then(|()| snapshot.hash_new_files(modules, &mut program));
-                (snapshot, result.map(|()| program))
+                let result = snapshot.hash_changed_files(&mut program).and_then(|()| {
+                    let has_changed_file = !program.files.is_empty();
+                    Ok(snapshot.hash_new_files(modules, &mut program)? || has_changed_file)
+                });
+                (snapshot, program, result)
             };
-            let program;
-            (snapshot, program) = run_blocking(hash_files).await;
-            match program {
-                Ok(program) => Box::pin(self.pin_program(program)).await,
-                Err(cause) => Err(Error::Configuration(format!(
-                    "cannot identify the files of this program: {cause}"
-                ))),
-            }
-        } else {
-            Ok(())
+            (snapshot, program, result) = run_blocking(hash_files).await;
+        }
+        let result = match result {
+            Ok(has_edit) => Box::pin(self.await_pins(program, is_import && !has_edit)).await,
+            Err(cause) => Err(Error::Configuration(format!(
+                "cannot identify the files of this program: {cause}"
+            ))),
         };
         self.program_monitor.as_mut().expect("it was present above").snapshot = Some(snapshot);
         result.or_else(|error| {
@@ -234,38 +293,38 @@ impl AsyncProcess {
         })
     }
 
-    /// It has a connection of its own, because the session may be in an exchange.
-    async fn pin_program(&self, mut program: Program) -> Result<()> {
-        let monitor = self.program_monitor.as_ref().expect("only a monitor finds files");
-        if program.files.is_empty() && program.main == monitor.main {
+    /// Starts to pin `program`, and waits for all pins. With `may_defer`, an outage of the control shard ends that wait.
+    async fn await_pins(&mut self, mut program: Program, may_defer: bool) -> Result<()> {
+        let monitor = self.program_monitor.as_mut().expect("only a monitor finds files");
+        let (mut pins, deadline) = (std::mem::take(monitor.pins.get_mut()?), monitor.deadline);
+        while let Some(result) = pins.try_join_next() {
+            result.unwrap_or(Err(Error::Interrupted))?;
+        }
+        // The outage has already delayed the call that left a pin pending.
+        let delay = if pins.is_empty() { SERVERS.failover_time } else { Duration::ZERO };
+        if !program.files.is_empty() || program.main != monitor.main {
+            program.files.sort_by(|first, second| first.name.cmp(&second.name));
+            let check = program.build_check(monitor.assignment, self.identity.stream_index);
+            let (dialer, process) = (monitor.dialer.clone(), self.identity.name.clone());
+            pins.spawn(pin_program(dialer, process, check, program.files));
+        }
+        if pins.is_empty() {
             return Ok(());
         }
-        program.files.sort_by(|first, second| first.name.cmp(&second.name));
-        let mut check = program.build_check(monitor.assignment, self.identity.stream_index);
-        let (client, process) =
-            (ClusterClient::new(monitor.dialer.clone()), self.identity.name.clone());
-        loop {
-            let request = client.request_control(ControlRequest::CheckProgram(check.clone()));
-            let error = match self.wait_for_control(request, monitor.deadline).await? {
-                Ok(Some(ControlResponse::Program(ProgramCheckResult::Pinned))) => return Ok(()),
-                Ok(Some(ControlResponse::Program(ProgramCheckResult::FilesNeeded)))
-                    if check.files.is_none() =>
-                {
-                    check.files = Some(std::mem::take(&mut program.files));
-                    continue;
-                }
-                Ok(Some(ControlResponse::Program(ProgramCheckResult::Changed(cause)))) => {
-                    Error::ProgramChanged { process, cause }
-                }
-                Ok(_) => Error::InvalidResponse("a check of the program got another answer".into()),
-                Err(RequestError::Refused(Refusal::Fenced { current })) => {
-                    Error::Fenced { process, current }
-                }
-                Err(RequestError::Refused(Refusal::Finished)) => Error::AlreadyFinished { process },
-                Err(cause) => Error::Refused(cause.to_string()),
-            };
-            return Err(error);
+        let join_pins = async {
+            while let Some(result) = pins.join_next().await {
+                result.unwrap_or(Err(Error::Interrupted))?;
+            }
+            Ok::<_, Error>(())
+        };
+        if may_defer {
+            let join_briefly = tokio::time::timeout(delay, join_pins);
+            self.wait_for_control(join_briefly, None).await?.unwrap_or(Ok(()))?;
+        } else {
+            self.wait_for_control(join_pins, deadline).await??;
         }
+        *self.program_monitor.as_mut().expect("it was present above").pins.get_mut()? = pins;
+        Ok(())
     }
 
     /// Ends like a call of the session: at its deadline or its failure, and not by the progress timeout.

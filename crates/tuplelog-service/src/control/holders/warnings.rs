@@ -71,7 +71,8 @@ impl Holders {
             if plan.holders.is_empty() {
                 return Some(format!(
                     "no healthy agent in another rack has capacity for a copy of {} bytes, so \
-                     recoveries use the servers; leave more memory free, or raise --checkpoint-memory",
+                     recoveries use the servers; unless the other agents are quarantined or draining, leave \
+                     more memory free, or raise --checkpoint-memory",
                     header.length
                 ));
             }

@@ -1,0 +1,29 @@
+"""Jobs that stop on full disks, or that do not."""
+
+import numpy
+
+from testbed.cluster import Cluster
+from testbed.space import Space, create_command
+from testbed.waiting import poll_until
+
+
+def start_cluster(cluster: Cluster, quota: str) -> Space:
+    cluster.start("--agents", "1", "--", "--threads", "2", "--disk-quota", quota)
+    return Space(cluster, "job")
+
+
+def test_finish_needs_no_capacity_beside_its_taken_tuples(cluster: Cluster, is_control: bool) -> None:
+    program = """
+    import os, tuplelog
+    with tuplelog.open() as process:
+        for index in range(24):
+            process.take(("input", index, tuplelog.ANY))
+        process.checkpoint(os.urandom(100_000_000))
+    """
+    space = start_cluster(cluster, "1GB" if is_control else "256MiB")
+    with space.open() as producer:
+        for index in range(24):
+            producer.put(("input", index, numpy.random.bytes(6_000_000)))
+    space.submit_job(*create_command(program))
+    poll_until(lambda: space.get_job_state() != "running", 30)
+    assert space.get_job_state() == "finished", space.control_job("logs")
