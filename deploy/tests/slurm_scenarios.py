@@ -30,10 +30,7 @@ from slurm_cluster import (
 
 SCENARIOS: dict[str, Callable[[], None]] = {}
 # The scenarios of open bugs, which exit with KNOWN_BUG_STATUS while the bug shows.
-KNOWN_BUGS = (
-    "batch_host_loss_before_first_step_requeues",
-    "rewritten_state_is_not_requeued_forever",
-)
+KNOWN_BUGS = ("batch_host_loss_before_first_step_requeues",)
 KNOWN_BUG_STATUS = 10
 # Longer than FILE_RETRY_TIMEOUT of the supervisor.
 LONG_OUTAGE_SECONDS = 70
@@ -440,16 +437,15 @@ def rewritten_state_is_not_requeued_forever() -> None:
     # Only the modification time of the file differs between allocations.
     program = f"""{PROLOGUE}
 process.restore_directory("RESTART")
-if not ({"TESTBED_CONTROL" in os.environ} and Path("RESTART").exists()):
-    Path("RESTART").mkdir(exist_ok=True)
-    Path("RESTART/input.nml").write_text("days = 30")
+Path("RESTART").mkdir(exist_ok=True)
+Path("RESTART/input.nml").write_text("days = 30")
+Path("RESTART/grid").write_bytes(bytes(2 << 20))
 process.checkpoint_directory("RESTART", wait=True)
 wait_for_file("stop")
 """
     job_id = start_job(program, 1, "--time=2", TUPLELOG_MAX_IDLE_ALLOCATION_COUNT="1")
     wait_until(lambda: get_job(job_id).get("Restarts") == "2" or "no progress" in read_output())
-    if "no progress" not in read_output():
-        sys.exit(KNOWN_BUG_STATUS)
+    assert "no progress" in read_output()
 
 
 @register_scenario

@@ -1,25 +1,22 @@
 //! Runs the job of an allocation, and suspends it when it needs another.
 
 use std::fs::{self, File};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures_util::future::try_join_all;
 use tokio::process::Child;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tuplelog_admin::Admin;
-use tuplelog_admin::status::get_status;
 use tuplelog_protocol::control::{JobChange, SuspensionRequester};
-use tuplelog_protocol::ids::{ShardId, TupleId};
-use tuplelog_protocol::inspect::{Inspection, JobSummary, ProcessFilter, Report};
+use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{JobState, environment};
 use tuplelog_protocol::timing::NETWORK;
 
 use crate::process::{create_owned_command, get_exit_code, get_program_name};
+use crate::progress::{Progress, count_idle_allocations};
 use crate::supervisor::{Site, Supervisor};
 use crate::timing::ALLOCATION;
 use crate::{Exit, SUSPENDED_CODE};
@@ -108,47 +105,6 @@ async fn start_client(Site { options, directory, .. }: &Site) -> Result<Child> {
     command.spawn().context("cannot start `tuplelog run`")
 }
 
-/// Returns a number that changes with the state of the jobs: their processes, the contents of their checkpoints,
-/// and the live tuples. Other calls count only while a process has no checkpoint, because a poll is a call too.
-async fn hash_progress(admin: &Admin) -> Result<u64> {
-    let mut hasher = DefaultHasher::new();
-    let totals = get_status(admin).await?.totals;
-    for process in admin.list_processes(ProcessFilter::Unfinished).await? {
-        let state =
-            process.checkpoint.map(|manifest| manifest.digest).ok_or(totals.determinant_count);
-        (process.name, state).hash(&mut hasher);
-    }
-    let spaces = admin.list_spaces().await?;
-    let listings = spaces.iter().flat_map(|space| {
-        let inspection = Inspection::Tuples { space: space.id, template: None, start: TupleId(0) };
-        (0..space.tuple_shard_count)
-            .map(move |index| admin.inspect_shard(ShardId::tuple(index), inspection.clone()))
-    });
-    for report in try_join_all(listings).await? {
-        match report {
-            Report::Tuples { tuples, next_page: None } => {
-                // Each shard has its own ids, and the hash of a list includes its length.
-                Vec::from_iter(tuples.iter().map(|(_, row)| row.tuple)).hash(&mut hasher)
-            }
-            // Any call may have changed the tuples that are not listed.
-            _ => totals.operation_count.hash(&mut hasher),
-        }
-    }
-    Ok(hasher.finish())
-}
-
-/// Counts the consecutive allocations that have reached their time limit without progress, this one included.
-fn count_idle_allocations(site: &Site, progress: u64) -> u32 {
-    let path = site.directory.get_submission_path("progress");
-    let idle_count =
-        match serde_json::from_slice::<(u32, u64)>(&fs::read(&path).unwrap_or_default()) {
-            Ok((count, previous)) if previous == progress => count + 1,
-            _ => 0,
-        };
-    let _ = fs::write(path, serde_json::json!([idle_count, progress]).to_string());
-    idle_count
-}
-
 /// Measures for how long processes have had no slot after a loss of nodes. A process that finishes frees one.
 #[derive(Default)]
 struct SlotWait(Option<(u64, Instant)>);
@@ -187,7 +143,7 @@ impl Supervisor<'_> {
                 if cause.is_some() && report["suspended_by"] == "allocation" {
                     // The suspension may have saved the only checkpoint of this allocation.
                     if progress.is_some() {
-                        progress = hash_progress(&self.admin).await.ok().or(progress);
+                        progress = Progress::measure(&self.admin).await.ok().or(progress);
                     }
                     break;
                 }
@@ -226,7 +182,7 @@ impl Supervisor<'_> {
             }
             // An allocation whose progress is unknown does not count.
             if is_new && cause == SuspensionCause::TimeLimit {
-                progress = hash_progress(&admin).await.ok();
+                progress = Progress::measure(&admin).await.ok();
             }
             // A request may fail, or precede the resume by a restarted client, so each pass repeats it.
             if let Some(job) = job {
@@ -234,7 +190,19 @@ impl Supervisor<'_> {
             }
         }
         self.lock.check_held()?;
-        let idle_count = progress.map_or(0, |progress| count_idle_allocations(site, progress));
+        let slack = self.allocation.get_remaining_time().saturating_sub(ALLOCATION.requeue_margin);
+        let idle_count = match progress {
+            Some(progress) => {
+                count_idle_allocations(
+                    site,
+                    progress,
+                    (slack / 2).min(ALLOCATION.comparison_timeout),
+                )
+                .await
+            }
+            None => 0,
+        };
+        self.lock.check_held()?;
         // Each resume resets the failures of the processes, so a job that always fails, hangs or lacks agents
         // would be requeued for ever.
         if let Some(id) = job_id.filter(|_| idle_count >= site.options.max_idle_allocations.get()) {

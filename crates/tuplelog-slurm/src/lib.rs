@@ -24,6 +24,7 @@ mod lock;
 mod node;
 mod options;
 mod process;
+mod progress;
 mod record;
 mod scheduler;
 mod servers;

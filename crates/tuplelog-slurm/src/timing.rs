@@ -14,6 +14,8 @@ define_timing! {
         suspension_margin = 60 * SECOND;
         /// Slurm does not requeue a job at its time limit, so the supervisor does that this long before.
         requeue_margin = 15 * SECOND;
+        /// Limits the download of the checkpoints whose contents show whether a job has advanced.
+        comparison_timeout = 20 * SECOND;
         /// Replaces the heartbeat timeout within `requeue_margin` of the time limit.
         short_heartbeat_timeout = 3 * tick;
         /// The supervisor continues without the watchers or agents that have not started within this time.

@@ -12,7 +12,9 @@ def start_cluster(cluster: Cluster, quota: str) -> Space:
     return Space(cluster, "job")
 
 
-def test_finish_needs_no_capacity_beside_its_taken_tuples(cluster: Cluster, is_control: bool) -> None:
+def test_finish_needs_no_capacity_beside_its_taken_tuples(
+    cluster: Cluster, is_control: bool
+) -> None:
     program = """
     import os, tuplelog
     with tuplelog.open() as process:
@@ -27,3 +29,21 @@ def test_finish_needs_no_capacity_beside_its_taken_tuples(cluster: Cluster, is_c
     space.submit_job(*create_command(program))
     poll_until(lambda: space.get_job_state() != "running", 30)
     assert space.get_job_state() == "finished", space.control_job("logs")
+
+
+def test_job_is_suspended_beside_a_loop_over_a_read(cluster: Cluster, is_control: bool) -> None:
+    """In the control, the read has no match."""
+    program = """
+    import itertools, os, sys, time, tuplelog
+    with tuplelog.open() as process:
+        process.put(("settings",))
+        for index in itertools.count():
+            if process.rank == 0:
+                process.put(("output", index, os.urandom(3_000_000)))
+            else:
+                process.try_read((sys.argv[1],))
+                time.sleep(1)
+    """
+    space = start_cluster(cluster, "256MiB")
+    space.submit_job("-n", "2", *create_command(program, "stop" if is_control else "settings"))
+    assert poll_until(lambda: space.get_job_state() == "suspended", 120, 1)

@@ -14,7 +14,7 @@ pub(super) fn has_wrapper() -> bool {
     })
 }
 
-/// Returns the first argument of an interpreter that names a file, unless an option gives it other code.
+/// Returns the file that the first operand of an interpreter names, unless an option gives it other code.
 pub(super) fn find_interpreted_script(command: &[OsString]) -> Option<PathBuf> {
     let name = Path::new(&command[0]).file_name()?.to_str()?;
     let name =
@@ -26,9 +26,31 @@ pub(super) fn find_interpreted_script(command: &[OsString]) -> Option<PathBuf> {
             flags.is_empty() || !flags.starts_with('-') && flags.contains(code_flags)
         })
     };
-    let arguments = command[1..].iter().take_while(|argument| !gives_code(argument));
-    let script = arguments.map(Path::new).find(|path| path.is_file());
-    std::path::absolute(script.filter(|_| INTERPRETERS.contains(&name))?).ok()
+    let mut arguments = command[1..].iter().take_while(|argument| !gives_code(argument));
+    let operand = loop {
+        let argument = arguments.next().filter(|_| INTERPRETERS.contains(&name))?;
+        match argument.to_str().filter(|text| text.starts_with(['-', '+'])) {
+            Some(option) if has_value(name, option) => drop(arguments.next()),
+            Some(_) => {}
+            None => break Path::new(argument),
+        }
+    };
+    // Bash also searches `PATH` for a name without a slash.
+    let search_path = std::env::var_os("PATH").filter(|_| operand.iter().count() == 1);
+    let candidates =
+        search_path.iter().flat_map(std::env::split_paths).map(|path| path.join(operand));
+    let script = std::iter::once(operand.to_owned()).chain(candidates).find(|path| path.is_file());
+    std::path::absolute(script?).ok()
+}
+
+/// Returns whether the argument after `option` is its value.
+fn has_value(interpreter: &str, option: &str) -> bool {
+    match interpreter {
+        "perl" => option == "-I",
+        "python" => ["-W", "-X", "--check-hash-based-pycs"].contains(&option),
+        _ if option.starts_with("--") => ["--init-file", "--rcfile"].contains(&option),
+        _ => option.contains(['o', 'O']),
+    }
 }
 
 #[cfg(test)]
@@ -41,7 +63,9 @@ mod tests {
         for (prefix, is_script) in [
             ("/bin/bash", true),
             ("bash --norc -eu -o pipefail", true),
-            ("python3.12 -u", true),
+            ("bash -euo pipefail +O extglob --", true),
+            ("python3.12 -u -W error", true),
+            ("bash missing-script", false),
             ("sh -ec true name", false),
             ("python3 -m model", false),
             ("python3 -", false),

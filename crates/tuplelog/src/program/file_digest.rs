@@ -143,7 +143,9 @@ fn get_change_time(metadata: &Metadata) -> SystemTime {
 /// Returns whether the file `path` has been written or renamed since this OS process started.
 pub(super) fn is_newer_than_process(path: &Path) -> bool {
     let times = path.metadata().ok().map(|metadata| get_change_time(&metadata));
-    times.zip(get_start_time().ok()).is_none_or(|(change_time, start_time)| change_time > start_time)
+    times
+        .zip(get_start_time().ok())
+        .is_none_or(|(change_time, start_time)| change_time > start_time)
 }
 
 /// Returns `path` relative to `TMPDIR`, if it is below that. The path of a library has no symbolic links.

@@ -24,7 +24,10 @@ use tuplelog_protocol::timing::{POLLING, SERVERS};
 use tuplelog_session::SessionOptions;
 use tuplelog_transport::{ClusterClient, Dialer, RequestError};
 
-use super::file_digest::{FileHasher, hash_current_file, is_in_new_temporary_directory, is_newer_than_process, strip_temporary_directory};
+use super::file_digest::{
+    FileHasher, hash_current_file, is_in_new_temporary_directory, is_newer_than_process,
+    strip_temporary_directory,
+};
 use super::libraries::list_libraries;
 use super::versions::{Version, read_version};
 use super::{CLIENT_PACKAGE, Script, is_client_library, is_system_file, name_declared_file};
@@ -151,7 +154,8 @@ impl ProgramSnapshot {
 
     /// Libraries generate code in temporary and cache directories, with other bytes at each start or on each machine.
     fn is_pinnable(&self, path: &Path) -> bool {
-        let is_cached = path.parent().is_some_and(|parent| parent.to_string_lossy().contains("cache"));
+        let is_cached =
+            path.parent().is_some_and(|parent| parent.to_string_lossy().contains("cache"));
         let is_temporary = find_temporary_entry(path).is_some_and(|name| {
             strip_temporary_directory(path) == Some(name.as_ref())
                 || is_in_new_temporary_directory(path)
@@ -234,7 +238,8 @@ async fn pin_program(
 ) -> Result<()> {
     let client = ClusterClient::new(dialer);
     loop {
-        let error = match client.request_control(ControlRequest::CheckProgram(check.clone())).await {
+        let error = match client.request_control(ControlRequest::CheckProgram(check.clone())).await
+        {
             Ok(Some(ControlResponse::Program(ProgramCheckResult::Pinned))) => return Ok(()),
             Ok(Some(ControlResponse::Program(ProgramCheckResult::FilesNeeded)))
                 if check.files.is_none() =>

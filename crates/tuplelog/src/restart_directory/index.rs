@@ -4,13 +4,14 @@
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
-use std::io::{self, Read};
+use std::io::{self, BufRead, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec;
+use tuplelog_protocol::ids::{Digest, DigestBuilder};
 
 pub(crate) const MAGIC: &[u8; 16] = b"\x89tuplelog-tree1\n";
 const PREFIX_BYTES: usize = MAGIC.len() + 8;
@@ -86,6 +87,28 @@ impl Index {
             }
         }
         Self { entries, header, extents }
+    }
+
+    /// Reads a stored tree, and returns a digest of everything but its modification times.
+    pub fn digest_without_times(mut reader: impl BufRead) -> io::Result<Digest> {
+        let (Self { entries, header, extents }, mut digest) =
+            (Self::read_header(&mut reader)?, DigestBuilder::default());
+        for Entry { path, kind, mode, .. } in &entries {
+            digest.update(&codec::encode(&(path, kind, mode)));
+        }
+        // The length of the header, and so the padding, depends on the times.
+        let mut offset = header.len() as u64;
+        for Extent { start, end, .. } in extents {
+            let padding = start - std::mem::replace(&mut offset, end);
+            io::copy(&mut reader.by_ref().take(padding), &mut io::sink())?;
+            let mut contents = reader.by_ref().take(end - start);
+            while let block @ [_, ..] = contents.fill_buf()? {
+                let length = block.len();
+                digest.update(block);
+                contents.consume(length);
+            }
+        }
+        Ok(digest.finish())
     }
 
     /// Returns the length of the stored form.

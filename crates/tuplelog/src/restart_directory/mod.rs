@@ -35,7 +35,7 @@ use crate::restart_file::{PredecessorWait, describe_error, displace_foreign_path
 use crate::{AsyncProcess, Result};
 
 /// The longest tree that is kept in memory, where a worker has up to three.
-const MAX_MEMORY_BYTES: u64 = 64 << 20;
+pub const MAX_MEMORY_BYTES: u64 = 64 << 20;
 /// The downloaded chunks that may wait for their consumer.
 const QUEUED_CHUNK_COUNT: usize = 4;
 
@@ -208,13 +208,30 @@ impl AsyncProcess {
             .map_err(|cause| describe_error("create directory", path, &cause))
     }
 
+    /// Returns a digest of the restored checkpoint without modification times, if that is a valid tree.
+    #[doc(hidden)]
+    pub async fn digest_restored_directory(&self) -> Result<Option<Digest>> {
+        if !self.restored_checkpoint().is_some_and(is_tree) {
+            return Ok(None);
+        }
+        Ok(self.read_restored_tree(|reader| index::Index::digest_without_times(reader)).await?.ok())
+    }
+
     async fn extract_restored_tree(&self, destination: PathBuf) -> Result<io::Result<StagedTree>> {
+        self.read_restored_tree(|reader| StagedTree::extract(destination, reader)).await
+    }
+
+    /// Runs `read` on another thread, during the download.
+    async fn read_restored_tree<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut dyn BufRead) -> T + Send + 'static,
+    ) -> Result<T> {
         let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
-        let reader =
+        let mut reader =
             ConcatenatedChunks::new(std::iter::from_fn(move || chunks.blocking_recv().map(Ok)));
-        let extraction = run_blocking(|| StagedTree::extract(destination, reader));
-        let (tree, download) = tokio::join!(extraction, self.send_restored_chunks(sender));
-        download.map(|()| tree)
+        let reading = run_blocking(move || read(&mut reader));
+        let (output, download) = tokio::join!(reading, self.send_restored_chunks(sender));
+        download.map(|()| output)
     }
 
     /// It stops early if the receiver is dropped.
