@@ -11,4 +11,4 @@ member instead of the last, and can be resumed with all.
 
 **Limit.** While `min_count` members have yet to repeat the crash, as when they reach it later, the others look like single blow-ups, and are retired.
 
-**Test.** `crash_that_would_leave_fewer_than_min_count_members_retires_nobody`.
+**Tests.** `crash_that_would_leave_fewer_than_min_count_members_retires_nobody`, and for the limit `test_shared_crash_retires_nobody_beside_a_slow_member`, which is expected to fail.

@@ -44,6 +44,6 @@ def test_analysis_selects_members_with_list_members_after_a_scale(
         space.control_job("scale", "3")
     command = create_command(analysis, space.name)[1:]
     with subprocess.Popen(command, env=space.cluster.get_environment()) as child:
-        has_ended = poll_until(lambda: child.poll() is not None, 20)
+        poll_until(lambda: child.poll() is not None, 20)
         child.kill()
-    assert has_ended and child.returncode == 0
+    assert child.returncode == 0
