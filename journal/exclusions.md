@@ -104,6 +104,12 @@ admitted it, and the evidence of that replica then made it exit as a fork. A wit
 
 `status` then prints one command. It used to name `declare-lost` without the option that the command demanded, and one server at a time.
 
+## A lost token and a lost third voter
+
+B excludes C, its token is gone, and A is dead or retired for an old disk. B and C are intact, but they see exactly what they would see if a copy of B had redeemed the token and committed with A.
+So they wait for `declare-lost --accept-data-loss`. The model has a retirement of A and restores of the token file for this. If a retired A answers for a mark, as it
+[once did](flaky-tests.md#a-retired-replica-must-not-answer-for-a-mark), the model finds the lost commit, and `source_of_a_moved_directory_does_not_readmit_a_voter_beside_a_retired_partner` fails.
+
 ## An exclusion that outlived the outage
 
 `server_that_crashes_and_reboots_beside_a_dead_one_serves` failed once, and then in 8 of 40 simultaneous runs: tokens were left. The first guess, a kill before the record was written, was

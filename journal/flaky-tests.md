@@ -16,7 +16,7 @@ Each of these failed a full run, or a run of the fault harness, and passed when 
 | `test_files_from_before_a_power_loss_are_complete` | The test. It listed the files after the restart, when the worker could have written all of them again. I had first blamed the sync of another test, but no sync could have saved steps that had not run. | It lists them before the nodes start. |
 | `simultaneous_reads_of_all_tuples_stay_within_the_memory_limit`, once at a load of 200 | A server had 201 MiB, against a limit of 200. In 12 runs each, this release had 133 to 178 and 0.8.0 had 133 to 176. Without transparent huge pages, 20 runs had 64 to 94, so half of that figure and most of its spread were the allocator's. The one high run was not reproduced. | The test turns huge pages off, and allows 120 MiB: 42 above the median instead of 48. |
 | `resume_keeps_the_context_until_an_update_replaces_it`, once at a load of 200 | The worker ran, and `run` exited with 1 without its output. It started a thread for each copy of the output, and ended if that failed, as with exhausted process ids. That gives exactly this result, though the original run kept no error message. 4,246 repetitions on a loaded machine passed. | It then copies in its main thread; `run_follows_its_job_while_no_thread_can_start`. |
-| `cleanly_stopped_server_that_is_restored_with_the_rendezvous_directory_blocks`, once under load, and in 0 of 96 repetitions | Found by reading. If the stop of the servers took long enough for an [exclusion](exclusions.md), the current server could not readmit that voter: the restore had invalidated its token, and the retired replica ignored the request for a mark. The first guess, a vote floor in a term without entries after a handover at SIGTERM, was wrong. | The test now prevents exclusions by making the directory of the tokens a dangling link, so it no longer depends on the time of a stop. The block itself is **open**: `excluded_server_is_readmitted_after_another_is_restored_with_the_rendezvous_directory` waits for the exclusions, and failed 6 of 6 runs. See below for a fix that was unsafe. |
+| `cleanly_stopped_server_that_is_restored_with_the_rendezvous_directory_blocks`, once under load, and in 0 of 96 repetitions | Found by reading. If the stop of the servers took long enough for an [exclusion](exclusions.md), the current server could not readmit that voter: the restore had invalidated its token, and the retired replica ignored the request for a mark. The first guess, a vote floor in a term without entries after a handover at SIGTERM, was wrong. | The test now prevents exclusions by making the directory of the tokens a dangling link, so it no longer depends on the time of a stop. The block itself is [needed](exclusions.md#a-lost-token-and-a-lost-third-voter): `exclusion_whose_token_and_partner_are_restored_ends_with_the_command_that_status_prints`. See below for a fix that was unsafe. |
 | `test_closed_restart_file_is_accepted_beside_a_forked_pool`, once | The test. Its program exited while a daemon thread used a pool. A faster form of it hung in 54 of 158 workers, and in 42 with 0.9.0; the stacks that I read were in the exit handler of `multiprocessing`. | The program joins that thread after its checkpoints. |
 | `command_that_fails_on_every_agent_fails_the_job_and_quarantines_none`, once at a load of 300 | From its log and by reading: the leader decided ten times to move the worker, and placed it on the same agent again, because the links of the only untried one were suspected. | A mere suspicion ranks below a failure; `failing_process_tries_an_agent_whose_links_are_only_suspected`. |
 | `standby_does_not_wait_on_an_idle_machine_that_misses_most_servers`, once, and in 0 of 72 repetitions | From its log, and reproduced in a test of the router: the agent [reported one of its three bad links for 3 s](bugs/server-evicted-for-the-links-of-one-machine.md), so that server was evicted. | An unanswered probe makes the agent probe the other servers; `agent_reports_a_second_bad_link_within_a_window_of_the_first`. |
@@ -35,7 +35,7 @@ requester has announced itself, and a replica that was retired for an old disk h
 3. A is restored, and the copy proves it old.
 4. The copy stops, and B and C start. A answers, B readmits C, and they elect a leader without that write.
 
-Refusing after a rollback is safe, but excludes the case of the test. Neither the model nor the simulator covers that sequence.
+Refusing after a rollback is safe, but excludes the case of the test. The model and a scenario now cover that sequence.
 
 ## The deadlock of partial puts
 

@@ -17,6 +17,8 @@ pub struct ContactTable {
     contacts: Mutex<BTreeMap<StoreId, Contact>>,
     /// Counts the ticks before which a leader had asked a host for priority.
     priority_request_count: AtomicU64,
+    /// Counts the ticks at which a host had a late write, and asked the idle ones to write too.
+    write_probe_count: AtomicU64,
 }
 
 #[derive(Debug, Default)]
@@ -40,6 +42,8 @@ pub(crate) struct Contacts {
     pub has_priority_request: bool,
     /// The `priority_request_count` of the table at the last tick.
     priority_request_count: u64,
+    /// The `write_probe_count` of the table at the last tick.
+    write_probe_count: u64,
 }
 
 impl Contacts {
@@ -78,14 +82,23 @@ impl Contacts {
 
     /// Returns whether a leader has asked any host for priority since the last call.
     pub fn exchange_priority_requests(&mut self) -> bool {
-        let increment = u64::from(std::mem::take(&mut self.has_priority_request));
-        let count =
-            self.table.priority_request_count.fetch_add(increment, Ordering::Relaxed) + increment;
-        std::mem::replace(&mut self.priority_request_count, count) != count
+        let is_set = std::mem::take(&mut self.has_priority_request);
+        exchange_flag(&self.table.priority_request_count, &mut self.priority_request_count, is_set)
+    }
+
+    /// Returns whether any host has passed `is_requested` since the last call.
+    pub fn exchange_write_probes(&mut self, is_requested: bool) -> bool {
+        exchange_flag(&self.table.write_probe_count, &mut self.write_probe_count, is_requested)
     }
 
     /// Returns whether any host has heard the watched `store` between the last two ticks of this one.
     pub fn is_heard(&self, store: StoreId) -> bool {
         self.observations.get(&store).is_some_and(|(_, is_heard)| *is_heard)
     }
+}
+
+/// Adds `is_set` to `shared_count`, and returns whether that has changed since it was `known_count`.
+fn exchange_flag(shared_count: &AtomicU64, known_count: &mut u64, is_set: bool) -> bool {
+    let count = shared_count.fetch_add(is_set.into(), Ordering::Relaxed) + u64::from(is_set);
+    std::mem::replace(known_count, count) != count
 }

@@ -14,6 +14,7 @@ use crate::contacts::Contacts;
 use crate::event::{Event, StoreFailure};
 use crate::job::{Computation, Computed};
 use crate::message::{Body, PeerMessage};
+use crate::replica::WriteTimer;
 use crate::transfer::{ImportSlots, TransferSource};
 
 /// The parts of the memory limit that the three priorities of puts may use. The limit is half of what
@@ -59,6 +60,7 @@ pub(crate) struct Resources {
     /// The length of the pieces that the host has received since it opened, duplicates included.
     pub copied_bytes: u64,
     pub unwritten: UnwrittenEntries,
+    pub write_timer: WriteTimer,
     pub trust: Trust,
     /// The value of `trust` when the log was opened.
     pub opening_trust: Trust,

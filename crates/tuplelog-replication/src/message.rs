@@ -40,6 +40,7 @@ impl PeerMessage {
     pub fn get_wire_version(&self) -> u32 {
         match self.body {
             Body::PriorityRequest | Body::PauseRequest => 13,
+            Body::WriteStall => 14,
             _ => OLDEST_WIRE_VERSION,
         }
     }
@@ -132,6 +133,8 @@ pub(crate) enum Body {
     PriorityRequest,
     /// Repeated by a follower whose server needs its link for another shard. It asks for no entries.
     PauseRequest,
+    /// Repeated by a replica whose log has synced nothing for `SERVERS.disk_stall_timeout`, although it writes.
+    WriteStall,
 }
 
 /// What the sender of a check request needs besides the response.

@@ -44,6 +44,8 @@ pub(crate) struct Peer {
     pub trusted_check_tick: Option<u64>,
     /// The tick of the last message, if that was quiet.
     pub quiet_tick: Option<u64>,
+    /// The tick of its last `WriteStall`.
+    pub stall_tick: Option<u64>,
     pub applied_index: u64,
     pub available: Available,
     pub eviction: Option<EvictionCause>,
@@ -57,6 +59,10 @@ pub(crate) struct Peer {
 impl Peer {
     pub fn is_responsive(&self, tick: u64) -> bool {
         self.heard_tick.is_some_and(|heard_tick| tick - heard_tick < SILENCE_TICKS)
+    }
+
+    pub fn is_stalled(&self, tick: u64) -> bool {
+        self.stall_tick.is_some_and(|stall_tick| tick - stall_tick < SILENCE_TICKS)
     }
 
     /// Returns whether the peer has just started. Its check may be its only message to a follower.
@@ -91,6 +97,7 @@ impl Peers {
                 heard_tick: None,
                 trusted_check_tick: None,
                 quiet_tick: None,
+                stall_tick: None,
                 applied_index: 0,
                 available: Available::default(),
                 eviction: None,

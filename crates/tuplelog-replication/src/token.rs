@@ -25,11 +25,14 @@ pub trait TokenStore: Debug + Send + Sync + RefUnwindSafe {
     /// Adds a new token.
     fn create_token(&self) -> TokenResult<Token>;
 
+    /// Yields whether `token` can still be redeemed.
+    fn check_token(&self, token: Token) -> TokenResult<bool>;
+
     /// Removes `token` durably. At most one request yields true, and none if it is cancelled.
     fn redeem_token(&self, token: Token) -> TokenResult<bool>;
 
-    /// Makes sure that `token` is never redeemed. Every request yields true unless it was redeemed or
-    /// discarded before.
+    /// Makes sure that `token` is never redeemed. Every request yields true, unless it may have been
+    /// redeemed before.
     fn cancel_token(&self, token: Token) -> TokenResult<bool>;
 
     /// Removes every trace of `token`.
@@ -54,6 +57,11 @@ impl MemoryTokenStore {
         self.0.lock().expect("no holder panics").is_failing = is_failing;
     }
 
+    /// Makes every token unusable, as a restore of the rendezvous directory does.
+    pub fn invalidate_tokens(&self) {
+        self.0.lock().expect("no holder panics").tokens.clear();
+    }
+
     /// Returns the number of tokens, cancelled ones included.
     pub fn count_tokens(&self) -> usize {
         let state = self.0.lock().expect("no holder panics");
@@ -74,6 +82,10 @@ impl TokenStore for MemoryTokenStore {
             state.tokens.insert(token);
             token
         })
+    }
+
+    fn check_token(&self, token: Token) -> TokenResult<bool> {
+        self.run_request(|state| state.tokens.contains(&token))
     }
 
     fn redeem_token(&self, token: Token) -> TokenResult<bool> {

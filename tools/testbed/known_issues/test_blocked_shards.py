@@ -105,48 +105,6 @@ def servers(cluster: Cluster) -> Iterator[Servers]:
         run_shell(f"umount --lazy {path}")
 
 
-def test_majority_serves_after_a_reboot_beside_a_hung_disk(
-    servers: Servers, is_control: bool
-) -> None:
-    """The control kills the first server, instead of freezing its file system."""
-    servers.initialize_cluster(3)
-    # A server on the file system of the rendezvous directory would redeem no token.
-    for _ in range(3):
-        servers.add_server(directory=servers.mount_volume("1G"))
-    servers.wait_until_healthy()
-    servers.require_puts()
-    if is_control:
-        servers.kill_server(0)
-    run_shell(f"fsfreeze --freeze {servers.volumes[0]}")
-    try:
-        servers.require_puts()
-        time.sleep(EXCLUSION_SECONDS)
-        servers.reboot_server(1)
-        assert servers.put_tuples(RECOVERY_TIMEOUT_SECONDS)
-    finally:
-        run_shell(f"fsfreeze --unfreeze {servers.volumes[0]}")
-
-
-def test_majority_serves_after_a_chmod_of_the_rendezvous_files(
-    servers: Servers, is_control: bool
-) -> None:
-    """The files change while one server is down. Another one crashes before it returns."""
-    servers.initialize_cluster(3)
-    for _ in range(3):
-        servers.add_server()
-    servers.wait_until_healthy()
-    servers.require_puts()
-    servers.kill_server(2)
-    time.sleep(EXCLUSION_SECONDS)
-    if not is_control:
-        # It fails for a temporary file that a server has renamed meanwhile.
-        subprocess.run(["chmod", "-R", "o-rwx", servers.cluster.directory / "rendezvous"])
-    servers.require_puts()
-    servers.kill_server(0)
-    servers.start_server(2)
-    assert servers.put_tuples(RECOVERY_TIMEOUT_SECONDS)
-
-
 def test_control_shard_serves_after_a_rack_loss_and_a_reboot(
     servers: Servers, is_control: bool
 ) -> None:

@@ -44,7 +44,7 @@ pub enum Arguments {
         /// The names of the servers, or their store ids
         #[arg(required = true)]
         servers: Vec<String>,
-        /// Declare only their damaged replicas lost. The servers keep running with the others
+        /// Declare only their damaged or hung replicas lost. The servers keep running with the others
         #[arg(long)]
         damaged_replicas: bool,
         /// Continue although a server may have the only copy of acknowledged writes

@@ -341,13 +341,13 @@ fn cleanly_stopped_server_that_is_restored_with_the_rendezvous_directory_blocks(
         std::os::unix::fs::symlink("missing", &token_directory).ok()
     });
 
-    verify_restore_with_rendezvous_directory(stop_running_servers_in_turn(cluster));
+    assert_items_taken(&restore_with_rendezvous_directory(stop_running_servers_in_turn(cluster)));
 }
 
-/// `server-1` cannot cancel its restored tokens, and the third voter of each shard is retired.
+/// `server-1` cannot cancel its restored tokens, and the third voter of each shard is retired. So nothing
+/// shows that no copy of `server-1` has committed with that voter.
 #[test]
-#[ignore = "a known issue, with which it fails after 2 minutes; see journal/flaky-tests.md"]
-fn excluded_server_is_readmitted_after_another_is_restored_with_the_rendezvous_directory() {
+fn exclusion_whose_token_and_partner_are_restored_ends_with_the_command_that_status_prints() {
     let cluster = start_with_items("");
     let status = wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
     cluster.0.stop_node("server-2").unwrap();
@@ -358,11 +358,27 @@ fn excluded_server_is_readmitted_after_another_is_restored_with_the_rendezvous_d
     cluster.0.stop_node("server-0").unwrap();
     back_up_server(&cluster, "server-0");
 
-    verify_restore_with_rendezvous_directory(cluster);
+    let cluster = restore_with_rendezvous_directory(cluster);
+
+    let command = "node declare-lost server-0 --damaged-replicas --accept-data-loss";
+    // The first remedy names `server-1`, and each shard reports its wait by itself.
+    wait_until("the status prints the command", || {
+        (wait_for_remedy(&cluster) == command).then_some(())
+    });
+    wait_until("the cluster serves", || {
+        cluster.expect_exit(command, 0);
+        cluster.0.get_status(Duration::from_secs(2)).ok().filter(|status| status.serving)
+    });
+    assert_items_taken(&cluster);
 }
 
-/// Only `server-1` of `cluster` runs, and `server-0` has a backup.
-fn verify_restore_with_rendezvous_directory(mut cluster: TestCluster) {
+fn assert_items_taken(cluster: &TestCluster) {
+    let taken = open_process(cluster, "second").try_take(&template!["item", ANY, ANY]).unwrap();
+    assert_eq!(taken, None);
+}
+
+/// Only `server-1` of `cluster` runs, and `server-0` has a backup. It ends with all servers running.
+fn restore_with_rendezvous_directory(mut cluster: TestCluster) -> TestCluster {
     let rendezvous = cluster.0.directory().join("rendezvous");
     cluster.0.stop_node("server-1").unwrap();
     copy_directory(&rendezvous, &rendezvous.with_extension("backup"));
@@ -376,8 +392,7 @@ fn verify_restore_with_rendezvous_directory(mut cluster: TestCluster) {
 
     assert_eq!(wait_for_remedy(&cluster), "node declare-lost server-1 --accept-data-loss");
     spawn_servers(&mut cluster, &["server-1"]);
-    let taken = open_process(&cluster, "second").try_take(&template!["item", ANY, ANY]).unwrap();
-    assert_eq!(taken, None);
+    cluster
 }
 
 #[test]

@@ -16,7 +16,7 @@ pub struct UnverifiedReplica {
     pub shard: ShardId,
     /// The stores whose response or log entries the replica waits for.
     pub awaited_stores: Vec<StoreId>,
-    /// The `awaited_stores` whose replica of the shard is retired.
+    /// The `awaited_stores` whose replica of the shard is retired, or whose writes hang.
     pub damaged_stores: Vec<StoreId>,
     /// The `awaited_stores` that vote, or have a longer log than the others. The remaining replicas
     /// substitute for one of them only if none is an old copy.
@@ -57,7 +57,7 @@ pub fn describe_remedy(reports: &BTreeMap<StoreId, VerificationReport>) -> Optio
     let mut waits = Vec::new();
     let mut commands = Vec::new();
     for (stores, wait, option) in [
-        (&damaged, "the damaged replicas of", " --damaged-replicas"),
+        (&damaged, "the damaged or hung replicas of", " --damaged-replicas"),
         (&stopped, "the stopped servers", ""),
     ] {
         if !stores.is_empty() {
@@ -107,7 +107,7 @@ fn get_reference(reports: &BTreeMap<StoreId, VerificationReport>, store: StoreId
 pub enum LossScope {
     /// Every replica.
     Store,
-    /// The replicas that are retired now.
+    /// The replicas that are retired now, or whose writes hang.
     DamagedReplicas,
 }
 

@@ -9,7 +9,7 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::{Event as StoreEvent, RetiredReplica, Trust};
 
 use super::ReplicaHost;
-use crate::context::{Address, Context};
+use crate::context::{Address, Context, Resources};
 use crate::event::Event;
 use crate::job::{Completion, Computed, ReplicaFault};
 use crate::marks::PeerMarks;
@@ -181,6 +181,19 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             .collect();
     }
 
+    /// An idle log would find its disk hung only when a rebooted peer needs a write of it.
+    fn time_writes(&mut self) {
+        let Resources { store, contacts, write_timer, .. } = &mut self.context.resources;
+        write_timer.handle_tick(store);
+        if contacts.exchange_write_probes(write_timer.is_probe_due())
+            && !store.has_pending_frame()
+            && !self.context.has_failed
+            && let Some((shard, _)) = self.replicas.iter().find(|(_, own)| !own.is_stopped())
+        {
+            store.flush_lazy_record(*shard);
+        }
+    }
+
     pub(super) fn dispatch_tick(&mut self, now: Instant) {
         let memory_bytes = self.estimate_memory_bytes();
         let resources = &mut self.context.resources;
@@ -191,6 +204,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             resources.priority_tick = Some(resources.tick);
         }
         self.is_store_active = true;
+        self.time_writes();
         self.exchange_contacts(now);
         self.count_late_followers();
         self.update_all_replicas(Replica::handle_tick);

@@ -94,6 +94,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             trust: recovered.trust,
             opening_trust: recovered.trust,
             unwritten: Default::default(),
+            write_timer: Default::default(),
         };
         let mut context = Context {
             resources,

@@ -29,7 +29,7 @@ const EXCLUSION_TICKS: u64 = 2 * *ELECTION_TICKS.end() as u64;
 /// A readmission waits this long for the other voters before it cancels the token. Their marks also
 /// reveal an old disk that was rolled back together with the token store.
 const MARK_WAIT_TICKS: u64 = 2 * HEARTBEAT_TICKS as u64;
-/// A failed request to the token store is repeated at this interval.
+/// A failed request to the token store is repeated at this interval, as is the check of a token.
 const RETRY_TICKS: u64 = *ELECTION_TICKS.end() as u64;
 
 /// What this boot has done about an exclusion.
@@ -38,6 +38,7 @@ pub(super) struct ExclusionProgress {
     /// The token for the next exclusion, with its peer.
     creation: Option<(Member, TokenResult<Token>)>,
     redemption: TokenRequest,
+    token_check: TokenRequest,
     /// The token of an exclusion that has ended, with that write. Until it is durable, a restart would
     /// need the token for another readmission.
     ended_token: Option<(WriteTicket, Token)>,
@@ -65,6 +66,15 @@ impl TokenRequest {
         });
         let (_, result) = self.0.get_or_insert_with(|| (tick, start(&**token_store)));
         result.get() == Some(&Some(true))
+    }
+
+    /// Keeps checking `token`, and returns whether it has been removed or changed.
+    fn poll_invalidation(&mut self, resources: &Resources, token: Token) -> bool {
+        self.0.take_if(|(start_tick, result)| {
+            result.get() == Some(&Some(true)) && resources.tick - *start_tick >= RETRY_TICKS
+        });
+        self.poll_success(resources, |store| store.check_token(token));
+        self.0.as_ref().is_some_and(|(_, result)| result.get() == Some(&Some(false)))
     }
 }
 
@@ -99,7 +109,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     /// Returns the third voter, if this replica and `peer` are two of three.
-    fn find_partner(&self, peer: Member) -> Option<Member> {
+    pub(super) fn find_partner(&self, peer: Member) -> Option<Member> {
         let voters = &self.membership.voters;
         let mut others =
             voters.iter().filter(|voter| **voter != peer && voter.replica != self.address.replica);
@@ -164,7 +174,8 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     fn end_exclusion(&mut self, resources: &mut Resources, token: Token) {
         self.exclusion.ended_token = Some((self.write_exclusion(resources, None), token));
-        (self.exclusion.redemption, self.exclusion.readmission) = Default::default();
+        let progress = &mut self.exclusion;
+        (progress.redemption, progress.token_check, progress.readmission) = Default::default();
     }
 
     pub(super) fn start_readmission(&mut self, resources: &mut Resources) {
@@ -207,11 +218,13 @@ impl<M: StateMachine, T> Replica<M, T> {
             // Its check may have come before this replica could act, and a follower gets no other message.
             let has_returned = (self.peers.get_peer(exclusion.peer.replica))
                 .is_some_and(|peer| peer.trusted_check_tick.is_some());
-            // The other exclusions can prove nothing, and a new one needs a new token.
+            // The other exclusions can prove nothing, and a new one needs a new token. Without a valid
+            // token only the partner can end one, so that happens while the partner is still up.
             if has_returned
                 || exclusion.is_revoked
                 || self.exclusion.redemption.0.is_some()
                 || !self.membership.voters.contains(&exclusion.partner)
+                || self.exclusion.token_check.poll_invalidation(&context.resources, exclusion.token)
             {
                 self.start_readmission(&mut context.resources);
             }

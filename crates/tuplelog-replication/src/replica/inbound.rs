@@ -26,7 +26,14 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         let is_superseded = self.peers.marks.is_superseded(from, message.mark);
         let is_excluded = self.is_excluded(from.replica);
+        let is_ignored = self.ignores_stalled_follower(&context.resources, from);
         let Some(peer) = self.peers.register_peer(from, tick) else { return Ok(()) };
+        if let Body::WriteStall = message.body {
+            if !is_superseded {
+                (peer.stall_tick, peer.quiet_tick) = (Some(tick), None);
+            }
+            return Ok(());
+        }
         peer.quiet_tick = None;
         if let Body::CheckResponse(response) = message.body {
             return self.handle_check_response(context, from, message.mark, response);
@@ -51,6 +58,9 @@ impl<M: StateMachine, T> Replica<M, T> {
             resources.send_message(self.address, from, Body::CheckResponse(response));
             return Ok(());
         }
+        if is_ignored {
+            return Ok(());
+        }
         if is_excluded {
             self.start_readmission(&mut context.resources);
             return Ok(());
@@ -66,7 +76,11 @@ impl<M: StateMachine, T> Replica<M, T> {
         let resources = &mut context.resources;
         match message.body {
             Body::Raft(message) => self.handle_raft_message(context, from, message)?,
-            Body::CheckRequest(..) | Body::CheckResponse(_) | Body::Contact | Body::Wake => {}
+            Body::CheckRequest(..)
+            | Body::CheckResponse(_)
+            | Body::Contact
+            | Body::Wake
+            | Body::WriteStall => {}
             Body::LogTail { previous, entries, commit_index } => {
                 self.append_log_tail(previous, entries, commit_index)
             }

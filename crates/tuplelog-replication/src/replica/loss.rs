@@ -36,10 +36,11 @@ impl<M: StateMachine, T> Replica<M, T> {
         Some(UnverifiedReplica {
             shard: self.address.shard,
             awaited_stores: select_stores(&|_| true),
-            damaged_stores: select_stores(&|peer| self.is_retired(peer)),
-            indispensable_stores: select_stores(&|peer| {
-                stage != CheckStage::Trusted && self.is_indispensable(context, peer)
+            damaged_stores: select_stores(&|peer| {
+                self.is_retired(peer) || self.is_peer_stalled(peer, context.resources.tick)
             }),
+            // Also for a readmission: a copy of this store may have redeemed the token, and committed with `peer`.
+            indispensable_stores: select_stores(&|peer| self.is_indispensable(context, peer)),
             has_majority: self.has_known_majority(context),
         })
     }

@@ -19,6 +19,7 @@ mod reconcile;
 mod repair;
 mod replicate;
 mod supply;
+mod write_stall;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -37,6 +38,7 @@ use self::exclusion::ExclusionProgress;
 pub(crate) use self::log_tail::{build_salvaged_tail, get_tail_end};
 pub(crate) use self::open::{Creation, SavedReplica, is_removal_of_retired_replica};
 use self::persist::Writes;
+pub(crate) use self::write_stall::WriteTimer;
 use crate::consensus::{RaftMessage, RaftNode};
 use crate::context::{Address, Context};
 use crate::event::Event;
@@ -137,6 +139,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.advance_exclusion(context);
         self.check_peers(context);
         self.warn_of_blocked_admission(context);
+        self.report_write_stall(&mut context.resources);
         if self.admission == VerificationState::Checking {
             return Ok(());
         }

@@ -1,5 +1,7 @@
 //! A replica that has excluded a silent voter does not wait for it after a reboot.
 
+use tuplelog_protocol::verification::{LossDeclaration, LossScope};
+
 use crate::reboots::{declare_lost, start_shard, verify_shard_blocks};
 use crate::simulation::Simulation;
 
@@ -88,13 +90,16 @@ fn excluded_voter_is_readmitted_while_the_token_store_fails() {
 }
 
 #[test]
-fn readmission_without_the_third_voter_and_the_token_store_waits_for_a_harmless_declaration() {
+fn readmission_without_the_third_voter_and_the_token_store_waits_for_a_declaration() {
     let mut simulation = start_without(2);
     simulation.token_store.set_failing(true);
     simulation.kill_node(0);
     simulation.start_node(2);
     verify_shard_blocks(&mut simulation);
+    // A copy of node 1 may have redeemed the token, and committed with node 0.
     declare_lost(&mut simulation, 0, false);
+    verify_shard_blocks(&mut simulation);
+    declare_lost(&mut simulation, 0, true);
     simulation.verify_convergence();
 }
 
@@ -150,4 +155,96 @@ fn source_of_a_directory_that_has_moved_beside_a_dead_voter_never_readmits_it() 
     simulation.nodes[1].disk = source;
     (1..3).for_each(|node| simulation.start_node(node));
     verify_shard_blocks(&mut simulation);
+}
+
+/// Only a copy of node 1 and node 0 have the last commits. Node 0 then forgets them, and that copy.
+#[test]
+fn source_of_a_moved_directory_does_not_readmit_a_voter_beside_a_retired_partner() {
+    let mut simulation = start_without(2);
+    simulation.kill_node(1);
+    let [backup, source] = [0, 1].map(|node| simulation.nodes[node].disk.deep_copy());
+    simulation.nodes[1].disk.remove_rollback_marker();
+    simulation.start_node(1);
+    simulation.verify_convergence();
+    simulation.delivers_maps = false;
+    simulation.cut_power(0);
+    simulation.nodes[0].disk.restore_files(&backup);
+    simulation.start_node(0);
+    simulation.run_until(5_000, |this| this.nodes[0].failed_shards.contains(&0));
+    simulation.kill_node(1);
+    simulation.nodes[1].disk = source;
+
+    (1..3).for_each(|node| simulation.start_node(node));
+
+    (0..3).for_each(|_| verify_shard_blocks(&mut simulation));
+}
+
+#[test]
+fn exclusion_gets_a_new_token_after_a_restore_of_the_token_store() {
+    for (node, is_reboot) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut simulation = start_without(2);
+        simulation.token_store.invalidate_tokens();
+        simulation.run_until(10_000, |this| this.token_store.count_tokens() == 2);
+        simulation.run_for(100);
+        if is_reboot {
+            reboot_node(&mut simulation, node);
+        } else {
+            simulation.kill_node(node);
+            simulation.start_node(2);
+        }
+        simulation.verify_convergence();
+    }
+}
+
+#[track_caller]
+fn verify_commits(simulation: &mut Simulation) {
+    let length = simulation.histories[0].len();
+    simulation.run_until(10_000, |this| this.histories[0].len() > length + 10);
+}
+
+#[test]
+fn any_reboots_beside_a_hung_disk_need_no_operator() {
+    for hung in [0, 2] {
+        let (mut simulation, other) = (start_shard(3, &[0, 1, 2]), 2 - hung);
+        simulation.nodes[hung].is_disk_stalled = true;
+        for rebooted in [&[1][..], &[other], &[1], &[1, other]] {
+            simulation.run_for(10_000);
+            rebooted.iter().for_each(|node| reboot_node(&mut simulation, *node));
+            verify_commits(&mut simulation);
+        }
+        simulation.nodes[hung].is_disk_stalled = false;
+        simulation.verify_convergence();
+        simulation.run_until(5_000, |this| this.token_store.count_tokens() == 0);
+    }
+}
+
+#[test]
+fn voter_whose_disk_has_hung_forms_a_majority_without_the_third() {
+    for dead in [0, 1] {
+        let mut simulation = start_shard(3, &[0, 1, 2]);
+        simulation.nodes[2].is_disk_stalled = true;
+        simulation.run_for(10_000);
+        simulation.kill_node(dead);
+        simulation.run_for(3_000);
+        simulation.nodes[2].is_disk_stalled = false;
+        simulation.verify_convergence();
+    }
+}
+
+#[test]
+fn disk_that_hangs_during_a_reboot_is_reported_and_can_be_declared_lost_while_its_server_runs() {
+    let mut simulation = start_shard(3, &[0, 1, 2]);
+    simulation.nodes[2].is_disk_stalled = true;
+    reboot_node(&mut simulation, 1);
+    simulation.run_for(7_000);
+    assert!(simulation.get_state(1, 0).is_none());
+    let store = simulation.nodes[2].store;
+    assert_eq!(simulation.get_host(1).list_unverified_replicas()[0].damaged_stores, [store]);
+
+    let scope = LossScope::DamagedReplicas;
+    simulation.get_host(1).declare_loss(&LossDeclaration { store, scope, accepts_data_loss: true });
+
+    verify_commits(&mut simulation);
+    simulation.nodes[2].is_disk_stalled = false;
+    simulation.verify_convergence();
 }

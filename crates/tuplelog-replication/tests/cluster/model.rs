@@ -3,7 +3,8 @@
 //! The voters are A, B and C, and B may exclude C. The disk of B is copied at any step, and the copy
 //! starts without a rollback marker at any later one. B may continue beside it, so one model covers a
 //! reboot, a restored backup and a moved directory. Any step may never happen, which covers each
-//! crash and partition. A vote or an acknowledgement counts however late its receiver uses it.
+//! crash and partition. A vote or an acknowledgement counts however late its receiver uses it. At any step
+//! the file of a token may be changed or replaced by a copy, and A may be retired for an old disk.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -28,6 +29,9 @@ enum Rule {
     VoteFloorIsObeyed,
     VoteIsSpent,
     TokenStoreIsNotRolledBack,
+    CancellationNeedsOriginalFile,
+    ProofNeedsUnchangedFile,
+    RetiredPartnerAnswersNoMark,
 }
 
 /// The term of each entry.
@@ -104,6 +108,12 @@ struct State {
     /// A bit for each token in the token store.
     tokens: u8,
     cancelled_tokens: u8,
+    /// The tokens whose original file has another change time.
+    changed_tokens: u8,
+    /// The tokens whose file is a restored copy.
+    restored_tokens: u8,
+    /// Whether A was restored from a disk without any evidence, and has been retired for that.
+    is_partner_retired: bool,
     /// Whether the disk of B has changed since it was copied.
     is_copy_old: bool,
     /// Whether A has synced a mark that the copy lacks. Marks that are saved lazily count as lost.
@@ -130,6 +140,9 @@ enum Action {
     Exclude,
     Revoke,
     CancelToken,
+    ChangeTokenFiles,
+    RestoreTokenFile,
+    RetirePartner,
     ReadmitByToken,
     ReadmitByPartner,
     CopyDisk,
@@ -153,6 +166,7 @@ impl ExclusionModel {
 
     fn is_connected(&self, state: &State, first: usize, second: usize) -> bool {
         match (first.min(second), first.max(second)) {
+            (A, _) if state.is_partner_retired => false,
             (A, B) => {
                 !state.is_partner_informed || !self.has_rule(Rule::PartnerRefusesSupersededBoot)
             }
@@ -177,6 +191,7 @@ impl ExclusionModel {
         match action {
             Action::Campaign(index) => {
                 require(index != COPY || state.copy_stage == CopyStage::Admitted)?;
+                require(index != A || !state.is_partner_retired)?;
                 require(self.reaches_floor(state, index, index))?;
                 let Process { disk, role } = &mut state.processes[index];
                 require(disk.term < self.max_term && disk.log.length < self.max_log_length)?;
@@ -249,8 +264,22 @@ impl ExclusionModel {
             }
             Action::CancelToken => {
                 require(original.exclusion != Exclusion::None)?;
-                state.cancelled_tokens |= state.tokens & (1 << original.token);
+                let mut files = state.tokens | state.changed_tokens;
+                if !self.has_rule(Rule::CancellationNeedsOriginalFile) {
+                    files |= state.restored_tokens;
+                }
+                state.cancelled_tokens |= files & (1 << original.token);
                 state.tokens &= !(1 << original.token);
+                state.changed_tokens &= !(1 << original.token);
+            }
+            Action::ChangeTokenFiles => state.changed_tokens |= std::mem::take(&mut state.tokens),
+            Action::RestoreTokenFile => {
+                require(original.exclusion != Exclusion::None)?;
+                (state.tokens, state.changed_tokens) = (0, 0);
+                state.restored_tokens = 1 << original.token;
+            }
+            Action::RetirePartner => {
+                (state.is_partner_retired, state.processes[A]) = (true, Process::default());
             }
             Action::ReadmitByToken => {
                 require(original.exclusion != Exclusion::None)?;
@@ -261,7 +290,10 @@ impl ExclusionModel {
                 state.processes[B].disk.exclusion = Exclusion::None;
             }
             Action::ReadmitByPartner => {
-                require(original.exclusion != Exclusion::None && self.is_connected(state, A, B))?;
+                let answers_retired =
+                    state.is_partner_retired && !self.has_rule(Rule::RetiredPartnerAnswersNoMark);
+                require(original.exclusion != Exclusion::None)?;
+                require(self.is_connected(state, A, B) || answers_retired)?;
                 require(
                     original.exclusion == Exclusion::Revoked
                         || !self.has_rule(Rule::RevocationPrecedesMark),
@@ -285,7 +317,7 @@ impl ExclusionModel {
             // A syncs the mark only in place of the evidence of its last response, so this is atomic.
             Action::CheckPartner => {
                 require(state.copy_stage == CopyStage::Checking && !state.is_partner_informed)?;
-                require(!state.has_partner_evidence)?;
+                require(!state.has_partner_evidence && !state.is_partner_retired)?;
                 let partner = state.processes[A].disk;
                 (state.is_partner_informed, state.vote_floor) = (true, partner.log.get_position());
                 if self.has_rule(Rule::VoteIsSpent) {
@@ -295,7 +327,11 @@ impl ExclusionModel {
             }
             Action::Prove => {
                 require(state.copy_stage == CopyStage::Checking && !state.has_proof)?;
-                let has_token = state.tokens & (1 << copy.token) != 0;
+                let mut files = state.tokens;
+                if !self.has_rule(Rule::ProofNeedsUnchangedFile) {
+                    files |= state.restored_tokens;
+                }
+                let has_token = files & (1 << copy.token) != 0;
                 require(has_token || !self.has_rule(Rule::ProofNeedsToken))?;
                 if self.has_rule(Rule::ProofRedeemsToken) {
                     state.tokens &= !(1 << copy.token);
@@ -339,6 +375,7 @@ impl Model for ExclusionModel {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([Exclude, Revoke, CancelToken, ReadmitByToken, ReadmitByPartner]);
+        actions.extend([ChangeTokenFiles, RestoreTokenFile, RetirePartner]);
         actions.extend([CopyDisk, StartCopy, CheckPartner, Prove, AdmitCopy]);
         for first in [A, B, C, COPY] {
             actions.extend([Campaign(first), Lead(first), Propose(first), Commit(first)]);
@@ -362,7 +399,10 @@ impl Model for ExclusionModel {
             }),
             Property::sometimes("B readmits C, and commits without A", |_, state: &State| {
                 let [partner, original, ..] = &state.processes;
-                original.disk.token > 0 && state.committed.length > 0 && partner.disk.term == 0
+                original.disk.token > 0
+                    && state.committed.length > 0
+                    && partner.disk.term == 0
+                    && !state.is_partner_retired
             }),
         ]
     }
@@ -397,6 +437,9 @@ fn each_rule_of_an_exclusion_is_needed() {
         VoteFloorIsObeyed,
         VoteIsSpent,
         TokenStoreIsNotRolledBack,
+        CancellationNeedsOriginalFile,
+        ProofNeedsUnchangedFile,
+        RetiredPartnerAnswersNoMark,
     ] {
         let checker = build_model(Some(rule)).checker().finish_when(HasDiscoveries::AnyFailures);
         let path = checker.spawn_bfs().join().discovery(SAFETY);

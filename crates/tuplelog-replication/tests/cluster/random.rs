@@ -208,3 +208,38 @@ fn panics_among_other_faults_lose_nothing() {
         simulation.verify_convergence();
     }
 }
+
+/// As `old_disk_among_exclusions_loses_nothing`, but the silent voters have hung disks, and tokens vanish.
+#[test]
+fn old_disk_among_hung_disks_and_lost_tokens_loses_nothing() {
+    for seed in get_seeds() {
+        let mut simulation = start_cluster(seed, &SHARDS[..1]);
+        let (victim, mut copy) = (simulation.rng.usize(..3), None);
+        let restore_step = simulation.rng.usize(3..8);
+        for step in 0..10 {
+            let node = simulation.rng.usize(..3);
+            if step < restore_step && (copy.is_none() || simulation.rng.u32(..3) == 0) {
+                copy = Some(simulation.nodes[victim].disk.deep_copy());
+            } else if step == restore_step {
+                simulation.cut_power(victim);
+                simulation.nodes[victim].disk.restore_files(copy.as_ref().unwrap());
+            }
+            // Beside an old disk, an exclusion without a token needs an operator.
+            if step + 1 < restore_step && simulation.rng.u32(..3) == 0 {
+                simulation.token_store.invalidate_tokens();
+            }
+            if simulation.rng.u32(..3) == 0 {
+                simulation.cut_power((node + 1) % 3);
+            }
+            heal_cluster(&mut simulation);
+            if step + 1 == restore_step {
+                simulation.verify_convergence();
+            }
+            simulation.nodes[node].is_disk_stalled = true;
+            let duration_ms = simulation.rng.u64(..12_000);
+            simulation.run_for(duration_ms);
+        }
+        heal_cluster(&mut simulation);
+        simulation.verify_convergence();
+    }
+}

@@ -2,6 +2,9 @@
 //!
 //! The stamp of a token is the change time of its file, which no copy can preserve. So a token that is
 //! redeemed or cancelled stays so, unless the whole file system is rolled back.
+//!
+//! A `chmod` or a copy over the file changes that time too. Such a token cannot be redeemed, but it can be
+//! cancelled, because the birth time of its file shows that it was never redeemed.
 
 use std::fs::{self, File};
 use std::io;
@@ -9,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, UNIX_EPOCH};
 
 use tuplelog_protocol::timing::POLLING;
 use tuplelog_replication::{Token, TokenResult, TokenStore};
@@ -24,6 +28,14 @@ const CANCELLED_EXTENSION: &str = "cancelled";
 pub(super) fn read_stamp(path: &Path) -> io::Result<u64> {
     let metadata = fs::symlink_metadata(path)?;
     Ok((metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec()).cast_unsigned())
+}
+
+/// Returns false for a missing file.
+fn map_not_found(result: io::Result<bool>) -> io::Result<bool> {
+    match result {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => result,
+    }
 }
 
 pub(super) struct TokenFiles {
@@ -88,20 +100,17 @@ impl TokenFiles {
         self.read_token(id)
     }
 
-    /// Calls `change` on the file of `token`. Returns false if that is missing, or a restored copy.
-    fn change_file(
-        &self,
-        token: Token,
-        change: impl FnOnce(PathBuf) -> io::Result<()>,
-    ) -> io::Result<bool> {
-        let result = self.read_token(token.id).and_then(|found| match found == token {
-            true => change(self.get_path(token.id)).map(|()| true),
-            false => Ok(false),
-        });
-        match result {
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
-            result => result,
-        }
+    /// Returns false if the file of `token` is missing, changed, or a restored copy.
+    fn check_token(&self, token: Token) -> io::Result<bool> {
+        map_not_found(self.read_token(token.id).map(|found| found == token))
+    }
+
+    /// Returns whether the file of `token` is the one that was created. A redemption removes its only
+    /// link, because a second link changes the stamp. So no restore brings that file back.
+    fn is_unredeemed(&self, token: Token) -> io::Result<bool> {
+        let birth_time = File::open(self.get_path(token.id))?.metadata()?.created().ok();
+        Ok(birth_time == Some(UNIX_EPOCH + Duration::from_nanos(token.stamp))
+            || self.check_token(token)?)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -110,13 +119,16 @@ impl TokenFiles {
 
     fn redeem_token(&self, token: Token, log_path: &Path) -> io::Result<bool> {
         Ok(self.can_vouch_for_path(log_path)?
-            && self.change_file(token, fs::remove_file)?
+            && self.check_token(token)?
+            && map_not_found(fs::remove_file(self.get_path(token.id)).map(|()| true))?
             && self.sync_directory().is_ok())
     }
 
     fn cancel_token(&self, token: Token) -> io::Result<bool> {
         let cancelled_path = self.get_path(token.id).with_extension(CANCELLED_EXTENSION);
-        self.change_file(token, |path| fs::rename(path, &cancelled_path))?;
+        if map_not_found(self.is_unredeemed(token))? {
+            ignore_not_found(fs::rename(self.get_path(token.id), &cancelled_path))?;
+        }
         self.sync_directory()?;
         cancelled_path.try_exists()
     }
@@ -190,6 +202,10 @@ impl TokenStore for LogTokens {
         self.submit_request(TokenFiles::create_token)
     }
 
+    fn check_token(&self, token: Token) -> TokenResult<bool> {
+        self.submit_request(move |files| files.check_token(token))
+    }
+
     fn redeem_token(&self, token: Token) -> TokenResult<bool> {
         let log_path = self.log_path.clone();
         self.submit_request(move |files| files.redeem_token(token, &log_path))
@@ -211,6 +227,13 @@ mod tests {
     fn create_files(rendezvous: &Path, drive_paths: &[&Path]) -> TokenFiles {
         let drive_paths = drive_paths.iter().map(PathBuf::from).collect();
         TokenFiles { directory: rendezvous.join(DIRECTORY_NAME), drive_paths }
+    }
+
+    fn run_script(directory: &Path, script: &str) {
+        // The times of files have the resolution of the kernel tick.
+        std::thread::sleep(Duration::from_millis(30));
+        let mut command = std::process::Command::new("sh");
+        assert!(command.args(["-ec", script]).current_dir(directory).status().unwrap().success());
     }
 
     #[test]
@@ -255,6 +278,35 @@ mod tests {
             !files.redeem_token(token, directory.path()).unwrap()
                 && !files.cancel_token(token).unwrap()
         );
+    }
+
+    #[test]
+    fn changed_token_is_never_redeemed_and_is_cancelled_only_if_it_was_not_redeemed() {
+        // The script before a possible redemption, the one after it, and whether the file stays the same.
+        for (backup, change, keeps_file) in [
+            ("true", "chmod -R o-rwx tokens", true),
+            ("cp -a tokens copy", "cp -aT copy tokens", true),
+            ("true", "cp -al tokens copy; rm -r tokens; cp -al copy tokens", true),
+            ("cp -a tokens copy", "rm -r tokens; cp -a copy tokens", false),
+        ] {
+            for is_redeemed in [false, true] {
+                let directory = tempfile::tempdir().unwrap();
+                let files = create_files(directory.path(), &[directory.path()]);
+                let token = files.create_token().unwrap();
+                // A file system may lack birth times.
+                let birth_time = fs::metadata(files.get_path(token.id)).unwrap().created().ok();
+                let has_birth_time =
+                    birth_time == Some(UNIX_EPOCH + Duration::from_nanos(token.stamp));
+                run_script(directory.path(), backup);
+                assert!(!is_redeemed || files.redeem_token(token, directory.path()).unwrap());
+                run_script(directory.path(), change);
+
+                assert!(!files.check_token(token).unwrap(), "{change}");
+                assert!(!files.redeem_token(token, directory.path()).unwrap(), "{change}");
+                let expected = keeps_file && has_birth_time && !is_redeemed;
+                assert_eq!(files.cancel_token(token).unwrap(), expected, "{change} {is_redeemed}");
+            }
+        }
     }
 
     #[test]

@@ -91,6 +91,11 @@ impl LogStore {
         }
     }
 
+    /// Returns whether a frame is being written, or waits for free space.
+    pub fn has_pending_frame(&self) -> bool {
+        self.commit.writer.is_none() || self.commit.is_out_of_space
+    }
+
     /// Returns false if `mark`, which this log once reported, proves that the disk has been rolled
     /// back since. Later syncs do not change the answer, nor do the next 63 restarts.
     pub fn contains_mark(&self, mark: LogMark) -> bool {

@@ -1,0 +1,182 @@
+"""An intact majority serves, and repairs and drains of further drives end."""
+
+import contextlib
+import json
+import re
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from testbed.cluster import Cluster, Node
+from testbed.network import run_shell
+from testbed.processes import kill_processes, kill_started_processes
+from testbed.space import create_command
+from testbed.waiting import wait_until
+
+SETUP_TIMEOUT_SECONDS = 180
+
+PRODUCER = """
+    import sys, time, tuplelog
+    with tuplelog.open(space="results", name=f"producer-{time.monotonic_ns()}") as process:
+        for index in range(int(sys.argv[1])):
+            process.put((process.name, index, bytes([index % 256]) * int(sys.argv[2])))
+"""
+
+
+class Servers:
+    """Servers that start one at a time, each with its own options and file systems."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.nodes: list[Node] = []
+        self.commands: list[list[str]] = []
+        self.volumes: list[Path] = []
+
+    def initialize_cluster(self, count: int, *options: str) -> None:
+        counts = ["--servers", str(count), "--max-servers", str(count)]
+        self.cluster.run_checked("init", "--dir", str(self.cluster.directory), *counts, *options)
+        (self.cluster.directory / "logs").mkdir()
+
+    def mount_volume(self, size: str) -> Path:
+        """Returns an empty directory on a new ext4 file system."""
+        path = self.cluster.working_directory / f"volume-{len(self.volumes)}"
+        run_shell(f"""
+            mkdir {path}; truncate --size {size} {path}.img
+            mkfs.ext4 -q -m 0 -J size=16 {path}.img
+            mount -o loop,discard {path}.img {path}; rm {path}.img; mkdir {path}/tuplelog
+        """)
+        self.volumes.append(path)
+        return path / "tuplelog"
+
+    def add_server(self, *options: object, rack: str = "", directory: Path | None = None) -> None:
+        index = len(self.nodes)
+        name, ip = f"server-{index}", f"127.0.1.{index + 1}"
+        directory = directory or self.cluster.directory / "data" / name
+        command = f"tuplelog server --cluster server.toml --data-dir {directory} --name {name}"
+        command += f" --rack {rack or name} --listen {ip} --threads 2"
+        self.commands.append([*command.split(), *map(str, options)])
+        self.nodes.append(Node(name, "server", rack or name, 0, ip, directory))
+        self.start_server(index)
+
+    def start_server(self, index: int) -> None:
+        pid = self.cluster.start_node(self.nodes[index].name, self.commands[index])
+        self.nodes[index] = self.nodes[index]._replace(pid=pid)
+
+    def kill_server(self, index: int) -> None:
+        kill_processes([self.nodes[index].pid])
+
+    def reboot_server(self, index: int) -> None:
+        self.kill_server(index)
+        self.nodes[index].remove_rollback_markers()
+        self.start_server(index)
+
+    def is_healthy(self) -> bool:
+        return bool(json.loads(self.cluster.run("--json", "status").stdout or "{}").get("healthy"))
+
+    def put_tuples(self, timeout_seconds: float, count: int = 50, size: int = 1) -> bool:
+        """Returns whether an open and `count` puts of `size` bytes complete in time."""
+        command = create_command(PRODUCER, count, size)[1:]
+        environment = self.cluster.get_environment()
+        try:
+            return subprocess.run(command, env=environment, timeout=timeout_seconds).returncode == 0
+        except subprocess.TimeoutExpired:
+            return False
+
+    def require_puts(self, count: int = 50, size: int = 1) -> None:
+        assert self.put_tuples(SETUP_TIMEOUT_SECONDS, count, size)
+
+    def wait_for_exclusions(self, shard_count: int) -> None:
+        """Waits until two replicas of each shard have a token."""
+        directory = self.cluster.directory / "rendezvous/tokens"
+
+        def has_tokens() -> bool:
+            return len(list(directory.glob("?" * 16))) >= 2 * shard_count
+
+        wait_until(has_tokens, SETUP_TIMEOUT_SECONDS)
+        # A replica writes its record one tick later.
+        self.require_puts()
+        time.sleep(1)
+
+    def start_three_servers(self, has_volumes: bool) -> int:
+        """Returns the number of shards."""
+        self.initialize_cluster(3)
+        for _ in range(3):
+            self.add_server(directory=self.mount_volume("1G") if has_volumes else None)
+        self.wait_until_healthy()
+        self.require_puts()
+        return len(self.cluster.get_status()["shards"])
+
+    def wait_until_healthy(self) -> None:
+        wait_until(self.is_healthy, SETUP_TIMEOUT_SECONDS, 0.5)
+
+
+@pytest.fixture
+def servers(cluster: Cluster) -> Iterator[Servers]:
+    yield (servers := Servers(cluster))
+    kill_started_processes()
+    for path in servers.volumes:
+        run_shell(f"umount --lazy {path}")
+
+
+@contextlib.contextmanager
+def freeze_volume(path: Path) -> Iterator[None]:
+    run_shell(f"fsfreeze --freeze {path}")
+    try:
+        yield
+    finally:
+        run_shell(f"fsfreeze --unfreeze {path}")
+
+
+def test_majority_serves_after_a_reboot_beside_a_hung_disk(servers: Servers) -> None:
+    # A server on the file system of the rendezvous directory would redeem no token.
+    shard_count = servers.start_three_servers(has_volumes=True)
+    with freeze_volume(servers.volumes[0]):
+        servers.require_puts()
+        servers.wait_for_exclusions(shard_count)
+        servers.reboot_server(1)
+        servers.require_puts()
+    servers.wait_until_healthy()
+
+
+def test_printed_command_continues_after_a_disk_hangs_during_a_reboot(servers: Servers) -> None:
+    servers.start_three_servers(has_volumes=True)
+
+    def run_printed_command() -> bool:
+        status = json.loads(servers.cluster.run("--json", "status").stdout or "{}")
+        for command in re.findall(r"`tuplelog (node declare-lost [^`]*)`", str(status)):
+            # Until server-1 listens, the status may name it.
+            if command == "node declare-lost server-0 --damaged-replicas --accept-data-loss":
+                servers.cluster.run_checked(*command.split())
+                return True
+        return False
+
+    servers.kill_server(1)
+    with freeze_volume(servers.volumes[0]):
+        servers.reboot_server(1)
+        wait_until(run_printed_command, 60, 0.5)
+        # Each log reports its stall by itself, so the command may be printed again.
+        wait_until(lambda: not run_printed_command() and servers.put_tuples(10), 120)
+    servers.wait_until_healthy()
+
+
+@pytest.mark.parametrize(
+    "change", ["chmod -R o-rwx tokens", "cp -a tokens copy; cp -aT copy tokens", "rm tokens/*"]
+)
+def test_majority_serves_after_a_change_of_the_tokens(servers: Servers, change: str) -> None:
+    """The files change while one server is down. Another one crashes before it returns."""
+    shard_count = servers.start_three_servers(has_volumes=False)
+    servers.kill_server(2)
+    servers.wait_for_exclusions(shard_count)
+    script = f"cd {servers.cluster.directory}/rendezvous; {change}"
+    if change.startswith("rm"):
+        run_shell(script)
+        servers.wait_for_exclusions(shard_count)
+        servers.kill_server(0)
+    else:
+        servers.kill_server(0)
+        run_shell(script)
+    servers.start_server(2)
+    servers.require_puts()
