@@ -15,7 +15,9 @@ use crate::job::{Completion, Computed, ReplicaFault};
 use crate::marks::PeerMarks;
 use crate::membership::Membership;
 use crate::message::{Body, CheckResponse, CheckStage, LogPosition, PeerMessage, ReplicaView};
-use crate::replica::{Replica, build_salvaged_tail, get_tail_end, is_removal_of_retired_replica};
+use crate::replica::{
+    Replica, build_salvaged_tail, discard_exclusion, get_tail_end, is_removal_of_retired_replica,
+};
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Calls `function` on the running replica of `shard`, if any, and stops it on a fault.
@@ -56,10 +58,15 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let shard = placement.shard;
         let retired = self.context.resources.store.get_retired_replica(shard);
         let removed = match self.replicas.get(&shard) {
-            Some(replica) if replica.is_removed_by(placement) => self.discard_replica(shard),
-            _ => retired
-                .filter(|own| is_removal_of_retired_replica(placement, own))
-                .map(|own| own.replica),
+            Some(replica) if replica.is_removed_by(placement) => {
+                replica.discard_exclusion(&self.context.resources);
+                self.discard_replica(shard)
+            }
+            _ => retired.filter(|own| is_removal_of_retired_replica(placement, own)).map(|own| {
+                let marks = PeerMarks::decode(&own.lazy_record).unwrap_or_default();
+                discard_exclusion(&self.context.resources, &marks);
+                own.replica
+            }),
         };
         if let Some(replica) = removed {
             tracing::info!(%shard, %replica, "deleting a replica");

@@ -100,7 +100,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let mut replica = self.replicas.remove(&shard)?;
         let id = replica.get_id();
         replica.stop(&mut self.context);
-        replica.discard_exclusion(&self.context.resources);
         self.context.resources.drop_later(shard, replica.into_state());
         self.fault_histories.remove(&shard);
         self.is_store_active = true;

@@ -20,8 +20,8 @@ use tuplelog_storage::{Trust, WriteTicket};
 use super::Replica;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::context::{Context, Resources};
-use crate::marks::Exclusion;
-use crate::message::{Body, ReplicaView};
+use crate::marks::{Exclusion, PeerMarks};
+use crate::message::{Body, CheckStage, ReplicaView};
 use crate::token::{Token, TokenResult, TokenStore};
 
 /// A leader has a voter excluded once it has been silent for this long, and repeats that.
@@ -37,6 +37,8 @@ const RETRY_TICKS: u64 = *ELECTION_TICKS.end() as u64;
 pub(super) struct ExclusionProgress {
     /// The token for the next exclusion, with its peer.
     creation: Option<(Member, TokenResult<Token>)>,
+    /// A write that precedes the redemption, to show that the log could record that too.
+    probe_ticket: Option<WriteTicket>,
     redemption: TokenRequest,
     token_check: TokenRequest,
     /// The token of an exclusion that has ended, with that write. Until it is durable, a restart would
@@ -165,11 +167,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         resources.store.flush_lazy_record(self.address.shard)
     }
 
-    /// Discards the token of a replica that is deleted or retired.
+    /// Discards the token of a replica that is deleted.
     pub fn discard_exclusion(&self, resources: &Resources) {
-        if let Some(exclusion) = self.peers.marks.exclusion {
-            discard_token(resources, exclusion.token);
-        }
+        discard_exclusion(resources, &self.peers.marks);
     }
 
     fn end_exclusion(&mut self, resources: &mut Resources, token: Token) {
@@ -204,7 +204,11 @@ impl<M: StateMachine, T> Replica<M, T> {
         let Some(exclusion) = self.peers.marks.exclusion else { return };
         if self.can_start_proof(context, &exclusion) {
             let redeem = |store: &dyn TokenStore| store.redeem_token(exclusion.token);
-            if self.exclusion.redemption.poll_success(&context.resources, redeem) {
+            let store = &mut context.resources.store;
+            let write_probe = || store.flush_lazy_record(self.address.shard);
+            if *self.exclusion.probe_ticket.get_or_insert_with(write_probe) <= durable_ticket
+                && self.exclusion.redemption.poll_success(&context.resources, redeem)
+            {
                 let (shard, peer) = (self.address.shard, exclusion.peer.store);
                 tracing::info!(%shard, %peer, "not waiting for a voter that was excluded");
                 self.exclusion.proof = Some(exclusion);
@@ -303,11 +307,15 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
     }
 
-    /// A proof is possible only once, so it waits until nothing else is missing.
+    /// A proof is possible only once, so it waits until nothing else is missing. After a crash between
+    /// the redemption and its record, only the partner could end the exclusion.
     fn can_start_proof(&self, context: &Context<M, T>, exclusion: &Exclusion) -> bool {
+        let is_partner_late = self.get_check_stage(context) == CheckStage::Announcing
+            && self.get_response(&exclusion.partner).is_some_and(|check| check.needs_announcement);
         context.resources.trust == Trust::RollbackMarkerMissing
             && !self.is_admitted()
             && !exclusion.is_revoked
+            && (!is_partner_late || self.exclusion.redemption.0.is_some())
             && context.resources.tick >= self.check_deadline_tick
             && self.is_backed_by_partner(context, exclusion)
     }
@@ -335,6 +343,14 @@ impl<M: StateMachine, T> Replica<M, T> {
             exclusion.peer == *peer
                 && (!self.is_checking() || self.is_backed_by_partner(context, &exclusion))
         })
+    }
+}
+
+/// Discards the token in the `marks` of a replica that is deleted. A retirement must not do that: a
+/// superseded process retires its replicas in memory, while its successor needs their tokens.
+pub(crate) fn discard_exclusion(resources: &Resources, marks: &PeerMarks) {
+    if let Some(exclusion) = marks.exclusion {
+        discard_token(resources, exclusion.token);
     }
 }
 

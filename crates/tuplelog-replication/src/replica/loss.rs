@@ -18,10 +18,9 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// Returns what the replica waits for, or `None` if it can vote with all its peers.
     pub fn describe_verification(&self, context: &Context<M, T>) -> Option<UnverifiedReplica> {
         let stage = self.get_check_stage(context);
-        let awaited = match stage {
-            CheckStage::Trusted if self.is_readmission_blocked(context.resources.tick) => {
-                self.list_voters_awaited_for_readmission(context)
-            }
+        let is_readmission_blocked = self.is_readmission_blocked(context.resources.tick);
+        let mut awaited = match stage {
+            CheckStage::Trusted if is_readmission_blocked => Vec::new(),
             CheckStage::Trusted => return None,
             _ if context.resources.trust == Trust::Trusted => return None,
             CheckStage::Verifying => self.list_awaited_peers(context),
@@ -30,6 +29,11 @@ impl<M: StateMachine, T> Replica<M, T> {
                 .filter_map(|(member, check)| (check.position > position).then_some(member))
                 .collect(),
         };
+        if is_readmission_blocked {
+            let voters = self.list_voters_awaited_for_readmission(context);
+            awaited.retain(|peer| !voters.contains(peer));
+            awaited.extend(voters);
+        }
         let select_stores = |is_selected: &dyn Fn(&Member) -> bool| {
             awaited.iter().filter(|peer| is_selected(peer)).map(|peer| peer.store).collect()
         };

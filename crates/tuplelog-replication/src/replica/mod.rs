@@ -35,6 +35,7 @@ use tuplelog_storage::{Entry, OwnershipTicket, ReadId, Trust, WriteTicket};
 use self::admission::VerificationState;
 use self::elect::ElectionBackoff;
 use self::exclusion::ExclusionProgress;
+pub(crate) use self::exclusion::discard_exclusion;
 pub(crate) use self::log_tail::{build_salvaged_tail, get_tail_end};
 pub(crate) use self::open::{Creation, SavedReplica, is_removal_of_retired_replica};
 use self::persist::Writes;

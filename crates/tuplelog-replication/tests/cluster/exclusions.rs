@@ -248,3 +248,47 @@ fn disk_that_hangs_during_a_reboot_is_reported_and_can_be_declared_lost_while_it
     simulation.nodes[2].is_disk_stalled = false;
     simulation.verify_convergence();
 }
+
+/// Node 1 crashes again while its disk hangs, before it could record a redemption.
+#[test]
+fn token_is_not_redeemed_while_the_log_cannot_write() {
+    let mut simulation = start_without(2);
+    for is_disk_stalled in [true, false] {
+        simulation.nodes[1].is_disk_stalled = is_disk_stalled;
+        reboot_node(&mut simulation, 1);
+        simulation.run_for(3_000);
+    }
+    simulation.verify_convergence();
+}
+
+#[test]
+fn token_is_not_redeemed_while_only_the_partner_is_late() {
+    let mut simulation = start_without(2);
+    simulation.nodes[0].is_disk_stalled = true;
+    simulation.network.blocked_links.extend([(0, 2), (2, 0)]);
+    reboot_node(&mut simulation, 1);
+    simulation.start_node(2);
+    simulation.run_for(3_000);
+    assert_eq!(simulation.token_store.count_tokens(), 2);
+    simulation.network.blocked_links.clear();
+    simulation.nodes[0].is_disk_stalled = false;
+    simulation.verify_convergence();
+}
+
+/// A process that has started without a marker takes the marks of its successor for proof of an old disk.
+#[test]
+fn superseded_process_keeps_the_token_of_its_successor() {
+    let mut simulation = start_without(2);
+    reboot_node(&mut simulation, 1);
+    simulation.verify_convergence();
+    simulation.run_for(3_000);
+    simulation.nodes[1].is_disk_stalled = true;
+    simulation.add_twin(1, simulation.nodes[1].disk.clone());
+
+    simulation.run_until(5_000, |this| this.nodes[1].failed_shards.contains(&0));
+
+    assert_eq!(simulation.token_store.count_tokens(), 2);
+    (0..2).for_each(|node| simulation.kill_node(node));
+    simulation.start_node(2);
+    simulation.verify_convergence();
+}
