@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use tuplelog::{FieldType, Process, template};
+use tuplelog::{FieldType, Process, template, tuple};
 
 use crate::backlog::create_item;
 use crate::metrics::{start_cluster, sum_metrics};
@@ -72,8 +72,15 @@ fn calls_use_tcp_while_udp_is_blocked_and_datagrams_afterwards() {
         for expression in ["ip protocol udp", &replies, "udp length > 600"] {
             network.heal_links();
             client.wait_for_datagram_calls(1024, 2 * PAIR_COUNT);
+            // Heartbeats are smaller than 600 bytes, and probes and their echoes are larger.
+            network.drop_packets(&format!("{expression} udp length > 600 counter"));
             network.drop_packets(expression);
-            assert!(client.exchange_tuples(1024) <= 1, "{expression}");
+            // A slow call is answered on the connection, so it loses no reply.
+            wait_until("a put has lost a datagram", || {
+                client.process.put(tuple!["first", vec![0u8; 1024]]).unwrap();
+                network.has_counted_packet().then_some(())
+            });
+            assert_eq!(client.exchange_tuples(1024), 0, "{expression}");
         }
     });
 }

@@ -47,6 +47,13 @@ impl PrivateNetwork {
         self.run_tool("nft", &format!("add rule ip faults input {expression} drop"));
     }
 
+    /// Returns whether a packet has reached a `counter` in an expression of [`Self::drop_packets`].
+    pub fn has_counted_packet(&self) -> bool {
+        let output = Command::new("nft").arg("list chain ip faults input").output().unwrap();
+        let (rules, _) = expect_exit(output, 0);
+        rules.split("counter packets ").skip(1).any(|suffix| !suffix.starts_with("0 "))
+    }
+
     /// Resets the connections from and to `ip`, and sends later ones through a proxy that adds
     /// `delay` in each direction. That needs no netem in the kernel.
     pub fn delay_connections(&self, ip: Ipv4Addr, delay: Duration) {
