@@ -65,8 +65,6 @@ pub enum EngineInput {
     StopServing,
     /// The share of the disk that its commits leave to bulk transfers.
     BulkShare(Share),
-    /// Whether the connections of the server have more unsent replies than it allows.
-    ReplyBudgetExceeded(bool),
     /// The wall clock, as the time since the Unix epoch. It may have stepped since the last reading.
     UnixTime(Duration),
 }

@@ -37,7 +37,6 @@ pub(super) struct ShardEngine<S: Service> {
     flushes: FlushQueue,
     fetches: PendingFetches,
     is_evicted: bool,
-    is_reply_budget_exceeded: bool,
     /// For the writes and for the read probes.
     disk_timers: [DiskTimer; 2],
     is_serving: bool,
@@ -88,7 +87,6 @@ impl<S: Service> ShardEngine<S> {
             flushes: FlushQueue::default(),
             fetches: PendingFetches::default(),
             is_evicted: false,
-            is_reply_budget_exceeded: false,
             disk_timers: Default::default(),
             is_serving: true,
             fetched_bytes: 0,
@@ -155,10 +153,6 @@ impl<S: Service> ShardEngine<S> {
         let fetch = Fetch { origin, payloads };
         if unread.is_empty() || is_declined {
             return self.answer_fetch(fetch);
-        }
-        // The reply would probably be dropped. A single small tuple is what a live call waits for.
-        if self.is_reply_budget_exceeded && (shard.kind.stores_chunks() || payload_ids.len() > 1) {
-            return self.replicas.reply(origin, Err(Refusal::Busy(BusyCause::Overloaded)));
         }
         match self.fetches.add_fetch(shard, fetch, unread) {
             Ok(ids) => {
@@ -336,7 +330,6 @@ impl<S: Service> Engine for ShardEngine<S> {
                 self.handle_request(now, origin, shard, request)
             }
             EngineInput::BulkShare(share) => self.flushes.share = share,
-            EngineInput::ReplyBudgetExceeded(value) => self.is_reply_budget_exceeded = value,
             EngineInput::UnixTime(time) => self.replicas.opened_at = (now, time),
             EngineInput::Disconnected(connection) => {
                 self.flushes.remove_connection(connection);

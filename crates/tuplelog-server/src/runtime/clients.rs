@@ -36,7 +36,7 @@ use super::pacing::{Progress, RoundPacer};
 use super::space_guard::SpaceGuard;
 use super::upload::Upload;
 use crate::coordinator::Audience;
-use crate::dispatch::{decode_frame, set_reservation};
+use crate::dispatch::{build_refusal, decode_frame, set_reservation};
 
 /// A connection is not read while it has this many bytes of unsent replies.
 const READ_PAUSE_BYTES: usize = 8 << 20;
@@ -191,7 +191,8 @@ impl Clients {
                 continue;
             }
             client.has_new_replies = true;
-            self.mailboxes.reply_budget.limit_reply(message, client.connection.queued_bytes());
+            let budget = &self.mailboxes.reply_budget;
+            client.reply_account.limit_reply(budget, message, client.connection.queued_bytes());
             if client.connection.queued_bytes() > MAX_UNSENT_BYTES
                 || client.connection.queue(message).is_err()
             {
@@ -254,6 +255,10 @@ impl Clients {
             Ok(connection) => connection,
             Err(cause) => return tracing::warn!(%cause, "cannot serve a client connection"),
         };
+        let machine = match connection.get_peer_address() {
+            Ok(address) => self.mailboxes.client_machines.get_machine(address.ip()),
+            Err(cause) => return tracing::trace!(%cause, "a new connection has ended"),
+        };
         let id = self.next_id;
         self.next_id.0 += self.mailboxes.count_network_threads() as u64;
         let space_guard = connection.read_peer_space().map(|space| {
@@ -270,7 +275,7 @@ impl Clients {
             upload: Upload::default(),
             blocked_request: None,
             back_pressure: BackPressureTimer::default(),
-            reply_account: ReplyAccount::default(),
+            reply_account: ReplyAccount::new(machine),
             has_new_replies: false,
             unanswered_count: 0,
         };
@@ -352,7 +357,8 @@ impl Clients {
                 }
                 (channel, _) => {
                     let budget = &self.mailboxes.upload_budgets[channel as usize];
-                    ready!(upload.poll_receive(context, connection, budget))?
+                    let window = &client.reply_account.machine.upload_windows[channel as usize];
+                    ready!(upload.poll_receive(context, connection, budget, window))?
                 }
             };
             received_bytes += frame.len();
@@ -360,7 +366,11 @@ impl Clients {
                 decode_frame(client.role, &frame)?,
                 (client.role, client.space_guard.as_deref_mut()),
             );
-            let submission = self.intake.submit_message(id, credential, message, frame.len());
+            let budget = &self.mailboxes.reply_budget;
+            let submission = match client.reply_account.check_fetch(budget, &message.body) {
+                Ok(()) => self.intake.submit_message(id, credential, message, frame.len()),
+                Err(refusal) => Submission::Refused(build_refusal(message.id, refusal)),
+            };
             client.unanswered_count += usize::from(!matches!(submission, Submission::Path(_)));
             match submission {
                 Submission::Submitted => {}

@@ -31,8 +31,6 @@ pub(super) struct EngineDriver {
     timer: Option<Pin<Box<Sleep>>>,
     /// Whether requests of the current round may still be in the inbox.
     is_round_open: bool,
-    /// What the engine was last told.
-    is_reply_budget_exceeded: bool,
     outputs: Vec<EngineOutput>,
     /// The replies of this pass, for each thread.
     replies: Vec<Replies>,
@@ -58,7 +56,6 @@ impl EngineDriver {
             mailboxes,
             timer: None,
             is_round_open: false,
-            is_reply_budget_exceeded: false,
             outputs: Vec::new(),
         }
     }
@@ -80,10 +77,6 @@ impl EngineDriver {
         if self.is_control() {
             let time = UNIX_EPOCH.elapsed().unwrap_or_default();
             self.engine.handle_input(now, EngineInput::UnixTime(time));
-        }
-        let is_exceeded = self.mailboxes.reply_budget.is_exceeded();
-        if std::mem::replace(&mut self.is_reply_budget_exceeded, is_exceeded) != is_exceeded {
-            self.engine.handle_input(now, EngineInput::ReplyBudgetExceeded(is_exceeded));
         }
         self.receive_mail(context, now);
         let has_more_messages = self.receive_peer_messages(context, now);

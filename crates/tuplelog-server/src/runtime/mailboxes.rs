@@ -13,6 +13,7 @@ use tuplelog_protocol::message::{Channel, ForwardedRequest, Role, ServerMessage,
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_transport::{Connection, Incoming};
 
+use super::client_machines::ClientMachines;
 use super::clients::ReplyBudget;
 use super::error::ServerError;
 use super::stall_gate::StallGate;
@@ -114,6 +115,7 @@ pub(super) struct Mailboxes {
     /// Indexed by `Channel`, so that no call waits behind chunks.
     pub upload_budgets: [UploadBudget; 2],
     pub reply_budget: ReplyBudget,
+    pub client_machines: ClientMachines,
     pub forwarder: UnboundedSender<ForwarderMessage>,
     pub forward_budget: Arc<Semaphore>,
     pub stall_gate: StallGate,
@@ -152,6 +154,7 @@ impl Mailboxes {
             upload_budgets: [EXEMPT_UPLOAD_BYTES, 0].map(UploadBudget::new),
             forwarder,
             reply_budget: ReplyBudget::default(),
+            client_machines: ClientMachines::default(),
             forward_budget: Arc::new(Semaphore::new(FORWARD_BUDGET_BYTES)),
             stall_gate: StallGate::default(),
             is_stopped: watch::Sender::new(false),

@@ -12,6 +12,7 @@ mod abandoned_store;
 mod bootstrap;
 mod busy_poll;
 mod call_rate;
+mod client_machines;
 mod clients;
 mod coordination;
 mod copies;

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Sleep, sleep};
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
 use tuplelog_protocol::timing::CALLS;
@@ -38,13 +38,74 @@ impl UploadBudget {
     }
 }
 
+/// Limits the frames of one machine to about what it delivers within `CALLS.grant_timeout`, and to one at
+/// least. More would only arrive more slowly, and occupy the budget for longer.
+#[derive(Default)]
+pub(super) struct UploadWindow {
+    /// Held by the one frame of the machine that waits for the budget, so that machines take turns.
+    turn: Mutex<()>,
+    usage: watch::Sender<WindowUsage>,
+}
+
+#[derive(Default)]
+struct WindowUsage {
+    used_bytes: usize,
+    /// It grows by each frame that arrives in time, and a slow frame resets it.
+    limit_bytes: usize,
+}
+
+/// The part of an [`UploadWindow`] that a frame occupies while it arrives.
+pub(super) struct WindowPermit {
+    window: Arc<UploadWindow>,
+    length: usize,
+    is_slow: bool,
+}
+
+impl WindowPermit {
+    /// Waits until a frame of `length` fits both `window` and `budget`.
+    async fn acquire(
+        window: Arc<UploadWindow>,
+        budget: Arc<Semaphore>,
+        length: usize,
+    ) -> (Self, OwnedSemaphorePermit) {
+        let turn = window.turn.lock().await;
+        let has_capacity =
+            |own: &WindowUsage| own.used_bytes == 0 || own.used_bytes + length <= own.limit_bytes;
+        window.usage.subscribe().wait_for(has_capacity).await.expect("the window has the sender");
+        let permit = acquire_budget(budget, length).await;
+        window.usage.send_modify(|own| own.used_bytes += length);
+        drop(turn);
+        (Self { window, length, is_slow: false }, permit)
+    }
+
+    fn record_timeout(&mut self) {
+        self.is_slow = true;
+        self.window.usage.send_modify(|own| own.limit_bytes = 0);
+    }
+
+    fn record_arrival(self) {
+        if !self.is_slow {
+            self.window.usage.send_modify(|own| {
+                own.limit_bytes = PROMPT_BUDGET_BYTES.min(own.limit_bytes + self.length)
+            });
+        }
+    }
+}
+
+impl Drop for WindowPermit {
+    fn drop(&mut self) {
+        self.window.usage.send_modify(|own| own.used_bytes -= self.length);
+    }
+}
+
 /// The state of the next frame of a connection.
 #[derive(Default)]
 pub(super) enum Upload {
     #[default]
     Idle,
-    Waiting(BoxFuture<'static, OwnedSemaphorePermit>),
+    Waiting(BoxFuture<'static, (WindowPermit, OwnedSemaphorePermit)>),
     Granted {
+        window_permit: WindowPermit,
         permit: OwnedSemaphorePermit,
         timeout: Pin<Box<Sleep>>,
         /// What the frame lacked when `timeout` started.
@@ -61,27 +122,37 @@ impl Upload {
         context: &mut Context<'_>,
         connection: &mut Connection,
         budget: &UploadBudget,
+        window: &Arc<UploadWindow>,
     ) -> Poll<Result<(Bytes, Option<OwnedSemaphorePermit>), ConnectionError>> {
         if let Self::Idle = self {
             let missing_bytes = ready!(connection.poll_missing_bytes(context))?;
             *self = match missing_bytes <= budget.exempt_bytes {
                 true => Self::Unbudgeted,
                 false => {
-                    Self::Waiting(acquire_budget(Arc::clone(&budget.prompt), missing_bytes).boxed())
+                    let (window, budget) = (Arc::clone(window), Arc::clone(&budget.prompt));
+                    Self::Waiting(WindowPermit::acquire(window, budget, missing_bytes).boxed())
                 }
             };
         }
-        if let Self::Waiting(permit) = self {
-            let permit = ready!(permit.poll_unpin(context));
+        if let Self::Waiting(permits) = self {
+            let (window_permit, permit) = ready!(permits.poll_unpin(context));
             let timeout = Box::pin(sleep(CALLS.grant_timeout));
-            *self = Self::Granted { missing_bytes: permit.num_permits(), permit, timeout };
+            *self = Self::Granted {
+                missing_bytes: permit.num_permits(),
+                window_permit,
+                permit,
+                timeout,
+            };
         }
         let Poll::Ready(frame) = connection.poll_receive(context)? else {
             self.poll_timeout(context, connection, budget);
             return Poll::Pending;
         };
         Poll::Ready(Ok(match std::mem::take(self) {
-            Self::Granted { permit, .. } => (frame, Some(permit)),
+            Self::Granted { window_permit, permit, .. } => {
+                window_permit.record_arrival();
+                (frame, Some(permit))
+            }
             _ => (frame, None),
         }))
     }
@@ -93,7 +164,7 @@ impl Upload {
         connection: &Connection,
         budget: &UploadBudget,
     ) {
-        while let Self::Granted { permit, timeout, missing_bytes } = self
+        while let Self::Granted { window_permit, permit, timeout, missing_bytes } = self
             && timeout.poll_unpin(context).is_ready()
         {
             let remaining_bytes = connection.get_missing_bytes().unwrap_or(0);
@@ -102,6 +173,7 @@ impl Upload {
                 return;
             }
             *timeout = Box::pin(sleep(CALLS.grant_timeout));
+            window_permit.record_timeout();
             if Arc::ptr_eq(permit.semaphore(), &budget.prompt)
                 && let Ok(slow_permit) =
                     Arc::clone(&budget.slow).try_acquire_many_owned(permit.num_permits() as u32)

@@ -4,6 +4,7 @@
 //! budget sends matches without their payloads, and refuses fetches. Nothing waits on the server.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Context;
 use std::time::Duration;
@@ -11,13 +12,18 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tokio::time::{Sleep, sleep};
 use tuplelog_protocol::call::{Determinant, Match, MatchBody};
-use tuplelog_protocol::message::{BusyCause, Refusal, Response, ServerMessage};
+use tuplelog_protocol::message::{
+    BusyCause, ClientMessageBody, Refusal, Request, Response, ServerMessage,
+};
 use tuplelog_transport::Connection;
 
-/// Above this, only a connection with less than `ALLOWANCE_BYTES` queued gets a large fetch, and only from the cache.
-const SOFT_LIMIT_BYTES: usize = 128 << 20;
-/// Above this, none does. The difference is for the disk reads that were in progress.
-const HARD_LIMIT_BYTES: usize = 2 * SOFT_LIMIT_BYTES;
+use crate::runtime::client_machines::ClientMachine;
+
+/// The limit of [`ReplyAccount::has_capacity`] when a fetch arrives. It is the same for the cache and the disk,
+/// or the faster one would take all capacity.
+const FETCH_LIMIT_BYTES: usize = 96 << 20;
+/// The limit when a reply is sent. The difference is for the fetches that were in progress.
+const REPLY_LIMIT_BYTES: usize = 128 << 20;
 /// What any connection may have queued, so that small calls never notice the budget.
 const ALLOWANCE_BYTES: usize = 64 << 10;
 /// The period in which the rate of a connection is measured.
@@ -28,24 +34,64 @@ const MAX_DRAIN_INTERVAL_COUNT: u64 = 30;
 
 /// The unsent bytes of all connections.
 #[derive(Default)]
-pub(in crate::runtime) struct ReplyBudget(AtomicUsize);
+pub(in crate::runtime) struct ReplyBudget {
+    total_bytes: AtomicUsize,
+    /// The machines that have a part of those.
+    machine_count: AtomicUsize,
+}
 
-impl ReplyBudget {
-    pub fn is_exceeded(&self) -> bool {
-        self.0.load(Ordering::Relaxed) > SOFT_LIMIT_BYTES
+impl ReplyAccount {
+    pub fn new(machine: Arc<ClientMachine>) -> Self {
+        Self { machine, charged_bytes: 0, meter: None }
+    }
+
+    /// Above `limit_bytes`, only a machine below its equal share of that has capacity. Above twice that, none has.
+    fn has_capacity(&self, budget: &ReplyBudget, limit_bytes: usize) -> bool {
+        let total_bytes = budget.total_bytes.load(Ordering::Relaxed);
+        let get_share = || limit_bytes / budget.machine_count.load(Ordering::Relaxed).max(1);
+        total_bytes <= limit_bytes
+            || (total_bytes <= 2 * limit_bytes
+                && self.machine.reply_bytes.load(Ordering::Relaxed) <= get_share())
+    }
+
+    /// Refuses `body` if it is a fetch whose reply would probably be dropped.
+    pub fn check_fetch(
+        &self,
+        budget: &ReplyBudget,
+        body: &ClientMessageBody,
+    ) -> Result<(), Refusal> {
+        let is_large_fetch = match body {
+            ClientMessageBody::Shard(_, Request::FetchChunk(..)) => true,
+            // A single small tuple is what a live call waits for.
+            ClientMessageBody::Shard(
+                _,
+                Request::FetchTuples(ids, _) | Request::FetchTuplesOfSpace(_, ids, _),
+            ) => ids.len() > 1,
+            _ => false,
+        };
+        match is_large_fetch && !self.has_capacity(budget, FETCH_LIMIT_BYTES) {
+            true => Err(Refusal::Busy(BusyCause::Overloaded)),
+            false => Ok(()),
+        }
     }
 
     /// Removes the payloads of `message` that a connection with `queued_bytes` may not get now.
-    pub fn limit_reply(&self, message: &mut ServerMessage, queued_bytes: usize) {
-        let (true, ServerMessage::Reply { result, .. }) = (self.is_exceeded(), message) else {
+    pub fn limit_reply(
+        &self,
+        budget: &ReplyBudget,
+        message: &mut ServerMessage,
+        queued_bytes: usize,
+    ) {
+        let (false, ServerMessage::Reply { result, .. }) =
+            (self.has_capacity(budget, REPLY_LIMIT_BYTES), message)
+        else {
             return;
         };
         let available_bytes = ALLOWANCE_BYTES.saturating_sub(queued_bytes);
         match result {
             Ok(Response::Payloads(payloads)) => {
                 let length: usize = payloads.iter().flatten().map(|payload| payload.0.len()).sum();
-                let is_full = self.0.load(Ordering::Relaxed) > HARD_LIMIT_BYTES;
-                if length > available_bytes && (is_full || available_bytes == 0) {
+                if length > available_bytes {
                     *result = Err(Refusal::Busy(BusyCause::Overloaded));
                 }
             }
@@ -81,8 +127,8 @@ fn remove_payloads<'a>(
 }
 
 /// The part of the budget that one connection occupies.
-#[derive(Default)]
 pub(super) struct ReplyAccount {
+    pub machine: Arc<ClientMachine>,
     charged_bytes: usize,
     /// Present while the queue exceeds `ALLOWANCE_BYTES`.
     meter: Option<RateMeter>,
@@ -130,7 +176,14 @@ impl ReplyAccount {
         let previous_bytes = std::mem::replace(&mut self.charged_bytes, charged_bytes);
         if charged_bytes != previous_bytes {
             // The addition wraps, so it also subtracts.
-            budget.0.fetch_add(charged_bytes.wrapping_sub(previous_bytes), Ordering::Relaxed);
+            let change = charged_bytes.wrapping_sub(previous_bytes);
+            budget.total_bytes.fetch_add(change, Ordering::Relaxed);
+            let machine_bytes = self.machine.reply_bytes.fetch_add(change, Ordering::Relaxed);
+            if machine_bytes == 0 {
+                budget.machine_count.fetch_add(1, Ordering::Relaxed);
+            } else if machine_bytes.wrapping_add(change) == 0 {
+                budget.machine_count.fetch_sub(1, Ordering::Relaxed);
+            }
         }
     }
 }
