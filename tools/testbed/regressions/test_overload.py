@@ -27,14 +27,14 @@ SMALL_TUPLE_BYTES = 16_000
 
 
 @contextlib.contextmanager
-def cap_links(ips: Iterable[str], rate: str) -> Iterator[Callable[[], int]]:
-    """Gives each of `ips` its own inbound link. Yields a function that sums their bytes."""
+def cap_links(ips: Iterable[str], rate: str, direction: str = "dst") -> Iterator[Callable[[], int]]:
+    """Gives each of `ips` its own link, by default inbound. Yields a function that sums their bytes."""
     run_shell("ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb")
     for number, ip in enumerate(ips, 1):
         run_shell(f"""
             tc class add dev lo parent 1: classid 1:{number} htb rate {rate} quantum 1500
             tc qdisc add dev lo parent 1:{number} bfifo limit 1mb
-            tc filter add dev lo parent 1: u32 match ip dst {ip} flowid 1:{number}
+            tc filter add dev lo parent 1: u32 match ip {direction} {ip} flowid 1:{number}
         """)
 
     def sum_bytes() -> int:
@@ -60,12 +60,14 @@ def count_log_lines(cluster: Cluster, text: str) -> int:
     return sum(path.read_text().count(text) for path in cluster.directory.glob("logs/server-*.log"))
 
 
-def run_together(space: Space, count: int, call: Callable[[tuplelog.Process, int], object]) -> None:
+def run_together(
+    space: Space, count: int, call: Callable[[tuplelog.Process, int], object], prefix: str = "rank"
+) -> None:
     """Starts `call` in `count` open processes at the same time."""
     barrier = threading.Barrier(count)
 
     def run_process(rank: int) -> None:
-        with space.open(f"rank-{rank}", deadline=120) as process:
+        with space.open(f"{prefix}-{rank}", deadline=120) as process:
             barrier.wait(120)
             call(process, rank)
 
@@ -121,6 +123,27 @@ def test_replay_downloads_its_tuples_once(
         assert sum_bytes() <= MAX_BYTE_RATIO * tuple_count * SMALL_TUPLE_BYTES
 
 
+@contextlib.contextmanager
+def run_slow_machines(
+    space: Space,
+    direction: str,
+    machine_count: int,
+    process_count: int,
+    rate: str,
+    call: Callable[[tuplelog.Process, int], object],
+) -> Iterator[Callable[[], int]]:
+    """Runs `call` in processes of machines that share one link. Yields as `cap_links` does."""
+
+    def run_machine(number: int) -> None:
+        os.environ["TUPLELOG_SOURCE_IP"] = f"127.0.9.{number + 1}"
+        run_together(space, process_count // machine_count, call, f"machine-{number}")
+
+    with cap_links(["127.0.9.0/24"], rate, direction) as sum_bytes, contextlib.ExitStack() as stack:
+        for number in range(machine_count):
+            stack.enter_context(fork_client(run_machine, number))
+        yield sum_bytes
+
+
 def measure_peak_bytes(pid: int) -> int:
     status = Path(f"/proc/{pid}/status").read_text()
     return int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) * 1024
@@ -164,18 +187,58 @@ def test_throttled_readers_do_not_starve_another(
     space = start_cluster(cluster, monkeypatch, "--servers", "1", cache_size="1MiB")
     tuple_count = 1500
     put_fields(space, tuple_count)
-    slow_ip = "127.0.9.1"
 
-    def read_slowly() -> None:
-        os.environ["TUPLELOG_SOURCE_IP"] = slow_ip
-        run_together(space, 32, lambda process, _: process.read_all(("field", int, bytes)))
+    def read_fields(process: tuplelog.Process, rank: int) -> None:
+        process.read_all(("field", int, bytes))
 
-    with cap_links([slow_ip], "4mbit") as sum_bytes, fork_client(read_slowly):
+    with run_slow_machines(space, "dst", 1, 32, "4mbit", read_fields) as sum_bytes:
         wait_until(lambda: sum_bytes() > 3 * MIB)
         with space.open(deadline=60) as process:
             assert len(process.read_all(("field", int, bytes))) == tuple_count
         # The reader has not waited for their queues to drain.
         assert sum_bytes() < 16 * MIB
+
+
+@pytest.mark.parametrize("machine_count", [1, 12])
+def test_readers_of_a_cached_tuple_leave_disk_reads_to_another_machine(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, machine_count: int
+) -> None:
+    """Their replies exceed the budget at all times, and each takes under a minute."""
+    space = start_cluster(cluster, monkeypatch, "--servers", "1", cache_size="16MiB")
+    with space.open("producer") as process:
+        for key in range(20):
+            process.put(("field", key, bytes([key]) * 4_000_000))
+
+    def read_forever(process: tuplelog.Process, rank: int) -> None:
+        while True:
+            process.read(("field", 19, bytes))
+
+    with run_slow_machines(space, "dst", machine_count, 192, "200mbit", read_forever) as sum_bytes:
+        wait_until(lambda: sum_bytes() > 100e6)
+        first_bytes = sum_bytes()
+        with space.open(deadline=120) as process:
+            for key in range(10):
+                assert process.read(("field", key, bytes))[2] == bytes([key]) * 4_000_000
+        # The reader has not waited for their queues to drain.
+        assert sum_bytes() - first_bytes < 256 * MIB
+
+
+@pytest.mark.parametrize("machine_count", [1, 12])
+def test_throttled_writers_do_not_delay_another_machine(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, machine_count: int
+) -> None:
+    """Their chunks exceed the budget, and would take 8 minutes."""
+    space, payload = start_cluster(cluster, monkeypatch, "--servers", "1"), os.urandom(4_000_000)
+
+    def put_field(process: tuplelog.Process, rank: int) -> None:
+        process.put(("field", rank, payload))
+
+    with run_slow_machines(space, "src", machine_count, 120, "8mbit", put_field) as sum_bytes:
+        wait_until(lambda: sum_bytes() > 8e6)
+        first_bytes = sum_bytes()
+        with space.open(deadline=120) as process:
+            put_field(process, -1)
+        assert sum_bytes() - first_bytes < 32 * MIB
 
 
 def start_workers(space: Space, count: int, call: str) -> None:
@@ -243,6 +306,16 @@ def test_shard_leaves_a_leader_whose_large_packets_are_lost(
     with space.open(deadline=60) as process, drop_packets(*selectors):
         process.put_many(tuples)
     assert space.read_all(("field", int, bytes)) == sorted(tuples)
+
+
+def test_shards_leave_a_leader_with_a_slow_uplink(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its third of the chunks would take 2 minutes."""
+    space, payload = start_cluster(cluster, monkeypatch, "--agents", "1"), os.urandom(4_000_000)
+    with cap_links([cluster.get_nodes("server")[0].ip], "10mbit", "src") as sum_bytes:
+        run_together(space, 64, lambda process, rank: process.put(("field", rank, payload)))
+        assert sum_bytes() < 64 * MIB
 
 
 def test_worker_at_its_descriptor_limit_names_it_and_blames_nobody(

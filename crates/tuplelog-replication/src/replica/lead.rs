@@ -94,6 +94,20 @@ impl<M: StateMachine, T> Replica<M, T> {
                 .is_quorum(|own| own.replica != self.address.replica && is_responsive(*own))
     }
 
+    /// Returns whether the entries of this leader reach a quorum only late, and the voters that are not evicted
+    /// can elect a successor. A transfer of the leadership would have to send those entries first.
+    pub(super) fn detect_late_entries(&self, tick: u64) -> bool {
+        let is_responsive = |voter| self.get_health(voter, tick) != Health::Silent;
+        self.leadership.is_some()
+            && !(self.membership)
+                .is_quorum(|own| is_responsive(*own) && !self.is_follower_late(*own, tick))
+            && self.membership.is_quorum(|own| {
+                own.replica != self.address.replica
+                    && is_responsive(*own)
+                    && !self.is_evicted(own.replica)
+            })
+    }
+
     pub(super) fn end_leadership(&mut self, context: &mut Context<M, T>) {
         let Some(leadership) = self.leadership.take() else { return };
         self.wake_peers(&mut context.resources);

@@ -42,7 +42,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
     }
 
-    fn is_follower_late(&self, member: Member, tick: u64) -> bool {
+    pub(super) fn is_follower_late(&self, member: Member, tick: u64) -> bool {
         let follower = self.leadership.as_ref().and_then(|own| own.followers.get(&member.replica));
         (follower.and_then(|follower| follower.backlog))
             .is_some_and(|(_, start_tick)| tick - start_tick >= BLOCKING_TICKS)

@@ -137,6 +137,21 @@ fn leader_steps_down_if_its_heartbeats_arrive_and_the_connections_for_its_entrie
     simulation.run_until(100, |this| this.histories[0].len() == 1);
 }
 
+#[test]
+fn evicted_leader_with_late_entries_steps_down_only_if_the_others_can_replace_it() {
+    for (waits_for_followers, evicted_count) in [(false, 1), (true, 1), (false, 2), (true, 3)] {
+        let mut simulation = start_shards(3, &[&[0, 1, 2]], waits_for_followers);
+        (1..3).for_each(|node| cap_link(&mut simulation, node));
+        propose_puts(&mut simulation, 0, 24);
+        for node in 0..evicted_count {
+            simulation.get_host(node).set_eviction(Some(EvictionCause::Slow));
+        }
+        simulation.run_for(3_000);
+        let leader = simulation.find_leader(0);
+        assert_eq!(leader == Some(0), evicted_count > 1, "{waits_for_followers}, {evicted_count}");
+    }
+}
+
 fn is_saturated(simulation: &Simulation, node: usize) -> bool {
     simulation.nodes[node].host.as_ref().unwrap().is_saturated()
 }
