@@ -28,7 +28,7 @@ SMALL_TUPLE_BYTES = 16_000
 
 @contextlib.contextmanager
 def cap_links(ips: Iterable[str], rate: str, direction: str = "dst") -> Iterator[Callable[[], int]]:
-    """Gives each of `ips` its own link, by default inbound. Yields a function that sums their bytes."""
+    """Gives each of `ips` its own link, by default inbound. Yields a counter of their bytes."""
     run_shell("ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb")
     for number, ip in enumerate(ips, 1):
         run_shell(f"""
