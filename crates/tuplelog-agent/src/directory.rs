@@ -77,6 +77,9 @@ pub struct WorkerMetadata {
     /// Present for a machine of a gang.
     #[serde(default)]
     pub gang: Option<GangMetadata>,
+    /// The cluster file of that agent. Records up to release 0.10.0 lack it.
+    #[serde(default)]
+    pub agent_file: PathBuf,
 }
 
 impl WorkerMetadata {
@@ -93,6 +96,14 @@ impl WorkerMetadata {
     /// Returns the path of the socket of its shim.
     pub(crate) fn get_shim_socket_path(&self) -> &Path {
         self.get_variable(environment::SHIM_SOCKET).unwrap_or_default().as_ref()
+    }
+
+    /// Returns the highest epoch that an agent in the data directory of the worker can have had. That may be a
+    /// successor of the agent that started it.
+    pub(crate) fn read_agent_epoch(&self) -> Option<AgentEpoch> {
+        let root = Path::new(self.get_variable(environment::ISOLATION_DIRECTORY)?).parent()?;
+        let start_count = fs::read_to_string(root.join(START_COUNT_FILE)).ok()?.parse().ok()?;
+        Some(AgentEpoch { start_count, token: u64::MAX })
     }
 
     pub(crate) fn get_assignment_id(&self) -> AssignmentId {

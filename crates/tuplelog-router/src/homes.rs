@@ -2,9 +2,11 @@
 //!
 //! They are in different racks, so one outlasts the loss of any rack, that of the sender included. A hash
 //! ranks the servers for each sender, which spreads the senders evenly without any coordination. The homes
-//! answer in turn, and one that stops is replaced. No fault changes the number of heartbeats.
+//! answer in turn, and one that stops is replaced. No fault changes the number of heartbeats that show life.
+//!
+//! A former home would report a silence, and be the only witness if the current ones fail. So it is told to forget the sender.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::heartbeat::{HeartbeatKind, ServerList};
@@ -45,6 +47,8 @@ pub(crate) struct Homes {
     pub list: ServerList,
     /// When each server last failed as a home. The one that failed first is tried first.
     failed_at: BTreeMap<StoreId, Instant>,
+    /// The servers that run, and still list the sender although they are no homes.
+    former_homes: BTreeSet<StoreId>,
     /// The last reply of a former home, which was then only late.
     late_reply_at: Option<Instant>,
     /// When a home was last lost without its last heartbeat, and so began to report a silence.
@@ -56,12 +60,13 @@ pub(crate) struct Homes {
 
 impl Homes {
     pub fn new(seed: u64) -> Self {
-        let (homes, list, failed_at) = Default::default();
+        let (homes, list, failed_at, former_homes) = Default::default();
         Self {
             seed,
             homes,
             list,
             failed_at,
+            former_homes,
             late_reply_at: None,
             lost_at: None,
             tick_count: 0,
@@ -153,10 +158,23 @@ impl Homes {
         self.reply_tick_count = self.tick_count;
         let Some(home) = self.homes.iter_mut().find(|home| home.store == store) else {
             self.late_reply_at = Some(now);
+            self.former_homes.insert(store);
             return None;
         };
         (home.miss_count, home.is_forwarding) = (0, Some(is_forwarding));
         home.request.take_if(|(own_id, _)| *own_id == id).map(|(_, due_at)| due_at)
+    }
+
+    /// Makes both homes former ones. The next tick chooses again.
+    pub fn leave_all_homes(&mut self) {
+        self.former_homes.extend(self.homes.drain(..).map(|home| home.store));
+    }
+
+    /// Returns the servers that need a [`HeartbeatKind::Last`] in addition to the heartbeats of the homes.
+    pub fn take_former_homes(&mut self) -> BTreeSet<StoreId> {
+        let mut stores = std::mem::take(&mut self.former_homes);
+        self.homes.iter().for_each(|home| _ = stores.remove(&home.store));
+        stores
     }
 
     pub fn record_failure(&mut self, now: Instant, store: StoreId) {

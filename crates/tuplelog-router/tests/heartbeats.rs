@@ -28,6 +28,8 @@ struct Fixture {
     replies: Vec<(Instant, StoreId, ServerMessage)>,
     /// The servers that would report the sender.
     listing_servers: BTreeSet<u64>,
+    /// The heartbeats that went to a late server only to make it forget the sender.
+    late_removal_count: usize,
     /// The messages that were no heartbeats.
     other_message_count: usize,
 }
@@ -45,6 +47,7 @@ impl Fixture {
             faults,
             replies,
             listing_servers,
+            late_removal_count: 0,
             other_message_count: 0,
         };
         (0..15).for_each(|_| drop(fixture.run_tick()));
@@ -56,6 +59,10 @@ impl Fixture {
         self.now += SUPERVISION.heartbeat_interval;
         self.router.handle_timeout(self.now);
         self.router.send_heartbeat(self.now, self.now, LeaseHolder::Agent(AgentId(1)), None);
+        self.deliver_messages()
+    }
+
+    fn deliver_messages(&mut self) -> Vec<u64> {
         let mut receivers = Vec::new();
         while let Some(transmit) = self.router.poll_transmit() {
             let ClientMessageBody::Server(ServerRequest::Heartbeat(heartbeat)) =
@@ -64,8 +71,13 @@ impl Fixture {
                 self.other_message_count += 1;
                 continue;
             };
-            receivers.push(transmit.store.0);
             let fault = self.faults.get(&transmit.store.0).copied();
+            match (heartbeat.kind, fault) {
+                (HeartbeatKind::Last, Some(Fault::Late)) if receivers.len() >= 2 => {
+                    self.late_removal_count += 1
+                }
+                _ => receivers.push(transmit.store.0),
+            }
             match heartbeat.kind {
                 HeartbeatKind::Last => self.listing_servers.remove(&transmit.store.0),
                 _ => self.listing_servers.insert(transmit.store.0),
@@ -185,7 +197,30 @@ fn late_leader_or_late_servers_add_no_message_and_few_homes() {
         let receivers = Vec::from_iter((0..50).flat_map(|_| fixture.run_tick()));
         assert_eq!(receivers.len(), 100);
         assert!(BTreeSet::from_iter(&receivers).len() <= max_home_count, "{receivers:?}");
+        assert!(fixture.late_removal_count <= max_home_count, "{}", fixture.late_removal_count);
         // The request, its retransmission, and at most one query before the first late reply.
         assert!(fixture.other_message_count <= 3, "{} messages", fixture.other_message_count);
     }
+}
+
+#[test]
+fn former_home_that_was_only_late_forgets_the_sender() {
+    for seed in 0..50 {
+        let mut fixture = Fixture::start(seed, 20);
+        let late_homes = fixture.run_tick();
+        fixture.inject_fault(late_homes, Fault::Late);
+        (0..8).for_each(|_| drop(fixture.run_tick()));
+        let homes = BTreeSet::from_iter(fixture.run_tick());
+        assert!(fixture.listing_servers.is_subset(&homes), "a former home reports a silence");
+    }
+}
+
+#[test]
+fn sender_that_leaves_its_homes_is_listed_nowhere_until_its_next_heartbeat() {
+    let mut fixture = Fixture::start(0, 20);
+    let homes = fixture.run_tick();
+    fixture.router.leave_homes(LeaseHolder::Agent(AgentId(1)));
+    fixture.deliver_messages();
+    assert_eq!(fixture.listing_servers, BTreeSet::new());
+    assert_eq!(BTreeSet::from_iter(fixture.run_tick()), BTreeSet::from_iter(homes));
 }

@@ -173,6 +173,7 @@ impl Launcher {
             space,
             launch: Launch { environment, ..launch },
             agent: Some(self.agent),
+            agent_file: self.agent_file.clone(),
             stream_count,
             context,
             ..WorkerMetadata::default()

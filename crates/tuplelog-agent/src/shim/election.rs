@@ -1,7 +1,7 @@
 //! Decides which shims send heartbeats for an agent that does not.
 //!
 //! An agent is mostly late because its machine lacks processors. If all its shims then started a thread and
-//! connections, more agents would be late. So one speaks for the machine, until the leases need the others too.
+//! connections, more agents would be late. So two speak for the machine, until the leases need the others too.
 
 use std::io;
 use std::os::linux::net::SocketAddrExt;
@@ -11,9 +11,12 @@ use tuplelog_protocol::ids::AgentId;
 
 use crate::watchdog::{AgentState, Watchdog};
 
+/// With one, a paused shim would make its machine suspected.
+const ELECTED_COUNT: usize = 2;
+
 pub(super) struct Election {
     agent: AgentId,
-    /// The elected shim has bound an abstract socket name, which the kernel frees when it exits.
+    /// An elected shim has bound an abstract socket name, which the kernel frees when it exits.
     socket: Option<UnixDatagram>,
 }
 
@@ -28,18 +31,18 @@ impl Election {
             AgentState::Running => false,
             AgentState::Overdue => true,
             AgentState::Late if self.socket.is_some() => true,
-            AgentState::Late => match self.bind_name() {
+            AgentState::Late => (0..ELECTED_COUNT).any(|index| match self.bind_name(index) {
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse => false,
                 result => {
                     self.socket = result.ok();
                     true
                 }
-            },
+            }),
         }
     }
 
-    fn bind_name(&self) -> io::Result<UnixDatagram> {
-        let name = format!("tuplelog-substitute-{}", self.agent);
+    fn bind_name(&self, index: usize) -> io::Result<UnixDatagram> {
+        let name = format!("tuplelog-substitute-{}-{index}", self.agent);
         UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?)
     }
 }
@@ -57,26 +60,26 @@ mod tests {
     }
 
     #[test]
-    fn one_shim_substitutes_for_a_late_agent_and_all_for_an_overdue_one() {
+    fn two_shims_substitute_for_a_late_agent_and_all_for_an_overdue_one() {
         let (watchdog, agent) = (Watchdog::start().unwrap(), AgentId(fastrand::u64(..)));
-        let mut shims = Vec::from_iter((0..3).map(|_| Election::new(agent)));
+        let mut shims = Vec::from_iter((0..4).map(|_| Election::new(agent)));
         let list_substitutes = |shims: &mut [Election]| {
             Vec::from_iter(shims.iter_mut().map(|shim| shim.must_substitute(&watchdog)))
         };
         watchdog.restart(Duration::from_hours(1));
         wait_for_expiry(&watchdog);
         for _ in 0..2 {
-            assert_eq!(list_substitutes(&mut shims), [true, false, false]);
+            assert_eq!(list_substitutes(&mut shims), [true, true, false, false]);
         }
 
         shims.remove(0);
         // A child that another test has forked holds the socket until its `exec`.
-        while !shims[0].must_substitute(&watchdog) {}
-        assert_eq!(list_substitutes(&mut shims), [true, false]);
+        while !shims[1].must_substitute(&watchdog) {}
+        assert_eq!(list_substitutes(&mut shims), [true, true, false]);
 
         watchdog.expire();
         wait_for_expiry(&watchdog);
-        assert_eq!(list_substitutes(&mut shims), [true, true]);
+        assert_eq!(list_substitutes(&mut shims), [true; 3]);
     }
 
     #[test]

@@ -3,21 +3,23 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::net::TcpListener;
-use std::os::fd::OwnedFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{CWD, Mode, OFlags};
-use rustix::io::{Errno, retry_on_intr};
-use rustix::process::{Pid, WaitOptions, geteuid, waitpid};
+use rustix::io::{Errno, ioctl_fionread, retry_on_intr};
+use rustix::process::{Pid, RawPid, WaitOptions, geteuid, waitpid};
 use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::{ExitCause, environment};
-use tuplelog_protocol::timing::POLLING;
+use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 
 use super::spawn::spawn_process;
 use super::{CAUSE_KEY, SHIM_NAME, ShimSignal, TAIL_KEY};
@@ -25,7 +27,8 @@ use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
 use crate::priority::{raise_priority, spawn_with_priority};
-use crate::process::{ProcessHandle, ProcessRecord, create_record, update_record};
+use crate::process::{ProcessHandle, ProcessRecord, Signal, create_record, update_record};
+use crate::procfs::{ProcessStat, list_processes};
 use crate::watchdog::Watchdog;
 
 /// The files of one shim. They stay open, so deleting their paths hides neither the shim nor its exit.
@@ -35,6 +38,43 @@ pub struct ShimHandle {
     fifo: Option<OwnedFd>,
     /// `None` if an earlier agent started the shim.
     child: Option<Pid>,
+    /// Whether a [`StopMonitor`] has killed the shim.
+    is_killed: AtomicBool,
+}
+
+/// How often an agent checks whether a shim is stopped.
+const STOP_CHECK_INTERVAL: Duration = SUPERVISION.start_check_interval;
+
+/// Ends the pause of a shim, which would neither start its worker, kill it, nor record its exit.
+struct StopMonitor<'a> {
+    handle: &'a ShimHandle,
+    process: Option<ProcessHandle>,
+    /// Whether the shim was stopped at the last check.
+    was_stopped: bool,
+}
+
+impl<'a> StopMonitor<'a> {
+    fn new(handle: &'a ShimHandle) -> Self {
+        Self { handle, process: None, was_stopped: false }
+    }
+
+    /// SIGCONT keeps the exit status of the worker. A shim that stays stopped, as under a debugger, is killed
+    /// unless its worker runs and it has read every signal.
+    fn check_shim(&mut self) {
+        self.process = self.process.take().or_else(|| self.handle.find_process());
+        let Some(shim) = &self.process else { return };
+        let stat = ProcessStat::read(shim.pid() as RawPid).ok().flatten();
+        let is_stopped = stat.is_some_and(|stat| stat.is_stopped);
+        if is_stopped {
+            let is_killed = self.was_stopped && self.handle.has_pending_work();
+            tracing::warn!(pid = shim.pid(), is_killed, "the shim of a worker is stopped");
+            self.handle.is_killed.fetch_or(is_killed, Ordering::Relaxed);
+            shim.send_signal(if is_killed { Signal::KILL } else { Signal::CONT });
+        }
+        // A later stop is a new one.
+        let stat = is_stopped.then(|| ProcessStat::read(shim.pid() as RawPid).ok()?).flatten();
+        self.was_stopped = stat.is_some_and(|stat| stat.is_stopped);
+    }
 }
 
 /// Records the worker of `metadata`, and starts its shim. This blocks.
@@ -85,7 +125,7 @@ impl ShimHandle {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             result => Some(result?),
         };
-        Ok(Self { record, fifo: open_fifo(&fifo_path)?, child: None })
+        Ok(Self { record, fifo: open_fifo(&fifo_path)?, child: None, is_killed: false.into() })
     }
 
     /// Opens the files of a shim that an earlier agent started.
@@ -133,7 +173,10 @@ impl ShimHandle {
             (metadata.agent == Some(agent) && !metadata.is_spare()).then_some(())?;
             record.rewind().ok()?;
             let fifo = open_fifo(fifo_path).ok()?;
-            Some((metadata, Self { record: Some(record), fifo, child: None }))
+            Some((
+                metadata,
+                Self { record: Some(record), fifo, child: None, is_killed: false.into() },
+            ))
         };
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
         entries.filter_map(|entry| adopt_shim(&entry.path())).collect()
@@ -143,9 +186,11 @@ impl ShimHandle {
     pub async fn wait_for_shim(&self, mut signals: UnboundedReceiver<ShimSignal>) {
         let Some(fifo) = &self.fifo else { return };
         let fifo = retry_until_open(|| pipe::Sender::from_owned_fd(fifo.try_clone()?)).await;
+        let mut monitor = StopMonitor::new(self);
         loop {
             tokio::select! {
                 _ = fifo.ready(Interest::ERROR) => return,
+                () = tokio::time::sleep(STOP_CHECK_INTERVAL) => monitor.check_shim(),
                 Some(signal) = signals.recv() => {
                     let _ = rustix::io::write(&fifo, &signal.encode());
                 }
@@ -153,10 +198,45 @@ impl ShimHandle {
         }
     }
 
+    /// Returns the worker in the record. This leaves the offset of that file unchanged.
+    fn read_worker(&self) -> Option<ProcessHandle> {
+        let record = self.record.as_ref()?;
+        let mut bytes = vec![0; record.metadata().ok()?.len() as usize];
+        record.read_exact_at(&mut bytes, 0).ok()?;
+        ProcessHandle::parse_record(&String::from_utf8_lossy(&bytes)).ok()?
+    }
+
+    /// An adopted shim is the parent of its worker, or else the process that reads its FIFO.
+    fn find_process(&self) -> Option<ProcessHandle> {
+        if let Some(pid) = self.child {
+            return Some(ProcessHandle(ProcessStat::read(pid.as_raw_pid()).ok()??.identity));
+        }
+        let path =
+            fs::read_link(format!("/proc/self/fd/{}", self.fifo.as_ref()?.as_raw_fd())).ok()?;
+        let reads_fifo = |process: &ProcessHandle| {
+            fs::read_link(format!("/proc/{}/fd/0", process.pid())).is_ok_and(|own| own == path)
+        };
+        let parent = self.read_worker().and_then(|worker| worker.find_parent());
+        parent.filter(reads_fifo).or_else(|| {
+            list_processes().into_iter().map(|stat| ProcessHandle(stat.identity)).find(reads_fifo)
+        })
+    }
+
+    /// Returns whether the shim has an unread signal, or its worker has exited.
+    fn has_pending_work(&self) -> bool {
+        self.fifo.as_ref().is_some_and(|fifo| ioctl_fionread(fifo).is_ok_and(|count| count > 0))
+            || self.read_worker().is_some_and(|worker| !worker.is_running())
+    }
+
     /// Reaps the shim, which has exited, and returns what it appended to its record. This blocks.
     pub fn collect_exit(self) -> WorkerExit {
         if let Some(pid) = self.child {
-            let _ = retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()));
+            let reap_shim = move || _ = retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()));
+            match self.is_killed.into_inner() {
+                // Its debugger must collect the status first, and may never do so.
+                true => drop(std::thread::Builder::new().spawn(reap_shim)),
+                false => reap_shim(),
+            }
         }
         let mut bytes = Vec::new();
         let _ = self.record.map(|mut record| record.read_to_end(&mut bytes));
@@ -200,17 +280,22 @@ fn read_field<T: DeserializeOwned>(record: &str, key: &str) -> Option<T> {
 
 /// Kills the workers of an agent that is not running, and waits until their descendants have ended.
 pub fn kill_workers(directory: &DataDirectory) -> Result<(), AgentError> {
-    let mut fifos = Vec::new();
+    let mut shims = Vec::new();
     for record in list_workers(directory.path())? {
-        let path = directory.get_fifo_path(record.metadata.process);
-        fifos.extend(open_fifo(&path).map_err(AgentError::for_path(directory.path()))?);
+        let shim = ShimHandle::open(directory, &record.metadata);
+        shims.push(shim.map_err(AgentError::for_path(directory.path()))?);
     }
-    for fifo in &fifos {
+    let shims = shims.iter().filter_map(|shim| Some((shim, shim.fifo.as_ref()?)));
+    for (_, fifo) in shims.clone() {
         let _ = rustix::io::write(fifo, &ShimSignal::Stop(StopSignal::Kill).encode());
     }
-    for fifo in &fifos {
-        let _ =
-            retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(fifo, PollFlags::ERR)], None));
+    let timeout = Timespec::try_from(POLLING.background_interval).ok();
+    for (shim, fifo) in shims {
+        let (mut descriptors, mut monitor) =
+            ([PollFd::new(fifo, PollFlags::ERR)], StopMonitor::new(shim));
+        while retry_on_intr(|| rustix::event::poll(&mut descriptors, timeout.as_ref())) == Ok(0) {
+            monitor.check_shim();
+        }
     }
     Ok(())
 }

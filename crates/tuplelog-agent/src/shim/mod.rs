@@ -15,7 +15,7 @@
 //!
 //! Each thread counts against `pid_max`, so it has a second one only while a shared file system could
 //! hang the first: during the start of the worker, and while it copies output. While its agent is dead,
-//! stopped or hung, another one may [send heartbeats](renewals).
+//! stopped or hung, another one may [send heartbeats](renewals) or [report a success](success_report).
 
 mod connections;
 pub(crate) mod descendants;
@@ -28,6 +28,7 @@ mod renewals;
 mod signals;
 mod spawn;
 mod streams;
+mod success_report;
 mod withheld;
 mod worker;
 
@@ -122,7 +123,7 @@ pub fn run_shim() -> io::Result<()> {
             );
             // What the worker has left behind loses its streams. A later open blocks until the kill,
             // because an error would run the code that follows it.
-            let listener = server.into_listener();
+            let (is_active, listener) = (server.is_active(), server.into_listener());
             let is_success = cause == ExitCause::Code(0) && !metadata.is_further_machine();
             let cause = kill_descendants(&mut events, is_success).unwrap_or(cause);
             drop(listener);
@@ -136,6 +137,11 @@ pub fn run_shim() -> io::Result<()> {
             // Whoever signals every process may have reached the worker before the shim.
             match cause {
                 ExitCause::Code(0) if events.has_stop_signal() => ExitCause::Stopped,
+                ExitCause::Code(0) if is_active && metadata.gang.is_none() => {
+                    let result = record_exit(&record, &cause, &tail);
+                    success_report::report_success(monitor.get_watchdog(), &mut events, metadata);
+                    return result;
+                }
                 ExitCause::Code(0) if metadata.is_further_machine() => ExitCause::EndedWithGang,
                 cause => cause,
             }
@@ -246,7 +252,6 @@ fn wait_for_worker(
     let cause = loop {
         if server.is_active() {
             events.release_output(metadata);
-            monitor.record_activation();
         }
         events.request_flush(server.count_flushes());
         // The calls of the worker are fenced meanwhile, but it may be blocked in one, or in MPI.
@@ -268,8 +273,8 @@ fn wait_for_worker(
         let timeout =
             ([kill_at, priority.poll_timeout(), monitor_retry_at].into_iter().flatten().min())
                 .map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
-        // A spare has no lease to keep.
-        let is_monitoring = !metadata.is_spare() && monitor_retry_at.is_none();
+        // A spare or a standby has no lease to keep. One that only a dead agent could activate must lose its assignment.
+        let is_monitoring = server.is_active() && monitor_retry_at.is_none();
         let monitor_descriptor = is_monitoring.then(|| (*monitor).as_fd());
         match events.wait_for_event(timeout, Some(server.as_fd()), monitor_descriptor) {
             None if kill_at.is_none_or(|time| Instant::now() < time) => {}

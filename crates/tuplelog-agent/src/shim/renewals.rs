@@ -8,8 +8,6 @@ use std::future::poll_fn;
 use std::io::{self, PipeReader};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
@@ -38,28 +36,22 @@ use crate::watchdog::{AgentState, Watchdog};
 const IDLE_TICK_COUNT: u32 = 50;
 
 pub(super) struct AgentMonitor {
-    /// `None` while `substitute` has it.
-    watchdog: Option<Watchdog>,
+    /// `substitute` has a duplicate, and returns the watchdog of the current agent.
+    watchdog: Watchdog,
     /// The thread that sends the heartbeats, and a pipe that it closes at its end.
     substitute: Option<(JoinHandle<Watchdog>, PipeReader)>,
-    /// When to look at the expired watchdog again, while another shim is elected.
+    /// When to look at the expired watchdog again, while other shims are elected.
     retry_at: Option<Instant>,
-    /// Whether the worker is no standby, and so has had an assignment.
-    is_active: Arc<AtomicBool>,
 }
 
 impl AgentMonitor {
     pub fn new(watchdog: Watchdog) -> Self {
-        Self {
-            watchdog: Some(watchdog),
-            substitute: None,
-            retry_at: None,
-            is_active: Arc::default(),
-        }
+        Self { watchdog, substitute: None, retry_at: None }
     }
 
-    pub fn record_activation(&self) {
-        self.is_active.store(true, Ordering::Relaxed);
+    /// Returns the watchdog of the current agent, or of one that has exited.
+    pub fn get_watchdog(&self) -> &Watchdog {
+        &self.watchdog
     }
 
     /// Returns the time before which the descriptor must not be polled, if that is still to come.
@@ -70,25 +62,24 @@ impl AgentMonitor {
     /// Spares the wait for the watchdog.
     pub fn handle_agent_exit(&mut self) {
         self.retry_at = None;
-        self.watchdog.iter().for_each(Watchdog::expire);
+        self.watchdog.expire();
     }
 
     /// Starts the thread, or joins it. It blocks for a tick if no thread can start.
     pub fn handle_event(&mut self, metadata: &WorkerMetadata) {
         if let Some((thread, _)) = self.substitute.take() {
-            self.watchdog = Some(thread.join().expect("the substitute does not panic"));
+            self.watchdog = thread.join().expect("the substitute does not panic");
             return;
         }
-        let watchdog = self.watchdog.as_ref().expect("no thread has the watchdog");
         let mut election = Election::new(metadata.agent.unwrap_or_default());
-        if !election.must_substitute(watchdog) {
+        if !election.must_substitute(&self.watchdog) {
             self.retry_at = Some(Instant::now() + SUPERVISION.heartbeat_interval);
             return;
         }
-        let (assignment, is_active) = (metadata.get_assignment_id(), self.is_active.clone());
-        let check = AssignmentCheck { assignment, is_active, send_at: Some(Instant::now()) };
-        match start_substitute(watchdog, election, check, metadata.clone()) {
-            Ok(substitute) => (self.watchdog, self.substitute) = (None, Some(substitute)),
+        let assignment = metadata.get_assignment_id();
+        let check = AssignmentCheck { assignment, send_at: Some(Instant::now()) };
+        match start_substitute(&self.watchdog, election, check, metadata.clone()) {
+            Ok(substitute) => self.substitute = Some(substitute),
             Err(_) => thread::sleep(SUPERVISION.heartbeat_interval),
         }
     }
@@ -97,18 +88,13 @@ impl AgentMonitor {
 impl AsFd for AgentMonitor {
     /// It is readable while [`Self::handle_event`] has work.
     fn as_fd(&self) -> BorrowedFd<'_> {
-        match (&self.watchdog, &self.substitute) {
-            (Some(watchdog), _) => watchdog.as_fd(),
-            (None, Some((_, pipe))) => pipe.as_fd(),
-            (None, None) => unreachable!("the monitor or its thread has the watchdog"),
-        }
+        self.substitute.as_ref().map_or(self.watchdog.as_fd(), |(_, pipe)| pipe.as_fd())
     }
 }
 
 /// Kills the worker once its assignment has ended.
 struct AssignmentCheck {
     assignment: AssignmentId,
-    is_active: Arc<AtomicBool>,
     /// `None` while a request is in flight.
     send_at: Option<Instant>,
 }
@@ -123,9 +109,7 @@ impl AssignmentCheck {
                     rustix::io::write(io::stdin(), &ShimSignal::Stop(StopSignal::Kill).encode());
             }
         }
-        if self.is_active.load(Ordering::Relaxed)
-            && self.send_at.take_if(|time| *time <= now).is_some()
-        {
+        if self.send_at.take_if(|time| *time <= now).is_some() {
             // The leader confirms its answer, which is `Promoted` for any current assignment.
             let request = ControlRequest::DescribeStandby(self.assignment);
             router.send(now, ShardId::CONTROL, request.into());
@@ -163,7 +147,7 @@ async fn substitute_agent(
         Some(agent) => LeaseHolder::GangShim(metadata.process, metadata.epoch, agent),
         None => LeaseHolder::Shim(metadata.process, metadata.epoch),
     };
-    let (mut driver, mut request, mut tick_at) = (None, None, Instant::now());
+    let (mut driver, mut request, mut tick_at) = (None::<Driver<Router>>, None, Instant::now());
     let (mut idle_tick_count, shim_pid) = (0, getpid().as_raw_pid());
     while idle_tick_count < IDLE_TICK_COUNT {
         exchange_messages(&mut driver, tick_at).await;
@@ -171,10 +155,15 @@ async fn substitute_agent(
         tick_at = tick_time + SUPERVISION.heartbeat_interval;
         if !election.must_substitute(&watchdog) {
             idle_tick_count += 1;
+            if let Some(driver) = &mut driver {
+                driver.endpoint_mut().leave_homes(sender);
+            }
             continue;
         }
         idle_tick_count = 0;
-        driver = driver.or_else(|| create_driver(metadata));
+        driver = driver.or_else(|| {
+            create_driver(metadata.get_variable(environment::CLUSTER)?.as_ref(), metadata)
+        });
         // A stopped worker is silent.
         let is_sent = (driver.as_mut().filter(|_| !has_stopped_descendant(shim_pid)))
             .map(|driver| driver.endpoint_mut().send_heartbeat(tick_time, tick_time, sender, None))
@@ -216,8 +205,11 @@ async fn exchange_messages(driver: &mut Option<Driver<Router>>, end: Instant) {
     let _ = timeout_at(end.into(), exchange).await;
 }
 
-fn create_driver(metadata: &WorkerMetadata) -> Option<Driver<Router>> {
-    let cluster = ClusterFile::load(metadata.get_variable(environment::CLUSTER)?).ok()?;
+pub(super) fn create_driver(
+    cluster_path: &Path,
+    metadata: &WorkerMetadata,
+) -> Option<Driver<Router>> {
+    let cluster = ClusterFile::load(cluster_path).ok()?;
     let source_ip = metadata.get_variable(environment::SOURCE_IP).and_then(|ip| ip.parse().ok());
     let dialer = Dialer::new(cluster, source_ip)
         .with_worker_addresses(|name| metadata.get_variable(name).map(String::from));

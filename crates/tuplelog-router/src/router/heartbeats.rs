@@ -38,11 +38,32 @@ impl Router {
             requests.push((home.store, id, ServerRequest::Heartbeat(heartbeat)));
         }
         requests.into_iter().for_each(|(store, id, request)| self.send_with_id(store, id, request));
+        self.notify_former_homes(sender);
         let probe = self.links.take_tick_probe(now, started_at);
         let silent_probe =
             self.links.take_silent_probe(now, &self.homes.list.silent_stores, &mut self.random);
         probe.into_iter().chain(silent_probe).for_each(|probe| self.send_probe(probe));
         !self.homes.is_empty()
+    }
+
+    /// Makes the servers forget `sender`, whose silence means nothing until its next heartbeat. Call it in each tick
+    /// without one, because a paused server reads its heartbeats later.
+    pub fn leave_homes(&mut self, sender: LeaseHolder) {
+        self.homes.leave_all_homes();
+        self.notify_former_homes(sender);
+    }
+
+    fn notify_former_homes(&mut self, sender: LeaseHolder) {
+        let (kind, list_digest) = (HeartbeatKind::Last, self.homes.list.digest);
+        for store in self.homes.take_former_homes() {
+            self.last_number += 1;
+            let heartbeat = Heartbeat { sender, report: None, kind, list_digest };
+            self.send_with_id(
+                store,
+                RequestId(self.last_number),
+                ServerRequest::Heartbeat(heartbeat),
+            );
+        }
     }
 
     /// Returns whether the heartbeats may not reach the control leader, while a former home does. Neither a late

@@ -123,6 +123,13 @@ impl ControlService {
         silences.max().unwrap_or_default()
     }
 
+    /// Returns whether the agent of the worker `id` is lost, and the worker has been silent for its own lease.
+    pub(super) fn has_lease_expired(&self, state: &ControlState, id: ProcessId) -> bool {
+        let (health, usage, now) = (&self.health, &self.lease_usage, self.clock.now());
+        let is_expired = |lease| Leases { state, health, usage, lease, now }.is_expired(id);
+        state.find_lost_agent(id).is_some() && get_lease(state).is_some_and(is_expired)
+    }
+
     /// Returns whether `agent` can take an expired process. One that is silent would start no successor.
     /// One that has just returned from an outage must not take the processes of those that follow it.
     pub(super) fn can_run_successor(&self, state: &ControlState, agent: AgentId) -> bool {
@@ -252,13 +259,19 @@ impl Leases<'_> {
         (self.discount_outages(silence) >= lease).then_some(assignment)
     }
 
-    /// Returns the assignment of a process of a lost agent, if its lease has expired.
+    /// Returns the assignment of a process of a lost agent, if its lease has expired. A hot standby ends that
+    /// assignment by its promotion, which the expiry permits.
     fn check_process(&self, id: ProcessId) -> Option<AssignmentId> {
         let process = self.state.get_process(id)?;
-        let inherited = self.usage.get_inherited(LeaseHolder::Process(id, process.incarnation()));
-        let is_expired =
-            self.measure_process_silence(id) >= get_remaining_lease(self.lease, inherited);
-        (is_expired && process.get_hot_standby().is_none())
+        (self.is_expired(id) && process.get_hot_standby().is_none())
             .then_some(AssignmentId { process: id, epoch: process.epoch() })
+    }
+
+    fn is_expired(&self, id: ProcessId) -> bool {
+        self.state.get_process(id).is_some_and(|process| {
+            let holder = LeaseHolder::Process(id, process.incarnation());
+            let lease = get_remaining_lease(self.lease, self.usage.get_inherited(holder));
+            self.measure_process_silence(id) >= lease
+        })
     }
 }

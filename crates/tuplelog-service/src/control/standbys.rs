@@ -105,6 +105,15 @@ impl Standbys {
 }
 
 impl ControlService {
+    /// Returns whether the worker `id` keeps renewing its lease although its agent is silent, as over another
+    /// network. Its standby would occupy a slot without a deadline.
+    fn is_renewing_without_agent(&self, state: &ControlState, id: ProcessId) -> bool {
+        let lease = get_lease(state).unwrap_or_default();
+        let timeout = SUPERVISION.activity_report_lifetime.min(lease / 2);
+        let silence = self.health.evidence.processes.measure_silence(id, self.clock.now());
+        silence < timeout && self.measure_agent_silence(state, id) >= silence + timeout
+    }
+
     /// Lists the standbys whose original has been heard, or whose own machine has failed.
     fn list_obsolete_standbys(&self, state: &ControlState) -> Vec<AssignmentId> {
         let (Self { standbys, health, .. }, now) = (self, self.clock.now());
@@ -122,7 +131,8 @@ impl ControlService {
                 || state.agents()[&host].is_lost;
             let is_useless =
                 process.get_waiting_standby().is_some() && !state.agents()[&host].is_usable();
-            (is_original_alive || has_host_failed || is_useless).then_some(standby)
+            let is_renewing = self.is_renewing_without_agent(state, id);
+            (is_original_alive || is_renewing || has_host_failed || is_useless).then_some(standby)
         };
         let processes = state.agents().values().flat_map(|agent| agent.standbys());
         processes.filter_map(check_standby).collect()
@@ -147,6 +157,7 @@ impl ControlService {
                 !failed_processes.contains(&id)
                     && !has_standby(id)
                     && needs_standby(id, agent.is_lost)
+                    && !self.is_renewing_without_agent(state, id)
             }));
         }
         processes
@@ -197,7 +208,7 @@ impl ControlService {
         leader.propose(ControlCommand::Promote(promotion, silence), Some(origin));
     }
 
-    /// A new leader does not know that yet.
+    /// Before the lease of the original has expired, its whole machine must be silent. A new leader knows neither yet.
     fn is_original_silent(
         &self,
         state: &ControlState,
@@ -205,21 +216,16 @@ impl ControlService {
         agent: AgentId,
     ) -> bool {
         let (evidence, now) = (&self.health.evidence, self.clock.now());
-        let timeout = self.health.config.heartbeat_timeout;
-        let is_silent = match self.health.is_machine_heard(agent, Duration::ZERO, now) {
-            Some(is_heard) => !is_heard,
-            None => {
-                state.agents()[&agent].is_lost
-                    && Some(evidence.processes.measure_silence(standby.process, now))
-                        >= get_lease(state)
-            }
+        let is_worker_heard = |id| {
+            evidence.is_worker_heard(&self.health.config, id, now)
+                || evidence.processes.is_heard_within(id, SUPERVISION.max_renewal_gap, now)
         };
-        is_silent
-            && !evidence.agents.is_heard_within(agent, timeout, now)
-            && !(state.agents()[&agent].local_processes()).any(|id| {
-                evidence.is_worker_heard(&self.health.config, id, now)
-                    || evidence.processes.is_heard_within(id, SUPERVISION.max_renewal_gap, now)
-            })
+        let is_machine_silent = || {
+            self.health.is_machine_heard(agent, Duration::ZERO, now) == Some(false)
+                && !state.agents()[&agent].local_processes().any(is_worker_heard)
+        };
+        !evidence.agents.is_heard_within(agent, self.health.config.heartbeat_timeout, now)
+            && (self.has_lease_expired(state, standby.process) || is_machine_silent())
     }
 
     pub(super) fn check_standbys(&mut self, leader: &mut impl Leader<Self>) {

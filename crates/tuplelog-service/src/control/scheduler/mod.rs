@@ -142,8 +142,7 @@ impl ControlService {
         }
         // No slot is free for any waiting worker.
         let state = leader.state();
-        let borrowing_job =
-            state.waiting_jobs().find(|&job| !state.plan_slot_loans(job).is_empty());
+        let borrowing_job = state.waiting_jobs().find(|&job| state.can_lend_slots(job));
         if let Some(job) = borrowing_job {
             self.scheduler.is_plan_unapplied = true;
             leader.propose(ControlCommand::LendSlots(job), None);

@@ -557,3 +557,44 @@ fn machine_is_not_declared_dead_while_a_shim_is_heard() {
     harness.call(request).unwrap();
     assert_eq!(harness.list_assignments(0), []);
 }
+
+/// Silences the agent 0, whose workers keep renewing.
+fn cut_off_agent(mode: StandbyMode, process_count: u32) -> Harness {
+    let mut harness = start_job_in_mode(3, mode, build_job(3 * process_count));
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(0)));
+    harness
+}
+
+#[test]
+fn worker_that_renews_without_its_agent_keeps_no_standby() {
+    for mode in [StandbyMode::Cold, StandbyMode::Warm, StandbyMode::Hot] {
+        let mut harness = cut_off_agent(mode, 2);
+        for _ in 0..2 {
+            harness.run_with_reports(9.0);
+            for _ in 0..30 {
+                harness.run_with_reports(1.0);
+                assert_eq!(harness.list_standbys(), [], "{mode:?}");
+            }
+            harness.change_leader();
+        }
+        assert_eq!(harness.list_assignments(0).len(), 2, "{mode:?}");
+    }
+}
+
+#[test]
+fn standby_is_promoted_beside_a_renewing_worker_once_its_original_has_no_lease() {
+    for delay_seconds in [0.0, 3.0, 30.0] {
+        let mut harness = cut_off_agent(StandbyMode::Hot, 2);
+        harness.run_with_reports(delay_seconds);
+        let [crashed, survivor, _] = harness.list_senders(0)[..] else { panic!("two workers") };
+        let process = harness.list_assignments(0)[0].process;
+        harness.live_holders.remove(&crashed);
+        for (seconds, is_promoted) in [(7.5, false), (3.5, true)] {
+            harness.run_with_reports(seconds);
+            harness.send_heartbeats(vec![survivor]);
+            let mut standbys = harness.list_standbys().into_iter().map(|(_, row)| row.get_id());
+            let standby = standbys.find(|standby| standby.process == process).unwrap();
+            assert_eq!(harness.call(build_promotion(standby)).is_ok(), is_promoted);
+        }
+    }
+}

@@ -12,6 +12,7 @@ mod lineages;
 mod machine;
 mod model;
 mod processes;
+mod slot_loans;
 mod spaces;
 mod streams;
 
@@ -208,7 +209,7 @@ impl ControlState {
             let mut waiting = list_queue(SlotKind::Ordinary).chain(list_queue(SlotKind::Spare));
             waiting.find_map(|row| place_worker(&row))
         });
-        let job = || self.waiting_jobs().find(|&job| !self.plan_slot_loans(job).is_empty());
+        let job = || self.waiting_jobs().find(|&job| self.can_lend_slots(job));
         (placement.map(|placement| ControlCommand::AssignProcesses(vec![placement], 0)))
             .or_else(|| job().map(ControlCommand::LendSlots))
     }

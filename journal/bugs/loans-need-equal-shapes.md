@@ -1,0 +1,14 @@
+# A resumed job hung if its worker without a slot had another shape
+
+**Found by** a model that tested recoveries, and did not write them.
+
+**How it showed.** Three independent workers, one with `memory`, were resumed on two slots. Two waited at the replay barrier for the third, which waited for their slots.
+
+**Cause.** A slot was lent only between workers of equal shapes.
+
+**Fix.** If no such pair exists, the borrower gets the agents on which it fits after the fewest lenders have left. When the barrier opens it returns to the queue, and the scheduler
+places the job as it did at the resume. It is recorded as its own lender, so no stored format changes, and an older leader only leaves it in its slot.
+
+**Rejected.** A free spare slot without any lender. A job that merely waits behind another would then use the slots of recoveries.
+
+**Tests.** `test_resumed_worker_is_verified_in_the_slot_of_another_shape`, and `barrier_opens_for_any_shapes_that_each_fit_and_the_first_placement_returns` for 500 generated jobs.
