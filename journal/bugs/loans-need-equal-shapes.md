@@ -6,8 +6,10 @@
 
 **Cause.** A slot was lent only between workers of equal shapes.
 
-**Fix.** If no such pair exists, the borrower gets the agents on which it fits after the fewest lenders have left. When the barrier opens it returns to the queue, and the scheduler
-places the job as it did at the resume. It is recorded as its own lender, so no stored format changes, and an older leader only leaves it in its slot.
+**Fix.** If no such pair exists, the borrower gets the agents on which it fits after the fewest lenders have left. When the barrier opens, all workers return to the
+queue if any still waits, and the scheduler places the job as it did at the resume. Each repeats its replay. The borrower is recorded as its own lender, so no stored format changes, and an older leader only leaves it in its slot.
+
+My first version requeued only the borrower. The generated test showed that other workers take the rest of what a lender has freed, so that it never returns. Requeuing the workers after the first waiting one still gave another packing.
 
 **Rejected.** A free spare slot without any lender. A job that merely waits behind another would then use the slots of recoveries.
 

@@ -38,13 +38,7 @@ impl ControlState {
         let awaited = streams.filter_map(|stream| self.tables.logs[stream].worker);
         let get_queued = |id| (self.tables.workers[&id].state == WorkerState::Queued).then_some(id);
         let borrowers = awaited.map(get_queued).collect::<Option<_>>()?;
-        // A worker without unmarked streams does not wait for the barrier, and would lose its work.
-        let lenders = record.remaining.iter().copied().filter(|&id| {
-            self.has_usable_slot(id)
-                && self.tables.assignments[&id].state != AssignmentState::Finishing
-                && self.count_declared_streams(&self.tables.workers[&id]) > 0
-        });
-        Some((borrowers, lenders.collect()))
+        Some((borrowers, self.list_lenders(job)))
     }
 
     /// Pairs each of `borrowers` with a lender of the same shape, whose slots it can have.
@@ -113,29 +107,38 @@ impl ControlState {
             };
             let evicted = Vec::from_iter(eviction.lenders);
             self.replace_workers(&evicted, borrower, &eviction.agents);
-            let loans = &mut self.get_job_mut(job).slot_lenders;
-            for id in &evicted {
-                lenders.remove(id);
-                loans.remove(id);
-            }
-            loans.insert(borrower, borrower);
+            evicted.iter().for_each(|id| _ = lenders.remove(id));
+            self.get_job_mut(job).slot_lenders.insert(borrower, borrower);
         }
     }
 
     /// Restores the placement of the scheduler. A borrower may block on a tuple of its lender, which
-    /// would then never run. The scheduler itself gives out the slots that changed their shape.
+    /// would then never run.
     pub(super) fn return_lent_slots(&mut self, job: JobId) {
         let lenders = std::mem::take(&mut self.get_job_mut(job).slot_lenders);
+        if lenders.iter().any(|(borrower, lender)| borrower == lender) {
+            // Any worker may have taken the rest of what a lender has freed, so the scheduler starts again.
+            if self.tables.jobs.records[&job].pending_count > 0 {
+                self.list_lenders(job).into_iter().for_each(|id| self.requeue_worker(id));
+            }
+            return;
+        }
         for (&borrower, &lender) in lenders.iter() {
             let lender_state = self.tables.workers.get(&lender).map(|worker| worker.state);
-            match self.has_usable_slot(borrower) {
-                true if lender == borrower => self.requeue_worker(borrower),
-                true if lender_state == Some(WorkerState::Queued) => {
-                    self.transfer_slot(borrower, lender)
-                }
-                _ => {}
+            if self.has_usable_slot(borrower) && lender_state == Some(WorkerState::Queued) {
+                self.transfer_slot(borrower, lender);
             }
         }
+    }
+
+    /// A worker without unmarked streams does not wait for the barrier, and would lose its work.
+    fn list_lenders(&self, job: JobId) -> BTreeSet<ProcessId> {
+        let lenders = self.tables.jobs.records[&job].remaining.iter().copied().filter(|&id| {
+            self.has_usable_slot(id)
+                && self.tables.assignments[&id].state != AssignmentState::Finishing
+                && self.count_declared_streams(&self.tables.workers[&id]) > 0
+        });
+        lenders.collect()
     }
 
     fn has_usable_slot(&self, id: ProcessId) -> bool {
