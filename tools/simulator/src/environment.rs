@@ -307,6 +307,12 @@ impl Environment {
     }
 
     pub fn is_link_cut(&self, from: Node, to: Node) -> bool {
+        if self
+            .lasting_fault
+            .is_some_and(|fault| fault.isolates_node(from) || fault.isolates_node(to))
+        {
+            return true;
+        }
         let [from, to] = [from, to].map(|node| match node {
             Node::Shim(_, Some(worker_id)) => Node::Worker(worker_id),
             node => node,

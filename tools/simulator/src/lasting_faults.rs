@@ -9,11 +9,13 @@ use tuplelog_protocol::cluster::Member;
 use crate::disk_faults::SETTLING_TIME;
 use crate::environment::Node;
 use crate::supervision::LinkFault;
+use crate::worker::SIGKILL;
 use crate::world::World;
 use crate::{Violation, ensure};
 
 /// The longest time in which no process may complete a new call.
 pub(crate) const MAX_STALL_DURATION: Duration = Duration::from_secs(60);
+const MAX_RUN_DURATION: Duration = Duration::from_hours(24);
 const STUTTER_PERIOD: Duration = Duration::from_millis(500);
 const STUTTER_DURATION: Duration = Duration::from_millis(450);
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(50);
@@ -42,6 +44,12 @@ pub(crate) enum LastingFaultKind {
     IsolatedMachine,
     /// For longer than two leases. Its workers continue, and none may be replaced.
     DeadAgent,
+    /// This one never returns.
+    RemovedAgent,
+    FrozenAgent,
+    /// Its shims are cut off too. Its workers have another network.
+    IsolatedAgent,
+    LostMachine,
 }
 
 impl LastingFaultKind {
@@ -57,6 +65,9 @@ impl LastingFaultKind {
     ];
     pub const OF_MACHINES: [Self; 3] =
         [Self::BrokenMachineLink, Self::IsolatedWorkers, Self::IsolatedMachine];
+    /// Each is followed by [`World::inject_second_fault`].
+    pub const OF_SUPERVISION: [Self; 4] =
+        [Self::RemovedAgent, Self::FrozenAgent, Self::IsolatedAgent, Self::LostMachine];
 
     fn get_name(self) -> &'static str {
         match self {
@@ -73,6 +84,10 @@ impl LastingFaultKind {
             Self::IsolatedWorkers => "lasting fault: workers cut off without their agent",
             Self::IsolatedMachine => "lasting fault: worker machine cut off",
             Self::DeadAgent => "lasting fault: agent dead without its workers",
+            Self::RemovedAgent => "lasting fault: agent removed without its workers",
+            Self::FrozenAgent => "lasting fault: agent frozen without its workers",
+            Self::IsolatedAgent => "lasting fault: agent and shims cut off without their workers",
+            Self::LostMachine => "lasting fault: worker machine lost",
         }
     }
 }
@@ -113,6 +128,12 @@ impl LastingFault {
             LastingFaultKind::IsolatedMachine => has_agent || has_worker,
             _ => false,
         }
+    }
+
+    /// Returns whether `node` is an agent or a shim without any link.
+    pub fn isolates_node(&self, node: Node) -> bool {
+        self.kind == LastingFaultKind::IsolatedAgent
+            && matches!(node, Node::Agent(index) | Node::Shim(index, _) if Some(index) == self.machine_index)
     }
 
     fn is_slow_link(&self, from: Node, to: Node) -> bool {
@@ -164,6 +185,10 @@ impl World {
         }
         let fault = self.inject_lasting_fault(kind);
         let mut progress = (self.job.count_completed_calls(), self.environment.now);
+        let mut second_fault_at = LastingFaultKind::OF_SUPERVISION.contains(&kind).then(|| {
+            let lease = self.environment.scenario.settings.lease;
+            self.environment.now + lease.mul_f64(1.5 * self.environment.random.f64())
+        });
         while let Some(job) = self.describe_running_job() {
             let (call_count, now) = (self.job.count_completed_calls(), self.environment.now);
             if call_count > progress.0 {
@@ -179,7 +204,16 @@ impl World {
             if let (LastingFaultKind::HungDisk, Node::Server(index)) = (kind, fault.server) {
                 self.servers[index].disk_stalled_until = now + 2 * STUTTER_PERIOD;
             }
+            if let (LastingFaultKind::FrozenAgent, Some(index)) = (kind, fault.machine_index) {
+                self.faults.paused_until.insert(Node::Agent(index), now + 2 * STUTTER_PERIOD);
+            }
+            if second_fault_at.take_if(|time| *time <= now).is_some() {
+                self.inject_second_fault(fault);
+            }
             self.run_for(STUTTER_PERIOD)?;
+        }
+        if LastingFaultKind::OF_SUPERVISION.contains(&kind) {
+            self.machines.iter_mut().for_each(|machine| machine.allow_start(&mut self.environment));
         }
         self.environment.lasting_fault = None;
         self.heal_faults();
@@ -214,8 +248,55 @@ impl World {
             let restart_at = self.environment.now + 3 * self.environment.scenario.settings.lease;
             self.machines[index].kill_agent(&mut self.environment, restart_at);
         }
+        let (environment, never) = (&mut self.environment, self.started_at + MAX_RUN_DURATION);
+        match (kind, fault.machine_index.map(|index| &mut self.machines[index])) {
+            (LastingFaultKind::RemovedAgent, Some(machine)) => {
+                _ = machine.kill_agent(environment, never)
+            }
+            (LastingFaultKind::LostMachine, Some(machine)) => {
+                _ = machine.cut_power(environment, &mut self.job, never)
+            }
+            _ => {}
+        }
         tracing::debug!(?fault, "lasting fault");
         self.environment.increment_count(kind.get_name());
         *self.environment.lasting_fault.insert(fault)
+    }
+
+    /// Kills a worker on the machine of `fault`, or ends another agent or machine for good. That one has a standby, if any has.
+    fn inject_second_fault(&mut self, fault: LastingFault) {
+        let (environment, never) = (&mut self.environment, self.started_at + MAX_RUN_DURATION);
+        let is_selected =
+            |index: &usize| environment.worker_machines.get(index) == fault.machine_index.as_ref();
+        let execution = self.job.list_executions().into_iter().find(is_selected);
+        let state = self.servers.iter().find_map(|server| server.read_control_state());
+        let has_standby = |agent| {
+            let row = state.as_ref().and_then(|state| state.agents().get(&agent));
+            row.is_some_and(|row| row.standbys().next().is_some())
+        };
+        let others = self
+            .machines
+            .iter_mut()
+            .enumerate()
+            .filter(|(index, _)| Some(*index) != fault.machine_index);
+        let (_, machine) = others
+            .max_by_key(|(_, machine)| has_standby(machine.agent_id))
+            .expect("there are five");
+        let name = match (environment.random.u8(..4), execution) {
+            (0 | 1, Some(execution)) => {
+                self.job.end_execution(environment, execution, SIGKILL);
+                "second fault: worker killed"
+            }
+            (0 | 2, _) => {
+                machine.kill_agent(environment, never);
+                "second fault: another agent removed"
+            }
+            _ => {
+                machine.cut_power(environment, &mut self.job, never);
+                "second fault: another machine lost"
+            }
+        };
+        tracing::debug!(name);
+        environment.increment_count(name);
     }
 }

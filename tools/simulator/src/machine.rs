@@ -133,6 +133,12 @@ impl Machine {
         Some(())
     }
 
+    /// Starts an agent now, unless one runs.
+    pub fn allow_start(&mut self, environment: &mut Environment) {
+        self.start_at = environment.now;
+        environment.set_timer(Node::Agent(self.index), environment.now);
+    }
+
     /// Sends SIGTERM to the agent.
     pub fn stop_agent(&mut self, environment: &mut Environment, restart_at: Instant) -> Option<()> {
         self.agent.as_mut()?.begin_shutdown(environment.now);

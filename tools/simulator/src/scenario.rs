@@ -38,12 +38,22 @@ pub enum ScenarioClass {
     Streams,
     /// Those of `Streams`, whose workers are gangs on two or three machines. Some have only one stream.
     Gangs,
+    /// A job with any mode of standbys on five machines, under a fault of an agent or a machine that lasts, and a
+    /// second one within its lease or just after it.
+    Supervision,
 }
 
 impl ScenarioClass {
     /// Every class, in the order of their seeds.
-    pub const ALL: [Self; 6] =
-        [Self::Protocol, Self::Features, Self::Stability, Self::Limits, Self::Streams, Self::Gangs];
+    pub const ALL: [Self; 7] = [
+        Self::Protocol,
+        Self::Features,
+        Self::Stability,
+        Self::Limits,
+        Self::Streams,
+        Self::Gangs,
+        Self::Supervision,
+    ];
     const SEED_COUNT: u64 = 1_000_000_000;
 
     /// Returns the first seed of the class.
@@ -146,6 +156,9 @@ impl Scenario {
             ScenarioClass::Stability => Self::draw_large_cluster(seed, random),
             ScenarioClass::Limits => Self::draw_small_cluster(seed, random).add_limits(random),
             ScenarioClass::Streams => Self::draw_job(seed, random).add_streams(random),
+            ScenarioClass::Supervision => {
+                Self::draw_small_cluster(seed, random).add_supervision_faults(random)
+            }
             ScenarioClass::Gangs if seed.is_multiple_of(4) => {
                 Self::draw_job(seed, random).add_gangs(random)
             }
@@ -171,6 +184,17 @@ impl Scenario {
         self.agent_count = (machine_count + random.u32(1..=2)) as usize;
         self.slot_count = self.worker_count * slots_per_machine + 1;
         self.uses_standbys = false;
+        self
+    }
+
+    /// The job fits without two of the machines, and outlasts several leases.
+    fn add_supervision_faults(mut self, random: &mut Rng) -> Self {
+        (self.agent_count, self.worker_count) = (5, random.u32(5..=10));
+        self.slot_count = self.worker_count.div_ceil(3) + 1;
+        self.uses_standbys = self.seed.is_multiple_of(3);
+        (self.compute_time, self.round_count) = (Duration::from_millis(500), 20);
+        (self.abort, self.fault_phase_duration) = (None, Duration::ZERO);
+        self.lasting_fault = random.choice(LastingFaultKind::OF_SUPERVISION);
         self
     }
 

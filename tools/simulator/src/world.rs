@@ -206,7 +206,13 @@ impl World {
                 (None, Node::Shim(index, _), event) => {
                     let (pauses, now) = (&self.faults.paused_until, self.environment.now);
                     let is_paused = |node| pauses.get(&node).is_some_and(|time| *time > now);
-                    self.machines[index].handle_shim_event(&mut self.environment, event, is_paused)
+                    // The record of an exit waits for a paused agent, and the shim has ended by then.
+                    let is_halted = |node| {
+                        is_paused(node)
+                            || is_paused(Node::Agent(index))
+                                && matches!(node, Node::Worker(own) if !self.job.workers.iter().any(|(&id, worker)| id == own || worker.executions.contains(&own)))
+                    };
+                    self.machines[index].handle_shim_event(&mut self.environment, event, is_halted)
                 }
                 (None, Node::Submitter, event) => {
                     let submitter =

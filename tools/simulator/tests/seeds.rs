@@ -45,6 +45,11 @@ fn fixed_seeds_with_gangs_keep_every_promise() {
     check_seeds(list_seeds(ScenarioClass::Gangs, 24));
 }
 
+#[test]
+fn fixed_seeds_with_lasting_faults_of_agents_keep_every_promise() {
+    check_seeds(list_seeds(ScenarioClass::Supervision, 48));
+}
+
 /// A server reboots, and a worker machine loses three servers, which once evicted all three.
 #[test]
 fn large_cluster_reacts_in_proportion() {

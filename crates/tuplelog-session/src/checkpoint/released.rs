@@ -22,7 +22,7 @@ pub(super) struct ReleasedCheckpoint {
     checkpoint: SavedCheckpoint,
     fetch_at: Instant,
     has_discarded_copy: bool,
-    /// Whether a fetch has returned no copy since `expedite_fetch`.
+    /// Whether a fetch has returned no intact copy since `expedite_fetch`.
     has_fetch_failed: bool,
 }
 
@@ -88,8 +88,10 @@ impl Checkpointer {
         }
         // The copy on this machine is the buffer that the program has overwritten (R28).
         context.agent_requests.push_back(AgentRequest::Discard(label.process, label.id));
-        if !std::mem::replace(&mut released.has_discarded_copy, true) {
-            released.fetch_at = context.now;
+        match std::mem::replace(&mut released.has_discarded_copy, true) {
+            false => released.fetch_at = context.now,
+            // That of the holder is damaged too, and every further fetch would return it again.
+            true => released.has_fetch_failed = true,
         }
         self.released = Some(released);
     }

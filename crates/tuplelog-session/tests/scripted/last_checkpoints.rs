@@ -105,3 +105,14 @@ fn finish_fails_if_no_agent_returns_the_overwritten_checkpoint() {
         script.assert_no_request();
     }
 }
+
+#[test]
+fn finish_fails_if_the_holder_returns_a_damaged_copy_of_the_overwritten_checkpoint() {
+    let (mut script, copy) = finish_after_overwrite();
+    for _ in 0..2 {
+        assert!(script.session.failure().is_none());
+        let damaged = CheckpointCopy { data: "other".into(), ..copy.clone() };
+        script.session.handle_agent_event(script.now, AgentEvent::Restored(Some(damaged)));
+    }
+    assert!(matches!(script.take_failure(), Error::Refused(_)));
+}
