@@ -76,6 +76,19 @@ A second reader attacked both.
 | The rejected exit handler, with a finalizer of `multiprocessing` for its children | By reasoning, it would see that kill on any kernel. It would restart a program that ends with `_exit(0)` in any other way, until its job fails. So the argument is a choice between two breaks, and no proof. It was not built. |
 | A signal that the program sends to itself | The opposite error. A Python worker that raised SIGUSR1 for a progress report in each run had its `finish` refused, and was still being restarted after 40 s. The manual says so, but 0.6.0 allowed it. |
 
+## Other failures without a trace
+
+Each leaves what a correct execution leaves, so a refusal would hit that too. These are arguments, not experiments. `tools/testbed/known_issues` has a test of each.
+
+| Failure | The correct execution with the same trace |
+|---|---|
+| A model that is no `--program-file` is edited during its job. | A script compiles or generates its model in each cycle or at each start, or an interpreter reads a data file that changes. |
+| A rank without a stream fails under `mpiexec \| tee`. | It succeeds. Only its launcher gets its status, and the shell discards that of the launcher. |
+| An external process calls `finish` in a `finally` block. | It calls `finish` while it handles the exception that ends its loop, or during `sys.exit(0)`. |
+| Another machine rewrites a constant marker with `cp -p`. | It runs `chmod` with the same mode while the model writes its next set, which must not be saved. |
+
+A branch and `space upgrade` omit the log of a retired member, as they omit every log. That loses nothing, because the original space keeps it until `job delete`.
+
 ## The `span` of a Fortran pointer
 
 *Argument.* The caller computes the wrong elements, and the library receives a valid array.

@@ -77,5 +77,16 @@ The price is that a handler which only sets a flag can no longer save a last che
 
 Linux keeps no trace of a delivered signal, so one that is handled where the client is not loaded [stays invisible](outside-the-model.md#a-stop-signal-that-no-wrapper-sees).
 The main case is a `kill` of a model under `exec` that then exits with 0. A stop by tuplelog, Slurm or a shutdown also reaches the shim or `exec`, and is seen.
-Preloading a small library with the same exports into every process of a script could cover models that are linked dynamically. That has not been tried. It needs a library
-beside the command, and a rule that tells a stopped model from a helper that the script ends itself.
+
+A prototype of a preloaded library wrapped the handlers of every process. `strace` stood in for a tracer. Neither was adopted:
+
+| Attempt | Result |
+|---|---|
+| Preload, and count every stop signal | It saw 50 of 50 signals to a dynamic model, and none to a static one. By reasoning, a script that ends a monitor with a handler would never finish, nor would a runtime that signals its own threads. |
+| Preload, and count only senders outside the worker | `/bin/kill` had already exited when the handler ran, in 3 of 50 runs, and in 42 of 50 beside six busy loops on three cores. A user's `pkill model` then looks like the script's `pkill monitor`. |
+| Either, for programs that get no signal | A model with AddressSanitizer exited with 1 at its start, unless an option is set. `mpiexec` passed `LD_PRELOAD` to another host. Where the file is missing, each process prints an error, and another user may be able to create it there. |
+| Trace the processes of the script | LeakSanitizer failed a correct model at its exit. Debuggers and set-user-ID launchers would stop working too. |
+| Read `/proc`, or filter `rt_sigreturn` with seccomp | By reasoning: a signal is pending only until its delivery, and a filter needs `no_new_privs`, which disables those launchers. |
+
+A preload that counts only live senders would cover a shell's `kill`, `top` and earlyoom, without false stops. It needs a trusted library at one path on every machine and in every container, which a
+single executable cannot provide. A script can compare the end time of its model instead.

@@ -3,7 +3,7 @@
 **Found by** a model that tested models as a user, and did not write the code.
 
 **How it showed.** A worker downloaded `state.nc`, published its analysis at that path, and was killed. The job exited with 0, and the file had the download. With `restore_file` the file had
-the state of the checkpoint, and a `checkpoint_file` after the `publish` then saved that, so a second crash lost a task.
+the state of the checkpoint, and a `checkpoint_file` after the `publish` then saved that, so a second crash lost a task. A restore through a link to the newest published file overwrote that too.
 
 **Cause.** A replay repeats each download and restore, but a replayed `publish` used its copy only for a missing file.
 
@@ -13,6 +13,7 @@ before the call, so the fence of [markers](../durable-output.md#a-missing-file) 
 **Rejected.** A marker for every replayed download would be saved in restart directories, and would fail an `rmdir`. Refusing such a `publish` would end programs that run today.
 
 **What remains.** A program that writes a path itself, and later publishes another file there, still keeps the first after a replay. That write looks like a newer file of another process.
+`test_replay_repeats_a_publication_over_a_file_of_the_program` is expected to fail. By reading, a restore through a link to a published file is not repaired either if the replay points that link elsewhere, and crashes before it repeats that `publish`.
 
 **Cost.** One `realpath` for each `publish`, and three syncs of directories for a replayed one that follows a download.
 

@@ -55,3 +55,18 @@ def test_published_restart_file_has_the_state_of_the_replay(
             for step in ("1", "2"):
                 publish_text(process, path, step)
                 assert path.read_text() == step
+
+
+def test_restore_through_a_link_keeps_a_published_file(space: Space) -> None:
+    link = space.create_directory() / "latest.nc"
+    for _ in range(2):
+        with contextlib.closing(space.open()) as process:
+            for day in (2, 3) if process.restore_file(link) else (1, 2, 3):
+                publish_text(process, path := link.with_name(f"restart-{day}.nc"), str(day))
+                link.unlink(missing_ok=True)
+                link.symlink_to(path)
+                # The file must not be older than its link, or a restore replaces that.
+                path.touch()
+                if day == 1:
+                    process.checkpoint_file(link, wait=True)
+                assert link.read_text() == str(day)

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::index::{Entry, EntryKind};
 use super::name_path;
+use crate::session_driver::report_warning;
 
 /// A target may have terabytes, and a model that rewrites it changes most of it.
 const SAMPLE_COUNT: u64 = 16;
@@ -127,7 +128,20 @@ impl LinkTargets {
                 self.resolved_links.insert(entry.get_path().to_owned());
             }
             let target_path = get_link_text(entry).and_then(|_| find_outside_target(root, entry));
-            let Some(target_path) = target_path else { continue };
+            let Some(target_path) = target_path else {
+                // The target of a relative link may be one that a script creates at each start.
+                if let Some(text) = get_link_text(entry).filter(|text| text.is_absolute())
+                    && entry.mode > FINGERPRINT_FLAG
+                    && !text.exists()
+                {
+                    report_warning(&format!(
+                        "the target {text:?} of the restored link {:?} has been deleted since the \
+                         checkpoint, which lacks its contents",
+                        entry.get_path()
+                    ));
+                }
+                continue;
+            };
             let read_file = |(path, metadata): (PathBuf, Metadata)| {
                 let target = read_target(&path, &metadata, path == target_path);
                 (path, target)
