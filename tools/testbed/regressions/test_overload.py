@@ -227,18 +227,18 @@ def test_readers_of_a_cached_tuple_leave_disk_reads_to_another_machine(
 def test_throttled_writers_do_not_delay_another_machine(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch, machine_count: int
 ) -> None:
-    """Their chunks exceed the budget, and would take 8 minutes."""
+    """Their chunks exceed the budget, and take 2 minutes."""
     space, payload = start_cluster(cluster, monkeypatch, "--servers", "1"), os.urandom(4_000_000)
 
     def put_field(process: tuplelog.Process, rank: int) -> None:
         process.put(("field", rank, payload))
 
-    with run_slow_machines(space, "src", machine_count, 120, "8mbit", put_field) as sum_bytes:
-        wait_until(lambda: sum_bytes() > 8e6)
+    with run_slow_machines(space, "src", machine_count, 180, "50mbit", put_field) as sum_bytes:
+        wait_until(lambda: sum_bytes() > 40e6)
         first_bytes = sum_bytes()
         with space.open(deadline=120) as process:
             put_field(process, -1)
-        assert sum_bytes() - first_bytes < 32 * MIB
+        assert sum_bytes() - first_bytes < 96 * MIB
 
 
 def start_workers(space: Space, count: int, call: str) -> None:
