@@ -16,6 +16,7 @@ import pytest
 import tuplelog
 from testbed.cluster import Cluster
 from testbed.network import drop_packets, run_shell
+from testbed.processes import kill_processes
 from testbed.space import MIB, Space, create_command, fork_client
 from testbed.waiting import wait_until
 
@@ -347,6 +348,11 @@ def test_worker_at_its_descriptor_limit_names_it_and_blames_nobody(
     assert_no_worker_restarts(space, 1)
 
 
+def count_syns() -> int:
+    listing = subprocess.check_output(["nft", "list table ip faults"], text=True)
+    return int(re.findall(r"packets (\d+)", listing)[0])
+
+
 def test_connection_attempts_back_off_while_other_servers_answer(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -354,10 +360,6 @@ def test_connection_attempts_back_off_while_other_servers_answer(
     start_cluster(cluster, monkeypatch, "--agents", "1")
     agent, server = cluster.get_nodes("agent")[0], cluster.get_nodes("server")[1]
     link = f"ip saddr {agent.ip} ip daddr {server.ip}"
-
-    def count_syns() -> int:
-        listing = subprocess.check_output(["nft", "list table ip faults"], text=True)
-        return int(re.findall(r"packets (\d+)", listing)[0])
 
     def has_backed_off() -> bool:
         """An attempt lasts 2 s. It has 7 SYNs at first, and later 2."""
@@ -367,6 +369,24 @@ def test_connection_attempts_back_off_while_other_servers_answer(
 
     with drop_packets(f"{link} tcp flags syn counter", link):
         wait_until(lambda: count_syns() >= 10)
+        wait_until(has_backed_off, 30)
+
+
+def test_replication_backs_off_from_a_server_that_refuses_connections(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    start_cluster(cluster, monkeypatch)
+    source, _, target = cluster.get_nodes("server")
+    kill_processes([target.pid])
+
+    def has_backed_off() -> bool:
+        """There are about 18 attempts with a backoff, and 72 without."""
+        first_count = count_syns()
+        time.sleep(3)
+        return count_syns() - first_count <= 35
+
+    # The second match fails, so the rule only counts.
+    with drop_packets(f"ip saddr {source.ip} ip daddr {target.ip} tcp flags syn counter ip ttl 0"):
         wait_until(has_backed_off, 30)
 
 

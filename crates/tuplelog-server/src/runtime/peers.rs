@@ -16,7 +16,7 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
 use tuplelog_protocol::timing::{NETWORK, SERVERS};
 use tuplelog_replication::{Lane, PeerMessage};
-use tuplelog_transport::{ConnectError, Connection, ConnectionError, Dialer, Purpose};
+use tuplelog_transport::{Backoff, ConnectError, Connection, ConnectionError, Dialer, Purpose};
 
 use crate::engine::EngineId;
 
@@ -137,6 +137,8 @@ pub(super) struct Peers {
     store: StoreId,
     engine: EngineId,
     links: BTreeMap<(StoreId, Lane), Link>,
+    /// Present for a link whose last connection attempt has failed.
+    backoffs: BTreeMap<(StoreId, Lane), Backoff>,
     /// Duplicates that their dialer will close, and connections of engines with another number.
     receive_only: Vec<ReceiveOnly>,
     /// The stores that this process has sent a message to.
@@ -148,13 +150,14 @@ pub(super) struct Peers {
 
 impl Peers {
     pub fn new(dialer: Dialer, store: StoreId, engine: EngineId) -> Self {
-        let (links, receive_only, contacted_stores, stuck_stores) = Default::default();
+        let (links, backoffs, receive_only, contacted_stores, stuck_stores) = Default::default();
         let check_at = Instant::now();
         Self {
             dialer,
             store,
             engine,
             links,
+            backoffs,
             receive_only,
             contacted_stores,
             stuck_stores,
@@ -248,7 +251,13 @@ impl Peers {
         self.links.retain(|&(store, lane), link| {
             if let Err(cause) = link.flush(context, self.store, has_heartbeats(self.engine, lane)) {
                 tracing::debug!(%store, %cause, "replication connection failed");
-                *link = Link::Failed { retry_at: now + SERVERS.raft_heartbeat_interval };
+                let mut delay = SERVERS.raft_heartbeat_interval;
+                if let Link::Connecting { .. } = link {
+                    delay = delay.max(self.backoffs.entry((store, lane)).or_default().next_delay());
+                } else {
+                    self.backoffs.remove(&(store, lane));
+                }
+                *link = Link::Failed { retry_at: now + delay };
                 unreachable_stores.push(store);
             }
             !matches!(link, Link::Failed { retry_at } if *retry_at <= now)
