@@ -95,7 +95,6 @@ for the successor on the same store; the scenario with 5 replicas found that.
 - A moved cluster with one damaged replica can block although nothing is lost; see the section above.
 - A replica that is already admitted does not reconsider when a peer is later found old. Two old disks without witnesses can
   verify each other if the third replica has no evidence against either, or its evidence arrives after their responses.
-- A panic while a snapshot is decoded at the start of a server still stops the server.
 - The simulator treats every panic as a failure, so reopening is covered only by the replication crate's own simulation:
   150 seeds of `panics_among_other_faults_lose_nothing` passed, and as many of `old_disk_among_other_faults_loses_nothing`.
 

@@ -27,6 +27,7 @@ use crate::consensus::INVALID_REPLICA;
 use crate::contacts::Contacts;
 use crate::context::{Context, Resources};
 use crate::event::{Event, StoreFailure};
+use crate::job::catch_panic;
 use crate::job::{DiskCompletion, DiskJob, Job};
 use crate::message::{Body, PeerMessage};
 use crate::replica::{Activity, Replica, SavedReplica};
@@ -111,19 +112,30 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let decode = |recovered: RecoveredReplica| {
             let shard = recovered.shard;
             let length = recovered.snapshot.as_ref().map_or(0, |snapshot| snapshot.state.len());
-            let saved = SavedReplica::decode(recovered);
+            let mut fault = None;
+            let saved = SavedReplica::decode_with(recovered, |base, increments| {
+                catch_panic(|| M::restore_snapshot_chain(base, increments)).unwrap_or_else(
+                    |panic| {
+                        fault = Some(panic);
+                        Ok(M::default())
+                    },
+                )
+            });
             if length >= MIN_REPORTED_STATE_BYTES {
                 tracing::info!(%shard, "decoded a state of {} MB", length / 1_000_000);
             }
             saved
-                .map(|saved| (shard, saved))
+                .map(|saved| (shard, saved, fault))
                 .map_err(|cause| StoreFailure::Undecodable { shard, cause })
         };
+        let mut faults = Vec::new();
         for decoded in map_in_parallel(thread_count, recovered.replicas, decode) {
-            let (shard, saved) = decoded?;
-            replicas.insert(shard, Box::new(Replica::recover(&mut context, saved)));
+            let (shard, saved, fault) = decoded?;
+            let recover = if fault.is_some() { Replica::recover_stopped } else { Replica::recover };
+            replicas.insert(shard, Box::new(recover(&mut context, saved)));
+            faults.extend(fault.map(|fault| (shard, fault)));
         }
-        Ok(Self {
+        let mut host = Self {
             context,
             active_shards: replicas.keys().copied().collect(),
             replicas,
@@ -134,7 +146,9 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             fault_histories: BTreeMap::new(),
             unreadable_placements: BTreeMap::new(),
             next_tick_time,
-        })
+        };
+        faults.into_iter().for_each(|(shard, fault)| host.handle_fault(shard, fault));
+        Ok(host)
     }
 
     /// Creates, updates and deletes replicas. `placements` has the shards that map to this host,

@@ -56,12 +56,19 @@ pub(crate) struct SavedReplica<M> {
 
 impl<M: StateMachine> SavedReplica<M> {
     pub fn decode(recovered: RecoveredReplica) -> Result<Self, DecodeError> {
+        Self::decode_with(recovered, M::restore_snapshot_chain)
+    }
+
+    /// Like [`Self::decode`], with `restore_state` for the snapshot and its increments.
+    pub fn decode_with(
+        recovered: RecoveredReplica,
+        restore_state: impl FnOnce(&Bytes, &[Bytes]) -> Result<M, DecodeError>,
+    ) -> Result<Self, DecodeError> {
         let mut snapshot = None;
         if let Some(stored) = recovered.snapshot {
             let membership = decode_with_membership(&stored.metadata)?;
             let header = SnapshotHeader { index: stored.index.0, term: stored.term.0, membership };
-            snapshot =
-                Some((header, M::restore_snapshot_chain(&stored.state, &stored.increments)?));
+            snapshot = Some((header, restore_state(&stored.state, &stored.increments)?));
         }
         Ok(Self {
             address: Address { shard: recovered.shard, replica: recovered.replica },
@@ -109,6 +116,14 @@ impl<M: StateMachine, T> Replica<M, T> {
         let mut replica = Self::new(context, address, creation, snapshot, WriteTicket::default());
         replica.peers.marks = marks;
         replica.check_peers(context);
+        replica
+    }
+
+    /// Like [`Self::recover`], for a replica without its state. It sends nothing until it is reopened.
+    pub fn recover_stopped(context: &mut Context<M, T>, saved: SavedReplica<M>) -> Self {
+        let SavedReplica { address, creation, snapshot, marks } = saved;
+        let mut replica = Self::new(context, address, creation, snapshot, WriteTicket::default());
+        (replica.peers.marks, replica.is_stopped) = (marks, true);
         replica
     }
 

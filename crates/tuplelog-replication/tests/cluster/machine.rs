@@ -17,6 +17,8 @@ thread_local! {
     pub static MAX_PAYLOAD_BYTES: Cell<usize> = const { Cell::new(400) };
     /// How many more applications of [`Command::Panic`] do panic. Each test has its own thread.
     pub static REMAINING_PANIC_COUNT: Cell<u32> = const { Cell::new(0) };
+    /// How many more restorations of a snapshot panic.
+    pub static REMAINING_RESTORE_PANIC_COUNT: Cell<u32> = const { Cell::new(0) };
     /// Returns the memory of a state with the given number of commands.
     pub static MEMORY_ESTIMATOR: Cell<fn(u64) -> u64> = const { Cell::new(|count| count) };
 }
@@ -90,6 +92,9 @@ impl StateMachine for Recorder {
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
+        let panic_count = REMAINING_RESTORE_PANIC_COUNT.get();
+        REMAINING_RESTORE_PANIC_COUNT.set(panic_count.saturating_sub(1));
+        assert_eq!(panic_count, 0, "as the test asked");
         codec::decode(snapshot)
     }
 

@@ -2,7 +2,7 @@
 
 use tuplelog_protocol::ids::ShardId;
 
-use crate::machine::{Command, REMAINING_PANIC_COUNT};
+use crate::machine::{Command, REMAINING_PANIC_COUNT, REMAINING_RESTORE_PANIC_COUNT};
 use crate::reboots::verify_shard_blocks;
 use crate::simulation::{Simulation, Token};
 
@@ -41,6 +41,24 @@ fn replicas_that_all_panic_once_are_reopened_with_every_command_and_payload() {
         simulation.verify_convergence();
         assert_eq!(REMAINING_PANIC_COUNT.get(), 0);
         assert_eq!(simulation.controller.placements, placements);
+    }
+}
+
+#[test]
+fn panic_in_a_snapshot_at_a_start_stops_only_its_replica_until_that_is_reopened() {
+    for nodes in [&[0][..], &[0, 1, 2]] {
+        let mut simulation = start_cluster(nodes);
+        simulation.run_for(5_000);
+        simulation.kill_node(0);
+        REMAINING_RESTORE_PANIC_COUNT.set(1);
+        simulation.start_node(0);
+        assert_eq!(REMAINING_RESTORE_PANIC_COUNT.get(), 0);
+        simulation.run_until(900, |this| this.get_state(0, 1).is_some());
+        assert!(
+            simulation.get_state(0, 0).is_none() && simulation.get_host(0).has_stopped_replica()
+        );
+        simulation.run_until(10_000, |this| this.get_state(0, 0).is_some());
+        simulation.verify_convergence();
     }
 }
 
