@@ -7,6 +7,8 @@ mod exec;
 mod export;
 mod fields;
 mod finished_peers;
+#[cfg(test)]
+mod fuzzing;
 mod history;
 mod in_worker;
 mod job_branch;

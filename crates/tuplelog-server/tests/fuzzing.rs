@@ -4,7 +4,7 @@
 //! those that it has accepted. A server catches most panics, so a hook records them.
 
 use std::backtrace::Backtrace;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
 use std::panic;
 use std::time::{Duration, Instant};
@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use tuplelog_protocol::call::{Call, CallHeader};
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::codec;
-use tuplelog_protocol::control::{ControlRequest, OpenStream};
+use tuplelog_protocol::control::{ControlRequest, JobChange, OpenStream};
 use tuplelog_protocol::gang::Resources;
 use tuplelog_protocol::ids::{
-    AgentId, AssignmentEpoch, Incarnation, ProcessId, Sequence, ShardId, SpaceId, StoreId,
+    AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId, Sequence, ShardId, ShardKind, SpaceId,
+    StoreId,
 };
 use tuplelog_protocol::job::{
     AgentDescriptor, AssignmentId, Elasticity, JobSpec, Launch, ProcessGroup,
@@ -34,6 +35,10 @@ use tuplelog_server::engine::{
     open_engine,
 };
 use tuplelog_service::ConnectionId;
+use tuplelog_state::StateMachine;
+use tuplelog_state::chunk::ChunkState;
+use tuplelog_state::control::ControlMachine;
+use tuplelog_state::tuple::TupleState;
 use tuplelog_storage::fs::MemoryFileSystem;
 use tuplelog_wire_fixture::{Fuzzer, list_seeds};
 
@@ -57,10 +62,12 @@ struct TestServer {
     dispatcher: Dispatcher,
     /// The encoded body of each request without a reply, by id.
     pending_requests: BTreeMap<RequestId, Bytes>,
-    /// Those of the requests that were valid.
-    corpus: Vec<Bytes>,
+    /// The newest of the requests that were valid, by the bytes that have their variants.
+    corpus: BTreeMap<Bytes, VecDeque<Bytes>>,
     last_id: u64,
     connection: ConnectionId,
+    /// Whether requests that end the job are dropped. Most later ones would only be refused.
+    is_job_protected: bool,
 }
 
 impl TestServer {
@@ -99,9 +106,10 @@ impl TestServer {
             coordinator: Coordinator::new(now, descriptor, settings, seed),
             dispatcher: Dispatcher::new(LAYOUT),
             pending_requests: BTreeMap::new(),
-            corpus: Vec::new(),
+            corpus: BTreeMap::new(),
             last_id: 0,
             connection: ConnectionId(1),
+            is_job_protected: true,
         };
         server.engines[0].0.handle_input(now, EngineInput::Map(create_bootstrap_map(STORE)));
         server.coordinator.handle_servers(now, vec![STORE]);
@@ -110,6 +118,16 @@ impl TestServer {
     }
 
     fn send_body(&mut self, body: Bytes) {
+        if let Ok(ClientMessageBody::Shard(_, Request::Control(request))) = codec::decode(&body)
+            && self.is_job_protected
+            && matches!(
+                *request,
+                ControlRequest::DeleteSpace { .. }
+                    | ControlRequest::ChangeJob { change: JobChange::Cancel, .. }
+            )
+        {
+            return;
+        }
         self.last_id += 1;
         let id = RequestId(self.last_id);
         let frame = [codec::encode(&id), body.clone()].concat().into();
@@ -147,7 +165,9 @@ impl TestServer {
                 Err(Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::NotLeader(_))
             )
         {
-            self.corpus.push(body);
+            let bodies = self.corpus.entry(body.slice(..body.len().min(5))).or_default();
+            bodies.truncate(3);
+            bodies.push_front(body);
         }
     }
 
@@ -251,10 +271,16 @@ impl TestServer {
         }
         spec.groups.push(group);
         self.poll_assignments();
+        let update = ControlRequest::UpdateJob { job: JobId(1), revision: 0, spec: spec.clone() };
         self.send_request(ShardId::CONTROL, ControlRequest::SubmitJob { token: 1, spec });
+        self.send_request(ShardId::CONTROL, update);
         self.run_for(TICK * 4);
+        self.open_workers(1);
+    }
+
+    fn open_workers(&mut self, epoch: u64) {
         for process in (1..=3).map(ProcessId) {
-            let assignment = AssignmentId { process, epoch: AssignmentEpoch(1) };
+            let assignment = AssignmentId { process, epoch: AssignmentEpoch(epoch) };
             let open = OpenStream {
                 assignment,
                 stream_index: 0,
@@ -267,7 +293,8 @@ impl TestServer {
 
     fn run_step(&mut self, fuzzer: &mut Fuzzer, step: u64) {
         match fuzzer.random.u8(..100) {
-            0..30 => self.send_request(ShardId::CONTROL, fuzzer.generate_value::<ControlRequest>()),
+            0..27 => self.send_request(ShardId::CONTROL, fuzzer.generate_value::<ControlRequest>()),
+            27..30 => self.open_workers(fuzzer.random.u64(1..4)),
             30..40 => self.send_request(ShardId::tuple(0), fuzzer.generate_value::<Request>()),
             40..50 => self.send_request(ShardId::chunk(0), fuzzer.generate_value::<Request>()),
             50..62 => {
@@ -283,38 +310,64 @@ impl TestServer {
             }
             62..68 => self.send_body(codec::encode(&fuzzer.generate_value::<ClientMessageBody>())),
             68..95 => {
-                let body = &self.corpus[fuzzer.random.usize(..self.corpus.len())];
+                let bodies = fuzzer.random.choice(self.corpus.values()).unwrap();
+                let body = fuzzer.random.choice(bodies).unwrap();
                 self.send_body(fuzzer.mutate_bytes(body));
             }
             95 => self.reconnect_client(),
-            96 => self.poll_assignments(),
+            96 | 98 => self.poll_assignments(),
             97 if fuzzer.random.u8(..8) == 0 => self.run_for(Duration::from_secs(15)),
             _ => self.run_for(TICK * fuzzer.random.u32(..8)),
         }
     }
 
-    fn audit_states(&self) {
+    fn audit_states(&self, fuzzer: &mut Fuzzer) {
         for (engine, _) in &self.engines {
             let shards = engine.list_applied_indexes();
             assert_eq!(shards.len(), 1, "a replica has stopped");
-            engine.audit_state(shards[0].0);
+            let (shard, _) = shards[0];
+            let snapshot = engine.audit_state(shard);
+            match shard.kind {
+                ShardKind::Control => mutate_snapshot::<ControlMachine>(fuzzer, &snapshot),
+                ShardKind::Tuple => mutate_snapshot::<TupleState>(fuzzer, &snapshot),
+                _ => mutate_snapshot::<ChunkState>(fuzzer, &snapshot),
+            }
         }
     }
+}
+
+/// A snapshot has a checksum, so only a bug can write an invalid one. Its decoder may panic, which stops only
+/// its replica, but must neither abort nor hang.
+fn mutate_snapshot<M: StateMachine>(fuzzer: &mut Fuzzer, snapshot: &[u8]) {
+    M::restore_snapshot(&Bytes::copy_from_slice(snapshot)).unwrap().assert_invariants();
+    let panic_count = PANICS.lock().len();
+    for _ in 0..if snapshot.len() < 64 << 10 { 100 } else { 0 } {
+        let snapshot = fuzzer.mutate_bytes(snapshot);
+        let _ = panic::catch_unwind(|| M::restore_snapshot(&snapshot).is_ok());
+    }
+    PANICS.lock().truncate(panic_count);
 }
 
 fn run_seed(seed: u64) {
     let (mut server, mut fuzzer) = (TestServer::start(seed), Fuzzer::new(seed));
     server.start_job(&mut fuzzer);
-    assert!(server.corpus.len() >= 5, "the server has not accepted the job");
-    fuzzer.boundary_percent = [2, 8, 25][seed as usize % 3];
+    assert_eq!(server.corpus.len(), 4, "the server has not accepted the job");
     for step in 0..STEP_COUNT {
+        fuzzer.boundary_percent = [0, 2, 8, 25][fuzzer.random.usize(..4)];
+        // A request with many ids names a current incarnation only if its numbers are equal.
+        fuzzer.numbers = match fuzzer.random.u8(..4) {
+            0 => vec![1],
+            1 => vec![0, 1, 1, 1, 1, 1, 2],
+            _ => vec![0, 1, 1, 2, 2, 3, 4, 5],
+        };
+        server.is_job_protected = step < STEP_COUNT * 4 / 5;
         server.run_step(&mut fuzzer, step);
         if !PANICS.lock().is_empty() {
             return;
         }
     }
     server.run_for(Duration::from_secs(5));
-    server.audit_states();
+    server.audit_states(&mut fuzzer);
 }
 
 #[test]
