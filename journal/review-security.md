@@ -39,5 +39,5 @@ All of these now call `create_trusted_directory`. The tests change an owner, so 
 - Only the client enforces the limit of 2^23 datagrams for a key. A client that ignores it weakens only its own path.
 - A download does not limit the pieces of a holder to the announced length. Holders have the agent credential.
 - Output files are opened through symbolic links, in a directory whose owner is not checked.
-- An agent divides its descriptors as a server does. With a hard limit below about 2,300, unauthenticated connections can
-  leave it 256 for its workers and checkpoints.
+- Unauthenticated connections could take most descriptors of an agent with a low limit. They now get
+  [at most a quarter](bugs/idle-connections-block-recovery.md).

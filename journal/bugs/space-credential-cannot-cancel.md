@@ -10,6 +10,7 @@ could not confirm its space.
 server: two connections could have different ids for one name, and a listing for the old space would then free live chunks of the new one.
 Skipping forgotten producers needs no new request, but `job delete` frees the chunks of exactly those.
 
-**Cost.** Two requests of wire version 14. Until `upgrade finish`, the commands send the old ones, and so still fail in this case.
+**Cost.** Two requests of wire version 14. Until `upgrade finish`, the commands send the old ones. In this case they then succeed with a warning, and
+leave the chunks to a later command.
 
 **Tests.** `test_space_credential_cancels_a_job_after_a_job_delete`, and `each_credential_runs_exactly_its_documented_commands`.

@@ -14,6 +14,7 @@ use tuplelog_protocol::ids::{ProcessId, Sequence, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{Inspection, Report};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_protocol::message::{Refusal, Request};
+use tuplelog_protocol::space::Space;
 use tuplelog_transport::RequestError;
 
 use crate::{Admin, AdminError, DelayReporter};
@@ -26,6 +27,23 @@ impl Admin {
         report_delay: DelayReporter,
     ) -> Result<(), AdminError> {
         let space = self.find_space(space).await?;
+        match self.free_chunks_of_space(&space, report_delay).await {
+            // Only the requests without the space get this, and a later command frees the chunks.
+            Err(AdminError::Request(RequestError::Refused(Refusal::OutsideSpace(_)))) => {
+                tracing::warn!(
+                    "this credential frees the chunks of interrupted puts only after `upgrade finish`"
+                );
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    async fn free_chunks_of_space(
+        &self,
+        space: &Space,
+        report_delay: DelayReporter,
+    ) -> Result<(), AdminError> {
         let chunk_shards = (0..space.chunk_shard_count).map(ShardId::chunk);
         let listings = chunk_shards.clone().map(|shard| self.list_last_put_chunks(shard, space.id));
         let candidates = try_join_all(listings).await?;

@@ -30,7 +30,7 @@ def test_status_names_no_other_space_to_a_space_credential(space: Space) -> None
     cluster.run_checked("tuple", "put", "--space", space.name, "parameters")
     owner_options = issue_credential(space, space.name)
     space.submit_job(*create_command(program))
-    wait_until(lambda: space.name in cluster.run(*owner_options, "status").stdout, 120)
+    wait_until(lambda: "Recovery targets" in cluster.run(*owner_options, "status").stdout, 120)
     for format_options in ([], ["--json"]):
         result = cluster.run(*options, *format_options, "status")
         assert result.stdout, result.stderr

@@ -202,12 +202,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             if !force {
                 check_groups_are_unused(&admin, &job).await?;
             }
-            let JobSummary { id: job, space, ensembles, .. } = job;
+            let JobSummary { id: job, space, .. } = job;
             admin.request_control(ControlRequest::DeleteJob { job }).await?;
             admin.wait_for_feed(report_pending_shards).await?;
-            if ensembles.iter().any(|ensemble| ensemble.retired_count > 0) {
-                admin.free_abandoned_chunks(&space, report_pending_shards).await?;
-            }
+            // Those of retired members, and those that an interrupted `job cancel` has left.
+            admin.free_abandoned_chunks(&space, report_pending_shards).await?;
             global.print_report(&json!({ "deleted": job }), &format!("deleted job {job}"))?;
         }
     }

@@ -7,8 +7,10 @@ use std::time::Duration;
 use tuplelog::{ANY, Error, OpenOptions, template, tuple};
 use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::call::{Call, CallHeader, Fence, MatchBody, Operation};
+use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, StoreChunk};
+use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::{ControlRequest, JobChange};
-use tuplelog_protocol::ids::{Incarnation, JobId, Sequence, ShardId, TupleId};
+use tuplelog_protocol::ids::{Digest, Incarnation, JobId, ProcessId, Sequence, ShardId, TupleId};
 use tuplelog_protocol::inspect::{Inspection, Report};
 use tuplelog_protocol::message::{FetchMode, Refusal, Request, Response};
 use tuplelog_transport::RequestError;
@@ -185,6 +187,48 @@ fn credential_for_one_space_neither_reads_nor_frees_a_chunk_of_another() {
     });
 
     assert!(cluster.open_process("consumer").take(&template![ANY]).unwrap() == secret);
+}
+
+#[test]
+fn job_delete_frees_the_chunks_that_an_interrupted_cancel_has_left() {
+    let cluster = TestCluster::start(1);
+    let file = issue_credential(&cluster, "own", "--space test");
+    cluster.get_json("run --space test --detach -- sleep 1000");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let admin = runtime.block_on(async { Admin::connect(&file) }).unwrap();
+    let admin = admin.with_timeout(Duration::from_secs(120));
+    let count_chunks =
+        || match runtime.block_on(admin.inspect_shard(ShardId::chunk(0), Inspection::Statistics)) {
+            Ok(Report::Statistics(statistics)) => statistics.chunk_count,
+            result => panic!("{result:?}"),
+        };
+    runtime.block_on(async {
+        let (space, process, sequence) =
+            (admin.find_space("test").await.unwrap().id, ProcessId(1), Sequence(1));
+        let header = CallHeader {
+            space,
+            process,
+            incarnation: Incarnation(1),
+            sequence,
+            call_hash: Default::default(),
+        };
+        let owner = ChunkOwner::Put { sequence, index: 0, digest: Digest([0; 16]) };
+        let store = StoreChunk {
+            header,
+            chunk: ChunkId { process, owner, part: 0 },
+            payload: Payload("x".into()),
+        };
+        admin.request(ShardId::chunk(0), Request::StoreChunk(store)).await.unwrap();
+        let revision = admin.get_job(JobId(1)).await.unwrap().revision;
+        let cancel =
+            ControlRequest::ChangeJob { job: JobId(1), revision, change: JobChange::Cancel };
+        admin.request_control(cancel).await.unwrap();
+    });
+    assert_eq!(count_chunks(), 1);
+
+    run_with(&cluster, &file, "job delete 1", 0);
+
+    assert_eq!(count_chunks(), 0);
 }
 
 #[test]
