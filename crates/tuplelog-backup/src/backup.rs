@@ -33,12 +33,13 @@ pub struct BackupReport {
 /// directory `backup_path`.
 pub fn back_up_directory(directory: &Path, backup_path: &Path) -> Result<BackupReport> {
     check_separation(directory, backup_path)?;
-    let (mut manifest, _locks) = lock_cluster_directory(directory)?;
+    let (mut manifest, locks) = lock_cluster_directory(directory)?;
     let problems = plan_restore(&[&manifest])
         .map_or_else(|refusal| vec![refusal.to_string()], |plan| plan.problems);
     fill_directory(backup_path, PRIVATE_MODE, FILES_NAME, |path| {
         let copied_bytes =
             copy_files(&mut manifest.list_transfers(directory, &path.join(FILES_NAME)))?;
+        locks.iter().try_for_each(StoppedStore::check_lock)?;
         Ok(BackupReport { problems, ..commit_part(path, &manifest, copied_bytes)? })
     })
 }
@@ -80,6 +81,7 @@ pub fn back_up_server(
     fill_directory(&backup_path.join(&name), PRIVATE_MODE, FILES_NAME, |path| {
         let copied_bytes =
             copy_files(&mut [copy.build_transfer(data_path.into(), path.join(FILES_NAME))])?;
+        store.check_lock()?;
         let problems = Vec::from_iter(describe_incomplete_logs(&copy));
         manifest.stores.push(copy);
         Ok(BackupReport { problems, ..commit_part(path, &manifest, copied_bytes)? })

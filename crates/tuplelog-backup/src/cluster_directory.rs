@@ -7,7 +7,9 @@ use tuplelog_protocol::message::Role;
 use tuplelog_replication::StoreFailure;
 use tuplelog_server::{ServerError, StoppedStore};
 use tuplelog_storage::{OpenError, map_in_parallel};
-use tuplelog_transport::{ClusterFile, ClusterPaths, check_restore_completion, list_entries};
+use tuplelog_transport::{
+    ClusterFile, ClusterPaths, check_restore_completion, is_credential_file, list_entries,
+};
 
 use crate::error::{BackupError, Result, describe_io};
 use crate::files::{FileKind, FileRecord};
@@ -97,6 +99,10 @@ fn list_files(
             server_paths.push(path);
         } else if !is_identity && !is_transient {
             let Some(record) = FileRecord::describe(root, path.clone())? else { continue };
+            // `credentials issue` writes one wherever it is asked to.
+            if matches!(record.kind, FileKind::File { .. }) && is_credential_file(&entry) {
+                continue;
+            }
             let is_directory = matches!(record.kind, FileKind::Directory { .. });
             let holds_nodes = ["data", "servers"].contains(&&*text) && entry.is_dir();
             if is_directory || holds_nodes {

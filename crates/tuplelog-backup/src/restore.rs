@@ -8,10 +8,12 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::message::Role;
-use tuplelog_server::RestoredStore;
+use tuplelog_server::{RestoredStore, StoppedStore};
 use tuplelog_storage::fs::ignore_not_found;
 use tuplelog_storage::map_in_parallel;
-use tuplelog_transport::{ClusterFile, ClusterPaths, INCOMPLETE_RESTORE_NAME, list_entries};
+use tuplelog_transport::{
+    ClusterFile, ClusterPaths, INCOMPLETE_RESTORE_NAME, list_entries, remove_tree,
+};
 
 use crate::backup::resolve_server_name;
 use crate::cluster_directory::{add_local_servers, iter_free_server_paths};
@@ -121,9 +123,10 @@ pub fn restore_cluster(
         if let Source::Servers(_) = source {
             report.pending_servers = named_stores.iter().map(|(name, _)| name.clone()).collect();
             write_pending_stores(&copies, directory, named_stores, &report.cluster_id)?;
-        } else if let Source::Directory { root, manifest, .. } = &mut source {
+        } else if let Source::Directory { root, manifest, locks } = &mut source {
             report.copied_bytes =
                 write_stores(root, manifest, directory, named_stores, &report.cluster_id)?;
+            locks.iter().try_for_each(StoppedStore::check_lock)?;
         }
         // An unpacked archive has open lock files, which NFS would keep under other names.
         drop(source);
@@ -184,7 +187,7 @@ fn publish_identity(identity_path: &Path, directory: &Path) -> Result<()> {
 fn complete_directory(directory: &Path) -> Result<()> {
     let staging_path = directory.join(INCOMPLETE_RESTORE_NAME);
     sync_directory(directory)?;
-    fs::remove_dir_all(&staging_path).map_err(describe_io("remove", &staging_path))?;
+    remove_tree(&staging_path).map_err(describe_io("remove", &staging_path))?;
     sync_directory(directory)
 }
 

@@ -14,7 +14,7 @@ use crate::manifest::{FILES_NAME, MANIFEST_NAME, Manifest};
 
 pub(crate) enum Source {
     /// A cluster directory at `root`, or the copy of one.
-    Directory { root: PathBuf, manifest: Box<Manifest>, _locks: Vec<StoppedStore> },
+    Directory { root: PathBuf, manifest: Box<Manifest>, locks: Vec<StoppedStore> },
     /// The manifest of each server. Their files may be on other machines.
     Servers(Vec<Manifest>),
 }
@@ -22,11 +22,25 @@ pub(crate) enum Source {
 impl Source {
     /// Reads the manifests at `path`. An archive is unpacked into the empty `scratch_path`.
     pub fn open(path: &Path, scratch_path: &Path) -> Result<Self> {
-        if !path.metadata().map_err(describe_io("read", path))?.is_dir() {
-            unpack_archive(path, scratch_path)?;
-            let source = Self::lock_directory(scratch_path)?;
-            return source.refuse_external_stores(path, scratch_path).map(|()| source);
+        if path.metadata().map_err(describe_io("read", path))?.is_dir() {
+            return Self::open_directory(path);
         }
+        unpack_archive(path, scratch_path)?;
+        let root = find_archive_root(scratch_path)?;
+        // The parts of single servers are read again by the restore of each.
+        let is_whole =
+            ClusterPaths::new(&root).server_file.exists() || root.join(MANIFEST_NAME).exists();
+        if !is_whole {
+            return Err(BackupError::Refused(format!(
+                "{path:?} is the archive of neither a cluster directory nor the backup of one; if it has \
+                 the backups of single servers, unpack it, and restore that directory"
+            )));
+        }
+        let source = Self::open_directory(&root)?;
+        source.refuse_external_stores(path, scratch_path).map(|()| source)
+    }
+
+    fn open_directory(path: &Path) -> Result<Self> {
         if ClusterPaths::new(path).server_file.exists() {
             return Self::lock_directory(path);
         }
@@ -40,7 +54,7 @@ impl Source {
             return Ok(Self::Directory {
                 root: path.join(FILES_NAME),
                 manifest: manifest.into(),
-                _locks: Vec::new(),
+                locks: Vec::new(),
             });
         }
         let parts = list_entries(path)
@@ -61,15 +75,16 @@ impl Source {
 
     fn lock_directory(path: &Path) -> Result<Self> {
         let (manifest, locks) = lock_cluster_directory(path)?;
-        Ok(Self::Directory { root: path.to_owned(), manifest: manifest.into(), _locks: locks })
+        Ok(Self::Directory { root: path.to_owned(), manifest: manifest.into(), locks })
     }
 
-    /// Fails if the archive that is unpacked in `root` has only a link to a data directory.
-    fn refuse_external_stores(&self, archive_path: &Path, root: &Path) -> Result<()> {
+    /// Fails if the archive that is unpacked in `scratch_path` has only a link to a data directory.
+    fn refuse_external_stores(&self, archive_path: &Path, scratch_path: &Path) -> Result<()> {
+        let Self::Directory { root, manifest, .. } = self else { return Ok(()) };
         let resolve_path = |path: &Path| path.canonicalize().map_err(describe_io("read", path));
-        for store in self.list_manifests().iter().flat_map(|manifest| &manifest.stores) {
+        for store in &manifest.stores {
             let data_path = resolve_path(&root.join(&store.name))?;
-            if !data_path.starts_with(resolve_path(root)?) {
+            if !data_path.starts_with(resolve_path(scratch_path)?) {
                 return Err(BackupError::Refused(format!(
                     "{archive_path:?} lacks {}, and has only a link to {data_path:?}; unpack it, \
                      replace each such link by the copy from the same time, and restore that directory",
@@ -121,6 +136,14 @@ pub(crate) fn read_manifest(path: &Path) -> Result<Manifest> {
     let manifest: Manifest = read_document(&path.join(MANIFEST_NAME))?;
     manifest.stores.iter().try_for_each(|store| FileRecord::check_path(store.name.as_ref()))?;
     Ok(manifest)
+}
+
+/// Skips the directories that lead to the archived one, as in `tar -cf ocean.tar /scratch/ocean`.
+fn find_archive_root(directory: &Path) -> Result<PathBuf> {
+    match &list_entries(directory).map_err(describe_io("list", directory))?[..] {
+        [entry] if entry.is_dir() && !entry.is_symlink() => find_archive_root(entry),
+        _ => Ok(directory.to_owned()),
+    }
 }
 
 fn unpack_archive(archive_path: &Path, directory: &Path) -> Result<()> {

@@ -1,9 +1,9 @@
 //! The empty directory that a backup or a restore fills.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use tuplelog_transport::{create_empty_directory, list_entries};
+use tuplelog_transport::{create_empty_directory, list_entries, remove_tree};
 
 use crate::error::{BackupError, Result, describe_io};
 use crate::files::sync_directory;
@@ -28,12 +28,8 @@ pub(crate) fn fill_directory<T>(
             .unwrap_or_default()
             .into_iter()
             .filter(|entry| *entry != first_path);
-        let _ = others.chain([first_path.clone()]).try_for_each(remove_entry);
+        let _ = others.chain([first_path.clone()]).try_for_each(|path| remove_tree(&path));
     })
-}
-
-fn remove_entry(path: PathBuf) -> std::io::Result<()> {
-    if path.symlink_metadata()?.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
 }
 
 /// Fails if `target`, which need not exist, is within `source`.

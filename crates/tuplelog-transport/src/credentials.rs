@@ -28,6 +28,8 @@ use crate::ticketer::Ticketer;
 pub(crate) const ROLES: [Role; 3] = [Role::Client, Role::Agent, Role::Server];
 /// The TLS library keeps 8 session tickets for the name of the servers, and 8 for that of the agents.
 const MAX_TICKET_COUNT: usize = 16;
+/// A restricted credential, which has two certificates, has under 2 KiB.
+const MAX_CREDENTIAL_BYTES: u64 = 8 << 10;
 /// Starts the line of a renewed authority file that has the id of its cluster.
 pub(crate) const CLUSTER_ID_PREFIX: &str = "Cluster id: ";
 
@@ -55,6 +57,14 @@ pub(crate) fn read_role(certificate: &CertificateDer<'_>) -> Option<Role> {
     }
     let parsed = ParsedCertificate::try_from(certificate).ok()?;
     ROLES.into_iter().find(|&role| verify_server_name(&parsed, &get_certificate_name(role)).is_ok())
+}
+
+/// Returns whether the regular file at `path` is a credential of any cluster, whatever its name.
+pub fn is_credential_file(path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|file| file.len() <= MAX_CREDENTIAL_BYTES)
+        && read_text(path).is_ok_and(|text| text.starts_with("-----BEGIN "))
+        && read_pem::<PrivateKeyDer>(path).is_ok()
+        && read_pem(path).is_ok_and(|certificate| read_role(&certificate).is_some())
 }
 
 /// A new certificate authority. Its key is never stored, so nobody can issue further credentials of a node.

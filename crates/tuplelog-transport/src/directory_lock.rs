@@ -47,6 +47,17 @@ impl DirectoryLock {
         Ok(Some(Self { file, probe_path, stop_sender: None }))
     }
 
+    /// Like [`Self::acquire`] without a timeout, for a reader that cannot write to `directory`. It answers no probe.
+    pub fn acquire_shared(directory: &Path) -> io::Result<Option<Self>> {
+        let file = File::open(directory.join(LOCK_FILE_NAME))?;
+        let probe_path = directory.join(PROBE_FILE_NAME);
+        Ok(check_lock(file.try_lock_shared())?.then_some(Self {
+            file,
+            probe_path,
+            stop_sender: None,
+        }))
+    }
+
     /// Returns whether the lock file was deleted, so that the lock excludes nobody.
     pub fn is_deleted(&self) -> bool {
         !self.file.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
@@ -75,9 +86,14 @@ impl DirectoryLock {
 fn try_lock_file(path: &Path) -> io::Result<Option<File>> {
     // Whoever can open the file can hold its lock.
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
-        Err(TryLockError::WouldBlock) => Ok(None),
+    Ok(check_lock(file.try_lock())?.then_some(file))
+}
+
+/// Returns whether the lock was acquired.
+fn check_lock(result: Result<(), TryLockError>) -> io::Result<bool> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
         Err(TryLockError::Error(cause)) => Err(cause),
     }
 }

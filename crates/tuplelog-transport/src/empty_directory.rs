@@ -1,5 +1,7 @@
 //! Directories that `init`, `backup` and `restore` fill.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -36,4 +38,19 @@ pub fn check_restore_completion(directory: &Path) -> Result<(), ClusterFileError
         true => Err(ClusterFileError::IncompleteRestore { path: directory.to_owned() }),
         false => Ok(()),
     }
+}
+
+/// Like `fs::remove_dir_all`, also for a tree with read-only directories.
+pub fn remove_tree(path: &Path) -> io::Result<()> {
+    if !path.symlink_metadata()?.is_dir() {
+        return fs::remove_file(path);
+    }
+    fs::set_permissions(path, Permissions::from_mode(0o700))?;
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            remove_tree(&entry.path())?;
+        }
+    }
+    fs::remove_dir_all(path)
 }

@@ -61,12 +61,14 @@ pub use cpu_time::{
     StarvationMeter, measure_cpu_time, read_process_cpu_time, read_thread_cpu_time,
 };
 pub use credential_files::renew_credentials;
+pub use credentials::is_credential_file;
 pub use datagram::{DatagramRequest, DatagramServer};
 pub use dialer::Dialer;
 pub use directory_lock::DirectoryLock;
 pub use driver::{Driver, IdleConfig, ReadyList};
 pub use empty_directory::{
     INCOMPLETE_RESTORE_NAME, check_restore_completion, create_empty_directory, list_entries,
+    remove_tree,
 };
 pub use error::{ClusterFileError, ConnectError, ConnectionError};
 pub use fork::{defer_fork, get_fork_count, register_fork_handlers};

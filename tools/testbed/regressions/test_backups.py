@@ -224,3 +224,64 @@ def test_job_that_has_not_started_writes_its_output_to_the_restored_cluster(clus
 
     output_directory = cluster.working_directory / "new/output/waiting"
     wait_until(lambda: any("greeting" in p.read_text() for p in output_directory.glob("*/*.log")))
+
+
+def stop_cluster_with_tuples(cluster):
+    cluster.start("--servers", "1", "--tuple-shards", "1")
+    put_tuples(cluster, "ocean")
+    cluster.stop()
+
+
+def run_without_root(cluster, script):
+    """The user of the script owns the files of the test, and has no capabilities."""
+    prefix = ["unshare", "--map-user=1000", "--map-group=1000"]
+    subprocess.run([*prefix, "sh", "-ec", script], cwd=cluster.working_directory, check=True)
+
+
+def check_restored_tuples(cluster):
+    cluster.run_checked("local", "start", "--dir", "new")
+    tuples = cluster.query_json("--cluster", "new/client.toml", "tuple", "list", "--space", "ocean")
+    assert len(tuples) == TUPLE_COUNT
+
+
+def test_backup_has_no_issued_credential(cluster):
+    stop_cluster_with_tuples(cluster)
+    options = ["--dir", "cluster", "--output-dir", "cluster/reader", "--read-only"]
+    cluster.run_checked("credentials", "issue", *options)
+    shutil.copy(cluster.directory / "server.pem", cluster.directory / "server.old")
+
+    cluster.run_checked("backup", "--dir", "cluster", "backup")
+
+    paths = [path for path in (cluster.working_directory / "backup").rglob("*") if path.is_file()]
+    assert [path for path in paths if b"PRIVATE KEY" in path.read_bytes()] == []
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "cd cluster; mkdir input; touch input/grid; chmod 555 input; tar -cf ../a .; cd ..",
+        "chmod -R a-w cluster; tar -cf a cluster",
+        "tar -cf a $PWD/cluster",
+        "tuplelog backup --dir cluster backup; tar -cf a backup",
+    ],
+    ids=["read-only directory", "write-protected", "absolute path", "backup"],
+)
+def test_archive_is_restored(cluster, script):
+    stop_cluster_with_tuples(cluster)
+    run_without_root(cluster, f"{script}; tuplelog restore a --dir new")
+    check_restored_tuples(cluster)
+
+
+def test_cluster_on_a_read_only_mount_is_copied_only_while_it_is_stopped(cluster):
+    cluster.start("--servers", "1", "--tuple-shards", "1")
+    put_tuples(cluster, "ocean")
+    script = "mkdir -p view; mount -o bind,ro cluster view; tuplelog backup --dir view backup"
+    command = ["unshare", "--mount", "sh", "-ec", script]
+    result = subprocess.run(command, cwd=cluster.working_directory, capture_output=True, text=True)
+    assert "is in use" in result.stderr
+    cluster.stop()
+
+    subprocess.run(command, cwd=cluster.working_directory, check=True)
+
+    cluster.run_checked("restore", "backup", "--dir", "new")
+    check_restored_tuples(cluster)

@@ -78,7 +78,8 @@ impl StoreSummary {
 pub struct StoppedStore {
     path: PathBuf,
     identity: Identity,
-    _lock: DirectoryLock,
+    /// `None` if the directory is read-only and has no lock file.
+    lock: Option<DirectoryLock>,
 }
 
 impl StoppedStore {
@@ -93,17 +94,38 @@ impl StoppedStore {
         {
             return Ok(None);
         }
-        let lock = DirectoryLock::acquire(path, None).map_err(describe_io())?;
-        let mut lock =
-            lock.ok_or_else(|| refuse("is in use; stop every server of the cluster first".into()))?;
-        lock.start_answering().map_err(describe_io())?;
+        let lock = DirectoryLock::acquire(path, None).or_else(|cause| match cause.kind() {
+            io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::PermissionDenied => {
+                DirectoryLock::acquire_shared(path)
+            }
+            _ => Err(cause),
+        });
+        let lock = match lock {
+            Ok(Some(mut lock)) => {
+                Some(lock.start_answering().map(|()| lock).map_err(describe_io())?)
+            }
+            Ok(None) => {
+                return Err(refuse("is in use; stop every server of the cluster first".into()));
+            }
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
+            Err(cause) => return Err(describe_io()(cause)),
+        };
         let identity = (fs::read(&identity_path).map_err(|cause| cause.to_string()))
             .and_then(|text| Identity::decode(&text))
             .map_err(|damage| {
                 ServerError::Damaged(format!("{identity_path:?} is invalid ({damage})"))
             })?;
         identity.check_format_version(path)?;
-        Ok(Some(Self { path: path.to_owned(), identity, _lock: lock }))
+        Ok(Some(Self { path: path.to_owned(), identity, lock }))
+    }
+
+    /// Fails if a server has taken the directory over, because this process answered no probe.
+    pub fn check_lock(&self) -> Result<(), ServerError> {
+        if !self.lock.as_ref().is_some_and(DirectoryLock::is_deleted) {
+            return Ok(());
+        }
+        let problem = "was taken over by a server during the copy; stop it, and try again".into();
+        Err(ServerError::DataDirectory { path: self.path.clone(), problem })
     }
 
     /// Reads every log in parallel, and compares it with its saved mark and its rollback marker. It modifies
@@ -121,6 +143,7 @@ impl StoppedStore {
             }
             let mut file_system = open_log(&path)?;
             file_system.set_log_initialized(true);
+            file_system.set_read_only();
             let mut known_marks = Vec::from_iter(saved_marks.get_mark(engine));
             for directory in &marker_directories {
                 let path = directory.join(format_rollback_marker_name(&self.identity, engine));

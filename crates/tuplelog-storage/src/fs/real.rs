@@ -33,6 +33,8 @@ pub struct RealFileSystem {
     parent_epoch: Option<Arc<OwnershipEpoch>>,
     ballast: Option<Arc<Ballast>>,
     is_log_initialized: bool,
+    /// With which existing files are opened.
+    access_mode: OFlags,
 }
 
 /// What the frames of a log are to a [`BulkQueue`].
@@ -58,6 +60,7 @@ impl RealFileSystem {
             parent_epoch: None,
             ballast: None,
             is_log_initialized: false,
+            access_mode: OFlags::RDWR,
         })
     }
 
@@ -91,6 +94,11 @@ impl RealFileSystem {
         self.is_log_initialized = is_log_initialized;
     }
 
+    /// Opens existing files only for reading, so that a log on a read-only file system can be inspected.
+    pub fn set_read_only(&mut self) {
+        self.access_mode = OFlags::RDONLY;
+    }
+
     /// Lets the log be opened only while the process holds `epoch`, that of its data directory.
     pub fn set_parent_epoch(&mut self, epoch: Arc<OwnershipEpoch>) {
         self.parent_epoch = Some(epoch);
@@ -122,7 +130,7 @@ impl RealFileSystem {
 }
 
 fn open_descriptor(directory: impl AsFd, path: &Path, flags: OFlags) -> Result<OwnedFd, Errno> {
-    rustix::fs::openat(directory, path, flags | OFlags::RDWR | OFlags::CLOEXEC, Mode::from(0o600))
+    rustix::fs::openat(directory, path, flags | OFlags::CLOEXEC, Mode::from(0o600))
 }
 
 pub(super) fn open_direct(
@@ -192,7 +200,11 @@ impl FileSystem for RealFileSystem {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = open_direct(&self.directory, name.as_ref(), OFlags::CREATE | OFlags::TRUNC)?;
+        let file = open_direct(
+            &self.directory,
+            name.as_ref(),
+            OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC,
+        )?;
         Ok(match self.bulk_queue.clone() {
             Some((queue, _)) => Box::new(QueuedFile { file, queue }),
             None => Box::new(file),
@@ -200,7 +212,7 @@ impl FileSystem for RealFileSystem {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = open_direct(&self.directory, name.as_ref(), OFlags::empty())?;
+        let file = open_direct(&self.directory, name.as_ref(), self.access_mode)?;
         Ok(match self.bulk_queue.clone() {
             Some((queue, LogTraffic::Bulk)) => Box::new(QueuedFile { file, queue }),
             Some((queue, LogTraffic::Interactive)) => {
@@ -215,7 +227,7 @@ impl FileSystem for RealFileSystem {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        let file = open_descriptor(&self.directory, name.as_ref(), OFlags::empty())?;
+        let file = open_descriptor(&self.directory, name.as_ref(), OFlags::RDWR)?;
         rustix::fs::unlinkat(&self.directory, name, AtFlags::empty())?;
         self.free_blocks_in_steps(&file.into())
     }

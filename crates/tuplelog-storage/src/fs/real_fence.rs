@@ -22,7 +22,7 @@ impl FenceDirectory for &Path {
         let path = self.join(name);
         // An open with `O_DIRECT` can fail after it has created the file, so it is a second step.
         fs::File::create_new(&path)?;
-        Ok(Box::new(open_direct(CWD, &path, OFlags::empty())?))
+        Ok(Box::new(open_direct(CWD, &path, OFlags::RDWR)?))
     }
 
     fn revoke_fence(&self, name: &str) -> io::Result<()> {

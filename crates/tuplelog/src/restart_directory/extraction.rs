@@ -8,6 +8,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT};
+pub use tuplelog_transport::remove_tree;
 
 use super::index::{Entry, EntryKind, Index};
 use super::links::LinkTargets;
@@ -155,19 +156,4 @@ fn remove_replaced(old_path: &Path, new_path: &Path) -> io::Result<()> {
         }
         _ => Err(ErrorKind::AlreadyExists.into()),
     }
-}
-
-/// Like `fs::remove_dir_all`, also for a tree with read-only directories.
-pub fn remove_tree(path: &Path) -> io::Result<()> {
-    if !path.symlink_metadata()?.is_dir() {
-        return fs::remove_file(path);
-    }
-    fs::set_permissions(path, Permissions::from_mode(0o700))?;
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            remove_tree(&entry.path())?;
-        }
-    }
-    fs::remove_dir_all(path)
 }
