@@ -583,7 +583,7 @@ void tuplelog_fail_process(tuplelog_process *process, bool is_collective);
 void tuplelog_close(tuplelog_process *process);
 
 // Copies `length` bytes of `data` as the state after the last call, and uploads them in the
-// background. With `wait` it returns once they are committed. A replay stores nothing until it ends.
+// background. With `wait` it returns once they are committed. A replay flushes none until it ends.
 tuplelog_status tuplelog_checkpoint(tuplelog_process *process,
                                     const void *data,
                                     size_t length,

@@ -252,7 +252,7 @@ pub extern "C" fn tuplelog_close(process: Option<Box<Handle>>) {
 }
 
 /// Copies `length` bytes of `data` as the state after the last call, and uploads them in the
-/// background. With `wait` it returns once they are committed. A replay stores nothing until it ends.
+/// background. With `wait` it returns once they are committed. A replay flushes none until it ends.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tuplelog_checkpoint(
     process: Option<&mut Handle>,

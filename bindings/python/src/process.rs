@@ -724,7 +724,7 @@ impl Process {
         self.run_call(py, tuplelog::Process::complete_restore)
     }
 
-    /// Store `data` as the state after the last call. A replay stores nothing until it ends.
+    /// Store `data` as the state after the last call. A replay flushes none until it ends.
     ///
     /// It is a buffer, or a mapping of names to fields. The upload runs in the background, unless
     /// `wait` is true.

@@ -191,7 +191,7 @@ define_calls! {
     }
 
     /// Starts to store `data` as the state after the last call, and returns without waiting for the
-    /// upload. A replay stores nothing until it ends.
+    /// upload. A replay flushes none until it ends.
     fn checkpoint(data: impl Into<Bytes>) -> () {
         process.run_checkpoint(CheckpointData::Memory(data.into()), Durability::Eventual)
     }
