@@ -10,6 +10,7 @@
 
 **Rejected, by reasoning.** Calling it at the start. A script with a typo would then open the barrier, and its elastic group would retire members instead of failing the job.
 
-**Cost.** If a changed model rejects its restart files after more than 5 s, other workers may already have continued with the changed program.
+**Cost.** If a changed model rejects its restart files after more than 5 s, other workers may already have continued with the changed program. That was already so for a
+script whose first call precedes its model. The failing worker keeps its checkpoint, since only its own next one frees that.
 
 **Tests.** `test_resumed_job_keeps_checkpoints_beside_a_script_without_calls` and `test_script_that_fails_at_its_start_keeps_the_barrier_closed`.

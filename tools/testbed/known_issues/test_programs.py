@@ -1,6 +1,9 @@
 """Programs whose code, rank or helpers tuplelog does not fully control."""
 
+from testbed.cluster import Cluster
+from testbed.processes import pause_processes
 from testbed.space import Space, create_command
+from testbed.waiting import poll_until, wait_until
 
 
 def test_edit_of_an_undeclared_model_is_refused(space: Space, is_control: bool) -> None:
@@ -36,3 +39,36 @@ def test_late_background_publish_is_not_lost(space: Space, is_control: bool) -> 
     result = space.run_job("--", "tuplelog", "exec", "--state-dir=state", "--", "sh", "-c", script)
     is_published = (space.cluster.working_directory / "result").exists()
     assert is_published or (result.returncode != 0 and not is_control)
+
+
+def test_put_after_an_import_needs_no_control_shard(cluster: Cluster, is_control: bool) -> None:
+    cluster.start("--servers", "2", "--agents", "1", "--tuple-shards", "4", "--lease", "10m")
+    [name] = cluster.get_status()["shards"][0]["servers"]
+    [server] = [node for node in cluster.get_nodes("server") if node.name == name]
+    space, directory = Space(cluster, "late"), cluster.working_directory
+
+    def is_on_other_server(tag: str) -> bool:
+        cluster.run_checked("tuple", "put", "--space", space.name, tag, "0")
+        shards = [shard for shard in cluster.get_status()["shards"] if shard["servers"] != [name]]
+        return any(shard["statistics"]["tuple_count"] for shard in shards)
+
+    tag = next(filter(is_on_other_server, (f"tag-{index}" for index in range(100))))
+    (directory / "physics.py").touch()
+    program = """
+    import os, pathlib, sys, time, tuplelog
+    sys.argv[1] == "True" and __import__("physics")
+    with tuplelog.open() as process:
+        process.put((sys.argv[2], 0))
+        pathlib.Path("opened").touch()
+        while not os.path.exists("paused"):
+            time.sleep(0.05)
+        import physics
+        process.put((sys.argv[2], 0))
+        pathlib.Path("done").touch()
+    """
+    space.submit_job(*create_command(program, is_control, tag))
+    wait_until((directory / "opened").exists)
+
+    with pause_processes([server.pid]):
+        (directory / "paused").touch()
+        assert poll_until((directory / "done").exists, 15)

@@ -2,9 +2,6 @@
 //! read again.
 //!
 //! A later file is pinned by its path, since the members of a group may load different files under one name.
-//!
-//! Calls need no control shard (P5), so they wait only briefly for the pin of a file that is older than this OS process.
-//! A checkpoint and a `finish` wait for every pin. So a replay compares all calls that an unpinned file has caused.
 
 use std::collections::BTreeSet;
 use std::ffi::{OsString, c_int, c_void};
@@ -14,13 +11,12 @@ use std::pin::pin;
 use std::time::{Duration, Instant, SystemTime};
 use std::{env, io};
 
-use tokio::task::JoinSet;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{Digest, ShardId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::Refusal;
-use tuplelog_protocol::program::{Program, ProgramCheck, ProgramCheckResult, ProgramFile};
-use tuplelog_protocol::timing::{POLLING, SERVERS};
+use tuplelog_protocol::program::{Program, ProgramCheckResult, ProgramFile};
+use tuplelog_protocol::timing::POLLING;
 use tuplelog_session::SessionOptions;
 use tuplelog_transport::{ClusterClient, Dialer, RequestError};
 
@@ -31,7 +27,6 @@ use super::file_digest::{
 use super::libraries::list_libraries;
 use super::versions::{Version, read_version};
 use super::{CLIENT_PACKAGE, Script, is_client_library, is_system_file, name_declared_file};
-use crate::fork::ProcessLocal;
 use crate::host_program::run_blocking;
 use crate::{AsyncProcess, Error, Process, Result};
 
@@ -113,12 +108,12 @@ impl ProgramSnapshot {
         Ok(())
     }
 
-    /// Adds the modules and the libraries to `program` that are new. Returns whether one may have been edited.
+    /// Adds the modules and the libraries to `program` that are new.
     fn hash_new_files(
         &mut self,
         modules: Vec<LoadedModule>,
         program: &mut Program,
-    ) -> io::Result<bool> {
+    ) -> io::Result<()> {
         let load_count = count_library_loads();
         let has_new_library =
             std::mem::replace(&mut self.library_load_count, load_count) != load_count;
@@ -136,10 +131,8 @@ impl ProgramSnapshot {
                     .map(|library| (library.path, library.build_id_digest, None, None)),
             );
         let mut hasher = FileHasher::lock(self.cache_directory.as_deref());
-        let mut has_edit = false;
         for (path, digest, load_time, source) in files {
             if self.loaded_paths.insert(path.clone()) && self.is_pinnable(&path) {
-                has_edit |= is_newer_than_process(&path);
                 let loaded_digest = source.map(|source| Digest::compute(&source));
                 let digest = digest
                     .map_or_else(|| hasher.hash_late_file(&path, load_time, loaded_digest), Ok);
@@ -149,7 +142,7 @@ impl ProgramSnapshot {
                     .extend(ignore_missing(digest)?.map(|digest| ProgramFile { name, digest }));
             }
         }
-        hasher.check_versions().map(|()| has_edit)
+        hasher.check_versions()
     }
 
     /// Libraries generate code in temporary and cache directories, with other bytes at each start or on each machine.
@@ -206,8 +199,6 @@ pub(crate) struct ProgramMonitor {
     assignment: AssignmentId,
     main: ProgramFile,
     deadline: Option<Duration>,
-    /// The checks whose results have yet to be read.
-    pins: ProcessLocal<JoinSet<Result<()>>>,
 }
 
 impl ProgramMonitor {
@@ -224,46 +215,12 @@ impl ProgramMonitor {
             assignment: options.assignment?,
             main: options.program.as_ref()?.main.clone(),
             deadline: options.deadline,
-            pins: ProcessLocal::new(JoinSet::new()),
         }))
-    }
-}
-
-/// Sends `check`, and `files` on request. It has a connection of its own, because the session may be in an exchange.
-async fn pin_program(
-    dialer: Dialer,
-    process: String,
-    mut check: ProgramCheck,
-    mut files: Vec<ProgramFile>,
-) -> Result<()> {
-    let client = ClusterClient::new(dialer);
-    loop {
-        let error = match client.request_control(ControlRequest::CheckProgram(check.clone())).await
-        {
-            Ok(Some(ControlResponse::Program(ProgramCheckResult::Pinned))) => return Ok(()),
-            Ok(Some(ControlResponse::Program(ProgramCheckResult::FilesNeeded)))
-                if check.files.is_none() =>
-            {
-                check.files = Some(std::mem::take(&mut files));
-                continue;
-            }
-            Ok(Some(ControlResponse::Program(ProgramCheckResult::Changed(cause)))) => {
-                Error::ProgramChanged { process, cause }
-            }
-            Ok(_) => Error::InvalidResponse("a check of the program got another answer".into()),
-            Err(RequestError::Refused(Refusal::Fenced { current })) => {
-                Error::Fenced { process, current }
-            }
-            Err(RequestError::Refused(Refusal::Finished)) => Error::AlreadyFinished { process },
-            Err(cause) => Error::Refused(cause.to_string()),
-        };
-        return Err(error);
     }
 }
 
 impl AsyncProcess {
     /// Pins `modules` and the libraries that are new, and compares the files that have changed. An error is fatal.
-    /// Without `modules`, it leaves no pin pending.
     pub(crate) async fn check_program(&mut self, modules: Vec<LoadedModule>) -> Result<()> {
         let Some(monitor) = self.program_monitor.as_mut() else { return Ok(()) };
         let Some(mut snapshot) = monitor.snapshot.take() else {
@@ -272,24 +229,23 @@ impl AsyncProcess {
             return self.check_failure();
         };
         let mut program = Program { main: monitor.main.clone(), files: Vec::new() };
-        let is_import = !modules.is_empty();
-        let mut result = Ok(false);
         // `tuplelog exec` has one thread, which a hung file system must not block.
-        if monitor.checks_each_call || is_import || snapshot.is_outdated() {
+        let result = if monitor.checks_each_call || !modules.is_empty() || snapshot.is_outdated() {
             let hash_files = move || {
-                let result = snapshot.hash_changed_files(&mut program).and_then(|()| {
-                    let has_changed_file = !program.files.is_empty();
-                    Ok(snapshot.hash_new_files(modules, &mut program)? || has_changed_file)
-                });
-                (snapshot, program, result)
+                let result = (snapshot.hash_changed_files(&mut program))
+                    .and_then(|()| snapshot.hash_new_files(modules, &mut program));
+                (snapshot, result.map(|()| program))
             };
-            (snapshot, program, result) = run_blocking(hash_files).await;
-        }
-        let result = match result {
-            Ok(has_edit) => Box::pin(self.await_pins(program, is_import && !has_edit)).await,
-            Err(cause) => Err(Error::Configuration(format!(
-                "cannot identify the files of this program: {cause}"
-            ))),
+            let program;
+            (snapshot, program) = run_blocking(hash_files).await;
+            match program {
+                Ok(program) => Box::pin(self.pin_program(program)).await,
+                Err(cause) => Err(Error::Configuration(format!(
+                    "cannot identify the files of this program: {cause}"
+                ))),
+            }
+        } else {
+            Ok(())
         };
         self.program_monitor.as_mut().expect("it was present above").snapshot = Some(snapshot);
         result.or_else(|error| {
@@ -298,38 +254,38 @@ impl AsyncProcess {
         })
     }
 
-    /// Starts to pin `program`, and waits for all pins. With `may_defer`, an outage of the control shard ends that wait.
-    async fn await_pins(&mut self, mut program: Program, may_defer: bool) -> Result<()> {
-        let monitor = self.program_monitor.as_mut().expect("only a monitor finds files");
-        let (mut pins, deadline) = (std::mem::take(monitor.pins.get_mut()?), monitor.deadline);
-        while let Some(result) = pins.try_join_next() {
-            result.unwrap_or(Err(Error::Interrupted))?;
-        }
-        // The outage has already delayed the call that left a pin pending.
-        let delay = if pins.is_empty() { SERVERS.failover_time } else { Duration::ZERO };
-        if !program.files.is_empty() || program.main != monitor.main {
-            program.files.sort_by(|first, second| first.name.cmp(&second.name));
-            let check = program.build_check(monitor.assignment, self.identity.stream_index);
-            let (dialer, process) = (monitor.dialer.clone(), self.identity.name.clone());
-            pins.spawn(pin_program(dialer, process, check, program.files));
-        }
-        if pins.is_empty() {
+    /// It has a connection of its own, because the session may be in an exchange.
+    async fn pin_program(&self, mut program: Program) -> Result<()> {
+        let monitor = self.program_monitor.as_ref().expect("only a monitor finds files");
+        if program.files.is_empty() && program.main == monitor.main {
             return Ok(());
         }
-        let join_pins = async {
-            while let Some(result) = pins.join_next().await {
-                result.unwrap_or(Err(Error::Interrupted))?;
-            }
-            Ok::<_, Error>(())
-        };
-        if may_defer {
-            let join_briefly = tokio::time::timeout(delay, join_pins);
-            self.wait_for_control(join_briefly, None).await?.unwrap_or(Ok(()))?;
-        } else {
-            self.wait_for_control(join_pins, deadline).await??;
+        program.files.sort_by(|first, second| first.name.cmp(&second.name));
+        let mut check = program.build_check(monitor.assignment, self.identity.stream_index);
+        let (client, process) =
+            (ClusterClient::new(monitor.dialer.clone()), self.identity.name.clone());
+        loop {
+            let request = client.request_control(ControlRequest::CheckProgram(check.clone()));
+            let error = match self.wait_for_control(request, monitor.deadline).await? {
+                Ok(Some(ControlResponse::Program(ProgramCheckResult::Pinned))) => return Ok(()),
+                Ok(Some(ControlResponse::Program(ProgramCheckResult::FilesNeeded)))
+                    if check.files.is_none() =>
+                {
+                    check.files = Some(std::mem::take(&mut program.files));
+                    continue;
+                }
+                Ok(Some(ControlResponse::Program(ProgramCheckResult::Changed(cause)))) => {
+                    Error::ProgramChanged { process, cause }
+                }
+                Ok(_) => Error::InvalidResponse("a check of the program got another answer".into()),
+                Err(RequestError::Refused(Refusal::Fenced { current })) => {
+                    Error::Fenced { process, current }
+                }
+                Err(RequestError::Refused(Refusal::Finished)) => Error::AlreadyFinished { process },
+                Err(cause) => Error::Refused(cause.to_string()),
+            };
+            return Err(error);
         }
-        *self.program_monitor.as_mut().expect("it was present above").pins.get_mut()? = pins;
-        Ok(())
     }
 
     /// Ends like a call of the session: at its deadline or its failure, and not by the progress timeout.
