@@ -14,6 +14,8 @@ pub(crate) struct FailureDetector {
     suspicions: BTreeMap<StoreId, Range<Instant>>,
     /// The servers that have completed no request as a leader since they failed.
     failed_stores: BTreeSet<StoreId>,
+    /// Until when each server that delivered far slower than another gets no fetch that another can serve.
+    slow_stores: BTreeMap<StoreId, Instant>,
     /// The first failure since the last message of any server.
     first_failure_at: Option<Instant>,
 }
@@ -28,6 +30,14 @@ impl FailureDetector {
         (self.suspicions.get(&store)).is_some_and(|period| {
             (period.start + config.suspicion_duration..period.end).contains(&now)
         })
+    }
+
+    pub fn is_slow(&self, now: Instant, store: StoreId) -> bool {
+        self.slow_stores.get(&store).is_some_and(|&end| now < end)
+    }
+
+    pub fn mark_slow(&mut self, config: &RouterConfig, now: Instant, store: StoreId) {
+        self.slow_stores.insert(store, now + config.suspicion_duration);
     }
 
     pub fn has_unresolved_failure(&self, store: StoreId) -> bool {

@@ -4,6 +4,7 @@
 //! through [`Endpoint`]. It depends only on `tuplelog-protocol`.
 
 mod config;
+mod delivery_rates;
 mod endpoint;
 mod failure_detector;
 mod forwarder;

@@ -66,6 +66,8 @@ pub(crate) struct PendingRequest {
     pub postponed_at: Option<Instant>,
     /// Until then its reply may be in transit, so a timeout of another request at its server does not move it.
     pub in_transit_until: Option<Instant>,
+    /// For a fetch: the payload bytes that its server had delivered at `sent_at`.
+    pub delivered_bytes: u64,
     /// The connections that have failed after `postponed_at`.
     pub interruption_count: u32,
     pub failure_count: u32,
@@ -92,6 +94,7 @@ impl PendingRequest {
         Self {
             upload_bytes,
             in_transit_until: None,
+            delivered_bytes: 0,
             interruption_count: 0,
             message: Arc::new(message),
             target: None,
@@ -140,6 +143,10 @@ impl PendingRequest {
 
     pub fn needs_leader(&self) -> bool {
         matches!(&self.message.body, ClientMessageBody::Shard(_, request) if !request.is_fetch())
+    }
+
+    pub fn is_fetch(&self) -> bool {
+        matches!(&self.message.body, ClientMessageBody::Shard(_, request) if request.is_fetch())
     }
 
     /// Returns whether the request is at a leader, whose successor announces itself. That leader gets a
@@ -327,8 +334,8 @@ impl PendingRequest {
     }
 
     pub fn back_off(&mut self, config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) {
-        let is_fetch = self.get_shard().is_some() && !self.needs_leader();
-        let is_costly = self.busy_cause.is_some() && (is_fetch || self.is_large_upload(config));
+        let is_costly =
+            self.busy_cause.is_some() && (self.is_fetch() || self.is_large_upload(config));
         let max_backoff = if is_costly { config.max_busy_backoff } else { config.max_backoff };
         let backoff = (config.min_backoff * (1 << self.failure_count.min(10))).min(max_backoff);
         self.failure_count = self.failure_count.saturating_add(1);

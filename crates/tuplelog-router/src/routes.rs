@@ -79,16 +79,19 @@ impl Routes {
         Self::choose_among(detector, now, &self.shards.get(&shard)?.replicas, self.replica_rotation)
     }
 
-    /// Chooses in turn among the replicas of `shard` that have no unresolved failure. A route lists a
-    /// dead follower until its leader changes, and each attempt at it would cost a call its timeout.
+    /// Chooses in turn among the replicas of `shard` that are not slow and have no unresolved failure. A route
+    /// lists a dead follower until its leader changes, and each attempt at it would cost a call its timeout.
     pub fn choose_responsive_replica(
         &mut self,
         detector: &FailureDetector,
+        now: Instant,
         shard: ShardId,
         prefers_leader: bool,
     ) -> Option<StoreId> {
         let route = self.shards.get(&shard)?;
-        let is_responsive = |store: &StoreId| !detector.has_unresolved_failure(*store);
+        let is_responsive = |store: &StoreId| {
+            !detector.has_unresolved_failure(*store) && !detector.is_slow(now, *store)
+        };
         if prefers_leader && route.leader.is_some_and(|leader| is_responsive(&leader)) {
             return route.leader;
         }
@@ -112,7 +115,9 @@ impl Routes {
         rotation: usize,
     ) -> Option<StoreId> {
         let (before, after) = stores.split_at(rotation.checked_rem(stores.len())?);
-        let mut rotated = after.iter().chain(before).copied();
-        rotated.find(|&store| !detector.is_suspected(now, store)).or(Some(after[0]))
+        let rotated = after.iter().chain(before).copied();
+        let mut trusted = rotated.filter(|&store| !detector.is_suspected(now, store));
+        let fast = trusted.clone().find(|&store| !detector.is_slow(now, store));
+        fast.or_else(|| trusted.next()).or(Some(after[0]))
     }
 }

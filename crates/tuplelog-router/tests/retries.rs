@@ -1,5 +1,6 @@
 //! The retry behaviour of the router, against scripted servers.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::admission::{Claim, Priority, Resource, Shortfall};
@@ -11,6 +12,7 @@ use tuplelog_protocol::ids::{
     CheckpointId, Digest, ProcessId, Sequence, ShardId, StoreId, Term, TupleId,
 };
 use tuplelog_protocol::inspect::Report;
+use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{
     BusyCause, Channel, ClientMessageBody, FetchMode, Refusal, Request, RequestId, Response,
     ServerMessage, ServerRequest,
@@ -237,6 +239,70 @@ fn fetch_outlasts_a_pause_of_its_transfer_in_proportion_to_its_age() {
         }
         assert_eq!(fixture.advance(pause_ms - 10), []);
         assert_eq!(fixture.advance(20).len(), 1);
+    }
+}
+
+/// Downloads 30 chunks through a window of 8, from servers that take `chunk_ms` for each. Returns the
+/// milliseconds that this took, and the number of transmitted fetches.
+fn download_chunks(chunk_ms: [u64; 3]) -> (u64, usize) {
+    let mut fixture = Fixture::with_chunk_shard();
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+    let payloads = Response::Payloads(vec![Some(Payload(vec![0; CHUNK_BYTES].into()))]);
+    let mut queues: [VecDeque<(u64, RequestId)>; 3] = Default::default();
+    let (mut window, mut completed_ids) = (VecDeque::new(), Vec::new());
+    let (mut remaining_count, mut sent_count) = (30, 0);
+    for time_ms in (0..1_000_000).step_by(10) {
+        while window.pop_front_if(|id| completed_ids.contains(id)).is_some() {}
+        while window.len() < 8 && remaining_count > 0 {
+            let request = Request::FetchChunk(create_chunk().chunk, FetchMode::Declinable);
+            window.push_back(fixture.send(request));
+            remaining_count -= 1;
+        }
+        if window.is_empty() {
+            return (time_ms, sent_count);
+        }
+        if fixture.router.poll_timeout().is_some_and(|timeout| timeout <= fixture.now) {
+            fixture.router.handle_timeout(fixture.now);
+        }
+        while let Some(transmit) = fixture.router.poll_transmit() {
+            let (id, index) = (transmit.message.id, transmit.store.0 as usize - 1);
+            if let ClientMessageBody::Shard(..) = transmit.message.body {
+                let start_ms = queues[index].back().map_or(time_ms, |(end_ms, _)| *end_ms);
+                queues[index].push_back((start_ms + chunk_ms[index], id));
+                sent_count += 1;
+            } else {
+                let routes = Response::Routes(vec![fixture.route.clone()]);
+                fixture.reply(transmit.store, id, Ok(routes));
+            }
+        }
+        for (store, queue) in STORES.into_iter().zip(&mut queues) {
+            if let Some((_, id)) = queue.pop_front_if(|(end_ms, _)| *end_ms <= time_ms) {
+                fixture.reply(store, id, Ok(payloads.clone()));
+            } else if !queue.is_empty() {
+                fixture.router.handle_partial_message(fixture.now, store);
+            }
+        }
+        let completions = std::iter::from_fn(|| fixture.router.poll_completion());
+        completed_ids.extend(completions.map(|completion| completion.id));
+        fixture.now += Duration::from_millis(10);
+    }
+    panic!("the download with {chunk_ms:?} did not end");
+}
+
+#[test]
+fn download_leaves_the_replicas_that_are_far_slower_than_another() {
+    for slow_ms in [1_000, 8_000, 200_000] {
+        for chunk_ms in [[slow_ms, 40, 40], [40, 40, slow_ms], [slow_ms, 40, slow_ms]] {
+            let (time_ms, sent_count) = download_chunks(chunk_ms);
+            assert!(time_ms < 3_000 && sent_count <= 36, "{chunk_ms:?}: {time_ms} {sent_count}");
+        }
+    }
+}
+
+#[test]
+fn download_repeats_no_fetch_while_the_rates_of_the_replicas_are_similar() {
+    for chunk_ms in [[40, 40, 40], [1_000, 2_000, 3_500], [20_000, 8_000, 30_000]] {
+        assert_eq!(download_chunks(chunk_ms).1, 30, "{chunk_ms:?}");
     }
 }
 

@@ -30,6 +30,7 @@ use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 use self::links::{FailureReports, PROBE_NUMBER};
 use self::queries::RouteQueries;
 use crate::config::RouterConfig;
+use crate::delivery_rates::DeliveryRates;
 use crate::endpoint::{Endpoint, Transmit};
 use crate::failure_detector::FailureDetector;
 use crate::gateways::Gateways;
@@ -67,6 +68,7 @@ pub struct Router {
     fan_out_reply_at: Option<Instant>,
     /// When bytes of a long message last moved to or from each server, if no timeout reflects that yet.
     progress_times: BTreeMap<StoreId, Instant>,
+    delivery_rates: DeliveryRates,
     homes: Homes,
     links: LinkMonitor,
     failure_reports: Option<FailureReports>,
@@ -104,6 +106,7 @@ impl Router {
             gateways: Gateways::default(),
             fan_out_reply_at: None,
             progress_times: BTreeMap::new(),
+            delivery_rates: DeliveryRates::default(),
             homes: Homes::new(seed),
             links: LinkMonitor::new(config.probes),
             failure_reports: None,
@@ -330,6 +333,7 @@ impl Router {
                 .then(|| {
                     self.routes.choose_responsive_replica(
                         &self.detector,
+                        now,
                         shard,
                         request.prefers_leader,
                     )
@@ -350,6 +354,9 @@ impl Router {
         };
         request.send_at = now + request.get_timeout(&self.config);
         request.sent_at = now;
+        if request.is_fetch() {
+            request.delivered_bytes = self.delivery_rates.get_total_bytes(store);
+        }
         let message = request.select_message(now, self.claim);
         self.transmits.push_back(Transmit { store, channel: request.get_channel(), message });
         // A take that blocks gets no reply, and the periodic queries avoid a suspected server, so
@@ -373,8 +380,8 @@ impl Router {
         id: RequestId,
         result: Result<Response, Refusal>,
     ) {
-        if matches!(result, Ok(Response::Payloads(_))) {
-            self.record_transfer_progress(now, from);
+        if let Ok(Response::Payloads(payloads)) = &result {
+            self.record_payloads(now, from, id, payloads);
         }
         let Some(mut request) = self.pending.remove(&id.0) else { return };
         request.bulk_failure = None;
@@ -515,7 +522,7 @@ impl Endpoint for Router {
     }
 
     fn handle_partial_message(&mut self, now: Instant, store: StoreId) {
-        self.record_transfer_progress(now, store);
+        self.record_download_progress(now, store);
     }
 
     fn handle_upload_progress(&mut self, now: Instant, store: StoreId) {
@@ -564,6 +571,7 @@ impl Endpoint for Router {
         self.extend_transfer_timeouts();
         self.expire_query(now);
         self.abandon_silent_servers(now);
+        self.abandon_slow_replicas(now);
         self.handle_link_timeout(now);
         let due_requests: Vec<_> =
             self.pending.extract_if(.., |_, request| request.send_at <= now).collect();
