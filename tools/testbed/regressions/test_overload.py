@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import signal
 import subprocess
 import threading
 import time
@@ -16,7 +17,7 @@ import pytest
 import tuplelog
 from testbed.cluster import Cluster
 from testbed.network import drop_packets, run_shell
-from testbed.processes import kill_processes
+from testbed.processes import kill_processes, send_signal
 from testbed.space import MIB, Space, create_command, fork_client
 from testbed.waiting import wait_until
 
@@ -240,6 +241,25 @@ def test_throttled_writers_do_not_delay_another_machine(
         with space.open(deadline=120) as process:
             put_field(process, -1)
         assert sum_bytes() - first_bytes < 96 * MIB
+
+
+def test_paused_writers_leave_the_budget_together(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each leaves it after 2 s, so one after the other they would exceed the deadline."""
+    space, payload = start_cluster(cluster, monkeypatch, "--servers", "1"), os.urandom(4_000_000)
+
+    def put_field(process: tuplelog.Process, rank: int) -> None:
+        process.put(("field", rank, payload))
+
+    with (
+        cap_links([CLIENT_IP], "50mbit", "src") as sum_bytes,
+        fork_client(run_together, space, 96, put_field) as pid,
+    ):
+        wait_until(lambda: sum_bytes() > 40e6)
+        send_signal([pid], signal.SIGSTOP)
+        with space.open(deadline=60) as process:
+            put_field(process, -1)
 
 
 def start_workers(space: Space, count: int, call: str) -> None:

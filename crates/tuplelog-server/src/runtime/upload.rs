@@ -23,6 +23,7 @@ const PROMPT_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
 const SLOW_BUDGET_BYTES: usize = 4 * MAX_FRAME_BYTES;
 
 /// The budget of the connections of one channel.
+#[derive(Clone)]
 pub(super) struct UploadBudget {
     prompt: Arc<Semaphore>,
     slow: Arc<Semaphore>,
@@ -36,10 +37,16 @@ impl UploadBudget {
             [PROMPT_BUDGET_BYTES, SLOW_BUDGET_BYTES].map(|length| Arc::new(Semaphore::new(length)));
         Self { prompt, slow, exempt_bytes }
     }
+
+    /// Returns whether a frame that becomes slow may have to stay in the prompt budget.
+    fn is_contended(&self) -> bool {
+        self.slow.available_permits() < PROMPT_BUDGET_BYTES
+    }
 }
 
-/// Limits the frames of one machine to about what it delivers within `CALLS.grant_timeout`, and to one at
-/// least. More would only arrive more slowly, and occupy the budget for longer.
+/// While the budget is contended, this limits the frames of one machine to about what it delivers within
+/// `CALLS.grant_timeout`, and to one at least. Otherwise it limits nothing, because a frame is also slow if its
+/// sender has paused or loses packets, while the link is idle.
 #[derive(Default)]
 pub(super) struct UploadWindow {
     /// Held by the one frame of the machine that waits for the budget, so that machines take turns.
@@ -65,14 +72,18 @@ impl WindowPermit {
     /// Waits until a frame of `length` fits both `window` and `budget`.
     async fn acquire(
         window: Arc<UploadWindow>,
-        budget: Arc<Semaphore>,
+        budget: UploadBudget,
         length: usize,
     ) -> (Self, OwnedSemaphorePermit) {
         let turn = window.turn.lock().await;
-        let has_capacity =
-            |own: &WindowUsage| own.used_bytes == 0 || own.used_bytes + length <= own.limit_bytes;
+        // Each frame of the machine updates the usage once a second, which repeats this check.
+        let has_capacity = |own: &WindowUsage| {
+            own.used_bytes == 0
+                || own.used_bytes + length <= own.limit_bytes
+                || !budget.is_contended()
+        };
         window.usage.subscribe().wait_for(has_capacity).await.expect("the window has the sender");
-        let permit = acquire_budget(budget, length).await;
+        let permit = acquire_budget(budget.prompt, length).await;
         window.usage.send_modify(|own| own.used_bytes += length);
         drop(turn);
         (Self { window, length, is_slow: false }, permit)
@@ -129,7 +140,7 @@ impl Upload {
             *self = match missing_bytes <= budget.exempt_bytes {
                 true => Self::Unbudgeted,
                 false => {
-                    let (window, budget) = (Arc::clone(window), Arc::clone(&budget.prompt));
+                    let (window, budget) = (Arc::clone(window), budget.clone());
                     Self::Waiting(WindowPermit::acquire(window, budget, missing_bytes).boxed())
                 }
             };
