@@ -30,6 +30,7 @@ remaining rack.
 
 The cost is real with exactly three racks: if a disk dies while a rack is down, its shards have one current copy, and need
 `restore --accept-data-loss`. With four racks or more, the repair simply uses another rack.
+`test_shards_serve_after_a_disk_dies_while_one_of_three_racks_is_down` is expected to fail.
 
 ## Which racks count
 

@@ -29,5 +29,5 @@ With one replica, the start token of the data directory is what detects an old c
 A token on each drive would need a protocol for a crash between them, so further drives need 3 or 5 replicas.
 
 **Not built or measured.** A restore onto several drives. Balancing by the free space of a drive: shards are spread by number, so the
-smallest drive of a kind limits it, and the planner sees only the sum. The tests use directories of one file system, so no gain in
+smallest drive of a kind limits it. The planner [limits moves by each drive](bugs/drain-overfills-drives.md), and balances the sum. The tests use directories of one file system, so no gain in
 throughput is claimed.

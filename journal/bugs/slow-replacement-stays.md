@@ -1,11 +1,14 @@
-# A new replica on a slow server is never replaced
+# A new replica on a slow server was never replaced
 
 **Found by** a model that tested the replacement of lagging replicas, and did not write it. Release 0.9.0 has it too.
 
 **How it shows.** A repair, a drain or the move of a lagging replica picks a server whose link is below the write rate of the shard. The move never ends, although another server is idle.
 
-**Cause.** The planner ignores the lag of a joining member while the member that it replaces is still listed.
+**Cause.** The planner ignored the lag of a joining member while the member that it replaces was still listed.
 
-**Open.** To try: remove a joining member that lags if another target exists that is not evicted.
+**Fix.** Such a member is exchanged for one on a server that is not evicted, if one can take it. It is removed before that choice, because with three racks the new target is in its rack. Without a target it stays.
+A catch-up also counts as lag once an evicted server has copied nothing for 30 s.
 
-**Test.** `tools/testbed/known_issues/test_slow_replacements.py`, expected to fail.
+**Rejected by reasoning.** That timeout for every server: a healthy one may wait as long for its leaders in a large repair, and would lose what it has copied.
+
+**Tests.** `replacement_that_stays_behind_yields_only_to_a_server_that_is_not_evicted` and `test_new_replica_that_stays_behind_is_replaced`.

@@ -87,7 +87,11 @@ impl ClientMessageBody {
                 | Request::Inspect(Inspection::ChunkOwnersOfSpace { .. }),
             ) => 14,
             Self::Shard(_, Request::Control(request))
-                if matches!(**request, ControlRequest::GetStatusOfSpace(_)) =>
+                if matches!(
+                    **request,
+                    ControlRequest::GetStatusOfSpace(_)
+                        | ControlRequest::ServerHeartbeatWithDrives(_)
+                ) =>
             {
                 14
             }

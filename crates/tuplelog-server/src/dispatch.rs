@@ -102,7 +102,9 @@ fn is_urgent(shard: ShardId, request: &Request) -> bool {
         }
         Request::Control(request) => matches!(
             **request,
-            ControlRequest::ServerHeartbeat(_) | ControlRequest::ReportLiveness(_)
+            ControlRequest::ServerHeartbeat(_)
+                | ControlRequest::ServerHeartbeatWithDrives(_)
+                | ControlRequest::ReportLiveness(_)
         ),
         Request::FetchChunk(..) | Request::FetchChunkOfSpace(..) | Request::CollectSlice(..) => {
             true

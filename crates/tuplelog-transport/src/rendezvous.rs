@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Mode, OFlags};
 use tuplelog_protocol::ids::StoreId;
 
 use crate::address_book;
 use crate::cluster_file::DIRECTORY_MODE;
-use crate::short_record::{create_short_record, read_short_record};
+use crate::short_record::{
+    MAX_RECORD_BYTES, create_short_record, is_out_of_space, read_short_record,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
@@ -24,7 +27,28 @@ impl Entry {
     /// Replaces the file of the store by a rename, so that no reader sees part of it.
     pub fn write(&self, directory: &Path) -> io::Result<()> {
         let text = format!("{} {}\n", self.cluster_id, self.address);
-        Ok(create_short_record(directory, ".tmp", &text)?.persist(self.get_path(directory))?)
+        match create_short_record(directory, ".tmp", &text) {
+            Ok(record) => Ok(record.persist(self.get_path(directory))?),
+            Err(cause) if is_out_of_space(&cause) => {
+                self.overwrite(directory, &text).or(Err(cause))
+            }
+            Err(cause) => Err(cause),
+        }
+    }
+
+    /// Reuses the file that a crashed server has left, which needs no inode and no block. A reader that
+    /// sees part of `text` fails to connect, and reads it again.
+    fn overwrite(&self, directory: &Path, text: &str) -> io::Result<()> {
+        let path = self.get_path(directory);
+        if Self::read(&path).as_ref() == Some(self) {
+            return Ok(());
+        }
+        let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = fs::File::from(rustix::fs::open(&path, flags, Mode::empty())?);
+        // A truncation would free the block.
+        let length = file.metadata()?.len().min(MAX_RECORD_BYTES) as usize;
+        file.write_all_at(format!("{text:length$}").as_bytes(), 0)?;
+        file.sync_data()
     }
 
     /// Writes the file of the store again if it is missing or differs. The parent of `directory` is

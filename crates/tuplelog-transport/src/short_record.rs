@@ -11,7 +11,11 @@ use std::path::Path;
 
 use tempfile::TempPath;
 
-const MAX_RECORD_BYTES: u64 = 256;
+pub(crate) const MAX_RECORD_BYTES: u64 = 256;
+
+pub(crate) fn is_out_of_space(cause: &io::Error) -> bool {
+    matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
 
 /// Creates a record of `text` in `directory`, under a random name that starts with `prefix`. It is durable
 /// once the caller has renamed it, and synced `directory`.
@@ -24,7 +28,7 @@ pub fn create_short_record(directory: &Path, prefix: &str, text: &str) -> io::Re
         Ok(file.into_temp_path())
     });
     match result {
-        Err(cause) if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+        Err(cause) if is_out_of_space(&cause) => {
             Ok(builder.make_in(directory, |path| symlink(text, path))?.into_temp_path())
         }
         result => result,

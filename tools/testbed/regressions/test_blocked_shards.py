@@ -1,12 +1,15 @@
 """An intact majority serves, and repairs and drains of further drives end."""
 
+import collections
 import contextlib
 import json
 import re
+import shutil
 import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -180,3 +183,107 @@ def test_majority_serves_after_a_change_of_the_tokens(servers: Servers, change: 
         run_shell(script)
     servers.start_server(2)
     servers.require_puts()
+
+
+def test_control_shard_serves_after_a_rack_loss_and_a_reboot(servers: Servers) -> None:
+    """The lost rack has two of the five control voters."""
+    servers.initialize_cluster(6, "--repair-delay", "10m")
+    for index in range(6):
+        servers.add_server(rack=f"rack-{index % 3}")
+    servers.wait_until_healthy()
+
+    def get_control_shard() -> Any:
+        status = json.loads(servers.cluster.run("--json", "status").stdout or "{}")
+        return next((own for own in status.get("shards", []) if own["name"] == "control-0"), {})
+
+    wait_until(lambda: get_control_shard().get("current_replica_count") == 5)
+    names = wait_until(get_control_shard)["servers"]
+    voters = [node for node in servers.nodes if node.name in names]
+    rack, _ = collections.Counter(node.rack for node in voters).most_common()[0]
+    lost_nodes = [node for node in servers.nodes if node.rack == rack]
+    kill_processes(node.pid for node in lost_nodes)
+
+    def has_replaced_a_voter() -> bool:
+        shard = get_control_shard()
+        lost_count = sum(node.name in shard.get("servers", []) for node in lost_nodes)
+        return lost_count == 1 and shard["current_replica_count"] == 4
+
+    wait_until(has_replaced_a_voter, 60, 0.5)
+    servers.require_puts()
+    servers.reboot_server(servers.nodes.index(next(node for node in voters if node.rack != rack)))
+    servers.require_puts()
+
+
+def test_server_with_a_replaced_drive_is_rebuilt_beside_a_half_full_one(servers: Servers) -> None:
+    """The chunk drives are 55% full."""
+    servers.initialize_cluster(3, "--repair-delay", "5s")
+    directories = [servers.cluster.working_directory / f"checkpoints-{i}" for i in range(3)]
+    for directory in directories:
+        directory.mkdir()
+        chunk_directory = servers.mount_volume("600M")
+        servers.add_server("--chunk-dir", chunk_directory, "--checkpoint-dir", directory)
+    servers.wait_until_healthy()
+    servers.require_puts(280, 1_000_000)
+    servers.kill_server(1)
+    wait_until(lambda: not servers.is_healthy())
+    shutil.rmtree(directories[1])
+    directories[1].mkdir()
+    servers.start_server(1)
+    servers.wait_until_healthy()
+
+
+def test_drain_leaves_space_on_the_chunk_drives(servers: Servers) -> None:
+    """Four drives are 60% full, so they cannot take all replicas of one."""
+    servers.initialize_cluster(4, "--chunk-shards", "16")
+    for _ in range(4):
+        drive = servers.mount_volume("700M")
+        servers.add_server("--chunk-dir", drive, "--checkpoint-dir", drive)
+    servers.wait_until_healthy()
+    servers.require_puts(1024, 500_000)
+    servers.cluster.run_checked("node", "drain", "server-0")
+
+    def list_remaining_shards() -> list[str]:
+        shards = servers.cluster.get_status()["shards"]
+        if any(len(shard["servers"]) > 3 for shard in shards):
+            return ["moving"]
+        return [shard["name"] for shard in shards if "server-0" in shard["servers"]]
+
+    wait_until(lambda: all(name.startswith("chunk") for name in list_remaining_shards()), 120, 0.5)
+    assert any(name.startswith("chunk") for name in list_remaining_shards())
+    servers.require_puts(1, 500_000)
+
+
+def test_crashed_server_starts_while_the_rendezvous_directory_has_no_inodes(
+    servers: Servers,
+) -> None:
+    servers.initialize_cluster(3)
+    path = servers.cluster.directory / "rendezvous"
+    run_shell(f"""
+        cp -a {path} {path}.copy; mount -t tmpfs -o nr_inodes=500,mode=700 none {path}
+        cp -aT {path}.copy {path}
+    """)
+    servers.volumes.append(path)
+    for _ in range(3):
+        servers.add_server()
+    servers.wait_until_healthy()
+    kill_processes(node.pid for node in servers.nodes)
+    run_shell(f"cd {path}; ! touch $(seq -f filler-%g 500) 2>/dev/null")
+    # Each gets another address.
+    for index, command in enumerate(servers.commands):
+        command[command.index("--listen") + 1] = f"127.0.2.{index + 1}"
+        servers.start_server(index)
+    servers.require_puts()
+
+
+def test_printed_command_restores_a_running_server_that_is_declared_lost(servers: Servers) -> None:
+    servers.start_three_servers(has_volumes=False)
+    servers.kill_server(1)
+    wait_until(lambda: servers.cluster.run("node", "declare-lost", "server-1").returncode == 0)
+    servers.start_server(1)
+
+    def find_command() -> re.Match[str] | None:
+        status = servers.cluster.run("--json", "status").stdout
+        return re.search(r"server-1 is running[^`]*`tuplelog ([^`]*)`", status)
+
+    servers.cluster.run_checked(*wait_until(find_command)[1].split())
+    servers.wait_until_healthy()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use tuplelog_protocol::cluster::{Member, Pressure};
+use tuplelog_protocol::cluster::{Member, Pressure, ServerState};
 use tuplelog_protocol::health::{DiskFault, EvictionCause};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{
@@ -226,10 +226,9 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
     problems.extend(describe_silent_agents(&cluster.agents));
     problems.extend(super::racks::describe_awaited_racks(cluster));
     problems.extend(
-        cluster
-            .servers
-            .iter()
-            .filter_map(|server| describe_server_problem(server, &cluster.shards)),
+        cluster.servers.iter().filter_map(|server| {
+            describe_server_problem(server, &cluster.servers, &cluster.shards)
+        }),
     );
     problems
 }
@@ -270,7 +269,11 @@ fn describe_silent_agents(agents: &[AgentSummary]) -> Option<String> {
     })
 }
 
-fn describe_server_problem(server: &ServerSummary, shards: &[ShardSummary]) -> Option<String> {
+fn describe_server_problem(
+    server: &ServerSummary,
+    servers: &[ServerSummary],
+    shards: &[ShardSummary],
+) -> Option<String> {
     let name = &server.descriptor.name;
     match server.disk_fault {
         Some(DiskFault::Hung(stall)) => {
@@ -289,15 +292,39 @@ fn describe_server_problem(server: &ServerSummary, shards: &[ShardSummary]) -> O
         }
         _ => {}
     }
+    let placements = shards.iter().map(|shard| &shard.placement);
+    let is_own = |member: &Member| member.store == server.descriptor.store;
+    let is_member = placements.clone().flat_map(|placement| &placement.members).any(is_own);
+    let is_lost = server.state == ServerState::Lost;
     if server.is_up {
+        let lacks_member = |shard: &ShardSummary| {
+            shard.placement.members.len() < shard.target_replica_count as usize
+        };
+        if is_lost && (is_member || shards.iter().any(lacks_member)) {
+            return Some(format!(
+                "{name} is running, but is declared lost and gets no replicas; if its data is intact, run \
+                 `tuplelog node activate {name}`"
+            ));
+        }
         return (server.pressure >= Pressure::Full).then(|| {
             format!("{name} is full, so puts wait; take tuples, checkpoint, or add servers")
         });
     }
-    let placements = shards.iter().map(|shard| &shard.placement);
-    let is_own = |member: &Member| member.store == server.descriptor.store;
-    if placements.clone().flat_map(|placement| &placement.members).any(is_own) {
-        return Some(format!("{name} is down; restart it, or use `tuplelog node declare-lost`"));
+    if is_member {
+        let has_successor =
+            servers.iter().any(|other| other.is_up && other.descriptor.name == *name);
+        return Some(match (has_successor, is_lost) {
+            (true, _) => format!(
+                "{name} has a new store, and the replicas of its previous one are being rebuilt"
+            ),
+            (false, true) => format!(
+                "{name} is declared lost, and its replicas are rebuilt if another server can take them; \
+                 otherwise add one, or restart {name} and run `tuplelog node activate {name}`"
+            ),
+            (false, false) => {
+                format!("{name} is down; restart it, or use `tuplelog node declare-lost`")
+            }
+        });
     }
     // Its successor is promoted first, so one more loss would leave 2 of 4 voters.
     (placements.flat_map(|placement| &placement.retiring).any(is_own)).then(|| {
@@ -340,11 +367,27 @@ mod tests {
         let old = create_server(4);
         let mut shards = [create_shard(&[1, 2, 3])];
         let stopped = ServerSummary { is_up: false, ..old.clone() };
-        assert_eq!(describe_server_problem(&stopped, &shards), None);
+        assert_eq!(describe_server_problem(&stopped, &[], &shards), None);
 
         let member = Member { replica: Default::default(), store: StoreId(4) };
         shards[0].placement.retiring.push(member);
-        assert_eq!(describe_server_problem(&old, &shards), None);
-        assert!(describe_server_problem(&stopped, &shards).is_some());
+        assert_eq!(describe_server_problem(&old, &[], &shards), None);
+        assert!(describe_server_problem(&stopped, &[], &shards).is_some());
+    }
+
+    #[test]
+    fn remedy_for_a_server_follows_its_state() {
+        let shards = [create_shard(&[1, 2, 3])];
+        let describe_problem = |store, is_up, state, servers: &[ServerSummary]| {
+            let server = ServerSummary { is_up, state, ..create_server(store) };
+            describe_server_problem(&server, servers, &shards).unwrap_or_default()
+        };
+        assert!(describe_problem(1, false, ServerState::Active, &[]).contains("declare-lost"));
+        for is_up in [false, true] {
+            assert!(describe_problem(1, is_up, ServerState::Lost, &[]).contains("node activate"));
+            assert_eq!(describe_problem(4, is_up, ServerState::Lost, &[]), "");
+        }
+        let successors = [create_server(1)];
+        assert!(describe_problem(1, false, ServerState::Active, &successors).contains("new store"));
     }
 }

@@ -298,9 +298,10 @@ impl ControlRequest {
             | Self::ChangeAgent { .. }
             | Self::DeclareDead(_) => Unrestricted,
 
-            Self::ServerHeartbeat(_) | Self::ReportLiveness(_) | Self::GetFeed { .. } => {
-                Only(Role::Server)
-            }
+            Self::ServerHeartbeat(_)
+            | Self::ServerHeartbeatWithDrives(_)
+            | Self::ReportLiveness(_)
+            | Self::GetFeed { .. } => Only(Role::Server),
             Self::PollAssignments { .. }
             | Self::ReportExit(..)
             | Self::ReportGangMachine(_)

@@ -246,6 +246,24 @@ pub struct ServerHeartbeat {
     pub pressure: Pressure,
 }
 
+/// How the capacity of a server is divided among its drives. The default value describes one drive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveReport {
+    /// The bytes that the store may occupy on each drive.
+    pub capacities: Vec<u64>,
+    /// For each `ShardKind`, indexes into `capacities`. Shard `n` is on element `n` modulo their count.
+    pub drive_indexes: Vec<Vec<u32>>,
+}
+
+impl DriveReport {
+    /// Returns the index of the drive that holds a replica of `shard`, unless the server has one drive.
+    pub fn get_drive_index(&self, shard: ShardId) -> Option<usize> {
+        let indexes = self.drive_indexes.get(shard.kind as usize)?;
+        let index = indexes[(shard.number as usize).checked_rem(indexes.len())?] as usize;
+        (index < self.capacities.len()).then_some(index)
+    }
+}
+
 /// What a server knows of the [`ClusterHistory`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryReport {

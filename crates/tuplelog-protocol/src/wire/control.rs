@@ -8,7 +8,7 @@ use crate::admission::StallReport;
 use crate::authorization::ScopedId;
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
-use crate::cluster::{HeartbeatReply, ServerHeartbeat};
+use crate::cluster::{DriveReport, HeartbeatReply, ServerHeartbeat};
 use crate::ensemble::{EnsemblePosition, EnsembleVersion, EnsembleView};
 use crate::event::JobEvent;
 use crate::flush::FlushRequest;
@@ -189,6 +189,8 @@ pub enum ControlRequest {
     /// Like `GetStatus`, with nothing about the other spaces. A server substitutes it for that request of a
     /// credential for this space.
     GetStatusOfSpace(String),
+    /// Like `ServerHeartbeat`, from a server with several drives.
+    ServerHeartbeatWithDrives(Box<(ServerHeartbeat, DriveReport)>),
 }
 
 impl ControlRequest {

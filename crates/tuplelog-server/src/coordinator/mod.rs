@@ -6,6 +6,7 @@
 
 mod directory;
 mod disk_latency;
+mod drives;
 mod feed;
 mod health;
 mod liveness;
@@ -31,11 +32,13 @@ use tuplelog_protocol::limits::MAX_NAME_BYTES;
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
 use tuplelog_protocol::timing::SERVERS;
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
+use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 use tuplelog_router::{Completion, Endpoint, Router, Transmit};
 use tuplelog_service::Backlog;
 use tuplelog_storage::OtherLogs;
 
 use self::directory::RouteDirectory;
+pub use self::drives::DriveLayout;
 use self::feed::FeedRelay;
 use self::health::LocalHealth;
 use self::liveness::{LivenessReporter, build_server_list};
@@ -47,6 +50,8 @@ use crate::engine::{EngineId, EngineReport};
 const MAX_FAST_HEARTBEAT_RATE: u32 = 2000;
 /// Further renewals are dropped until the next heartbeat; their holders renew again.
 const MAX_RENEWAL_COUNT: usize = 1 << 17;
+/// The wire version that has added `ServerHeartbeatWithDrives`.
+const DRIVE_REPORT_VERSION: u32 = 14;
 
 /// What the coordinator asks its driver to do.
 #[derive(Clone, Debug)]
@@ -95,6 +100,10 @@ pub struct Coordinator {
     pub history: HistoryReport,
     /// See [`ServerHeartbeat::address`].
     pub address: Option<SocketAddr>,
+    /// Where the logs are.
+    pub drive_layout: DriveLayout,
+    /// The newest wire version whose requests the servers accept.
+    pub active_version: u32,
     /// The first refusal, and the time at which the server exits.
     refusal: Option<(StoreRefusal, Instant)>,
     /// See [`VerificationReport::unrecorded_losses`].
@@ -154,6 +163,8 @@ impl Coordinator {
             map_copy: MapCopy::default(),
             has_new_contacts: false,
             address: None,
+            drive_layout: DriveLayout::default(),
+            active_version: OLDEST_WIRE_VERSION,
             stores: BTreeSet::new(),
             server_list: ServerList::default(),
             reports: BTreeMap::new(),
@@ -388,16 +399,6 @@ impl Coordinator {
         })
     }
 
-    /// The logs of one drive report the same free space.
-    fn sum_available_disk_bytes(&self) -> u64 {
-        let mut drives = BTreeMap::new();
-        for report in self.reports.values() {
-            let bytes = drives.entry(report.drive).or_insert(u64::MAX);
-            *bytes = report.disk_available_bytes.min(*bytes);
-        }
-        drives.values().sum()
-    }
-
     /// Returns the highest pressure among the engines of this server.
     pub fn get_pressure(&self) -> Pressure {
         self.reports.values().map(|report| report.pressure).max().unwrap_or_default()
@@ -456,6 +457,7 @@ impl Coordinator {
         }
         let reports = self.reports.values();
         let disk_used_bytes = reports.clone().map(|report| report.disk_used_bytes).sum();
+        let drives = self.drive_layout.build_report(reports.clone());
         let chunk_reports = reports.clone().filter(|report| report.engine.kind.stores_chunks());
         let capacities = chunk_reports.map(|report| report.disk_capacity);
         let tuple_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Tuple);
@@ -481,7 +483,7 @@ impl Coordinator {
             renewals: std::mem::take(&mut self.renewals).into_iter().collect(),
             copied_bytes: reports.clone().map(|report| report.copied_bytes).sum(),
             disk_used_bytes,
-            disk_capacity_bytes: disk_used_bytes + self.sum_available_disk_bytes(),
+            disk_capacity_bytes: drives.capacities.iter().sum(),
             // A log that is still opening holds up no flush.
             disk_capacity: capacities
                 .min_by_key(|capacity| capacity.checkpoint_bytes)
@@ -492,8 +494,12 @@ impl Coordinator {
             health: self.health.take_report(now, &self.router).into(),
             pressure: self.get_pressure(),
         };
-        let request = ControlRequest::ServerHeartbeat(heartbeat).into();
-        let id = self.router.send(now, ShardId::CONTROL, request);
+        let request =
+            match drives.capacities.len() > 1 && self.active_version >= DRIVE_REPORT_VERSION {
+                true => ControlRequest::ServerHeartbeatWithDrives(Box::new((heartbeat, drives))),
+                false => ControlRequest::ServerHeartbeat(heartbeat),
+            };
+        let id = self.router.send(now, ShardId::CONTROL, request.into());
         self.pending_heartbeat = Some(id);
         self.update_request.get_or_insert(id);
         self.is_update_lost = false;

@@ -1,7 +1,10 @@
 //! The coordinator's thread. It also accepts connections, bootstraps the cluster and handles signals.
 
+mod retired_stores;
+
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io;
 use std::net::SocketAddr;
@@ -16,13 +19,13 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::time::sleep_until;
-use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, StoreId};
 use tuplelog_protocol::message::{Channel, Response, ServerRequest};
 use tuplelog_protocol::timing::{POLLING, SERVERS};
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
+use self::retired_stores::{delete_stores, free_space_for_rebuild, list_placed_stores};
 use super::abandoned_store::{describe_abandoned_replica, describe_history_conflict};
 use super::bootstrap::{claim_founding, complete_founding};
 use super::data_directory::DataDirectory;
@@ -90,10 +93,18 @@ impl Coordination<'_> {
             pending().await
         });
 
+        let mut rebuild = pin!(async {
+            free_space_for_rebuild(self.directory, self.dialer.clone()).await;
+            pending::<Infallible>().await
+        });
+
         let server = self.config.describe_server(store);
         let mut coordinator =
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
         coordinator.address = Some(address);
+        coordinator.drive_layout =
+            self.directory.describe_drives(self.config.disk_quota.is_some())?;
+        coordinator.active_version = self.dialer.versions().get_active_version();
         coordinator.history.start_token = Some(self.start_token);
         coordinator.placement_versions = self.creation_versions.clone();
         coordinator.history.is_unknown =
@@ -142,6 +153,7 @@ impl Coordination<'_> {
                 discovered = discovery => discovered,
                 () = coordination => break,
                 failure = &mut bootstrap => return failure,
+                never = &mut rebuild => match never {},
                 () = sleep_until(stop_at.unwrap_or_else(Instant::now).into()), if stop_at.is_some() => {
                     tracing::warn!("stopping before every shard has another leader");
                     break;
@@ -217,6 +229,7 @@ impl Coordination<'_> {
             self.mailboxes.stop(Err(error));
             return Poll::Ready(());
         }
+        driver.endpoint_mut().active_version = active_version;
         // The engines dial the new members of a map at once.
         if let Some(contacts) = driver.endpoint_mut().take_contacts() {
             publication.set_contacts(&contacts);
@@ -254,7 +267,7 @@ impl Coordination<'_> {
                 // Only a control shard with a majority sends a map.
                 self.directory.commit_store()?;
                 self.history_file.set_history(map.history.clone());
-                self.delete_replaced_stores(&map);
+                delete_stores(self.directory, list_placed_stores(&map.placements));
             }
             Delivery::Bootstrapped => {
                 let (cluster, store) = (self.dialer.cluster().clone(), self.directory.store());
@@ -274,15 +287,6 @@ impl Coordination<'_> {
         let index = self.mailboxes.layout.get_index(ShardId::CONTROL);
         self.mailboxes.send_to_engine(index, EngineMessage::Input(map));
         Ok(())
-    }
-
-    fn delete_replaced_stores(&self, map: &ClusterMap) {
-        let delete_stores = self.directory.prepare_deletion_of_replaced_stores(map);
-        tokio::task::spawn_blocking(move || {
-            if let Err(cause) = delete_stores() {
-                tracing::warn!(%cause, "cannot delete a retired store");
-            }
-        });
     }
 }
 

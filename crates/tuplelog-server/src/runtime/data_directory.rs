@@ -16,14 +16,14 @@
 //! store-ID/ENGINE/       one log, or a link to it on a further drive; other ids are retired stores that the cluster still lists
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::timing::SERVERS;
 use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
@@ -43,6 +43,7 @@ use super::identity::{
     parse_store_id, read_compatible_identity,
 };
 use super::options::ServerConfig;
+use crate::coordinator::DriveLayout;
 use crate::engine::{DriveIndex, EngineId, EngineLayout};
 
 /// A data directory that this server has taken over.
@@ -200,6 +201,23 @@ impl DataDirectory {
         }
     }
 
+    /// Returns the drive of each open log. Without a quota for each, the directories of one file system
+    /// are one drive.
+    pub fn describe_drives(&self, has_quota: bool) -> Result<DriveLayout, ServerError> {
+        let (mut keys, mut engine_drives) = (Vec::new(), BTreeMap::new());
+        for engine in self.layout().engines() {
+            let drive = self.locate_log(engine)?;
+            let path = &self.drives.as_slice()[drive].path;
+            let device = fs::metadata(path).map_err(describe_io("inspect", path))?.dev();
+            let key = (device, has_quota.then_some(drive));
+            if !keys.contains(&key) {
+                keys.push(key);
+            }
+            engine_drives.insert(engine, keys.iter().take_while(|own| **own != key).count() as u32);
+        }
+        Ok(DriveLayout::new(self.layout(), engine_drives))
+    }
+
     /// Opens the directory of one log on `drive`, and creates it if the store is new.
     pub fn open_log(
         &self,
@@ -304,18 +322,12 @@ impl DataDirectory {
         self.is_committed = false.into();
     }
 
-    /// Returns a blocking function that deletes the retired stores that `map` no longer lists, because
-    /// their replicas have been rebuilt.
+    /// Returns a blocking function that deletes the retired stores other than `kept_stores`.
     pub fn prepare_deletion_of_replaced_stores(
         &self,
-        map: &ClusterMap,
+        mut kept_stores: BTreeSet<StoreId>,
     ) -> impl FnOnce() -> io::Result<()> + use<> {
-        let members = map
-            .placements
-            .iter()
-            .flat_map(|placement| placement.members.iter().chain(&placement.retiring));
-        let kept_stores: BTreeSet<_> =
-            members.map(|member| member.store).chain([self.store()]).collect();
+        kept_stores.insert(self.store());
         let rollback_marker_directory = self.rollback_marker_directory.clone();
         // The data directory is last, so that no store on a further drive looks like that of another server.
         let drives = self.drives.as_slice().iter().rev();
@@ -441,7 +453,7 @@ fn describe_io(verb: &str, path: &Path) -> impl FnOnce(io::Error) -> ServerError
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+    use std::os::unix::fs::{PermissionsExt, chown};
 
     use super::*;
     use crate::runtime::drives::DriveConfig;

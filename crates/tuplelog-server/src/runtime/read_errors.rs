@@ -74,7 +74,7 @@ fn has_capacity_for_rebuild(config: &ServerConfig, store_path: &Path) -> io::Res
     Ok(free_bytes.min(quota_bytes.saturating_sub(used_bytes)) >= 2 * used_bytes)
 }
 
-fn measure_used_bytes(path: &Path) -> io::Result<u64> {
+pub(super) fn measure_used_bytes(path: &Path) -> io::Result<u64> {
     let metadata = path.symlink_metadata()?;
     match metadata.is_dir() {
         true => fs::read_dir(path)?.map(|entry| measure_used_bytes(&entry?.path())).sum(),

@@ -55,6 +55,8 @@ struct Lag {
 struct ServerRecord {
     /// Its `copied_bytes` when its catch-up began.
     first_copied_bytes: Option<u64>,
+    /// Its `copied_bytes`, and since when it has been catching up without copying more.
+    last_progress: (u64, Uptime),
     /// Whether it is catching up, which explains the lag of all its replicas.
     is_excused: bool,
     /// Whether it is evicted, or has been during `penalty`.
@@ -86,7 +88,7 @@ impl LaggingReplicas {
             let lag = self.advance_lag(config, &servers[&replica.store], replica, elapsed, now)?;
             Some(((replica.store, replica.shard), lag))
         }));
-        self.update_servers(servers, replicas, now);
+        self.update_servers(config, servers, replicas, now);
         let culprits = self.find_culprits(config, servers, replicas, now);
         self.overload_duration = match self.is_overload(servers, &culprits) {
             true => config.min_imbalance_duration.min(self.overload_duration + elapsed),
@@ -140,6 +142,7 @@ impl LaggingReplicas {
 
     fn update_servers(
         &mut self,
+        config: &MovementConfig,
         servers: &BTreeMap<StoreId, ServerSample>,
         replicas: &[ReplicaSample],
         now: Uptime,
@@ -159,8 +162,14 @@ impl LaggingReplicas {
             });
             let is_slow =
                 matches!(sample.eviction, Some(EvictionCause::Slow | EvictionCause::SlowDisk));
+            if first_bytes.is_none() || server.last_progress.0 != sample.copied_bytes {
+                server.last_progress = (sample.copied_bytes, now);
+            }
+            // A healthy server may wait this long for its leaders, or replay its logs.
+            let is_stalled = sample.eviction.is_some()
+                && now - server.last_progress.1 >= config.min_imbalance_duration;
             let has_penalty = server.penalty.is_active(now);
-            server.is_excused = is_converging && !is_slow && !has_penalty;
+            server.is_excused = is_converging && !is_slow && !is_stalled && !has_penalty;
             server.is_diagnosed = sample.eviction.is_some() || has_penalty && server.is_diagnosed;
         }
     }

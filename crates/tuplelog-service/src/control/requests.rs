@@ -20,7 +20,9 @@ impl ControlService {
     ) {
         use ControlRequest as Request;
         let (state, now) = (leader.state(), self.clock.now());
+        let request = self.servers.extract_drive_report(request);
         match request {
+            Request::ServerHeartbeatWithDrives(_) => unreachable!("its drives are extracted"),
             Request::Open(..) | Request::SubmitJob { .. } | Request::CreateSpace { .. }
                 if !state.cluster().is_initialized() =>
             {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::{
-    ClusterSettings, DiskCapacity, HeartbeatReply, LeadershipStatus, Member, Pressure,
+    ClusterSettings, DiskCapacity, DriveReport, HeartbeatReply, LeadershipStatus, Member, Pressure,
     ReplicaStatus, ServerDescriptor, ServerHeartbeat, ShardRoute, find_abandoned_replica,
 };
+use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::directory::SourceTable;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PlacementVersion, ReplicaId, ShardId, StoreId};
@@ -66,6 +67,8 @@ pub(super) struct ServerMonitor {
     converged: BTreeMap<ShardId, PlacementVersion>,
     /// The live bytes of each shard, as its leader or else any replica has reported them.
     shard_bytes: BTreeMap<ShardId, u64>,
+    /// The servers that have reported several drives in their last heartbeat.
+    drives: BTreeMap<StoreId, DriveReport>,
     /// Since when each server has had more than its share of the bytes.
     uneven_starts: BTreeMap<StoreId, Uptime>,
     /// As in [`planner::Outcome`].
@@ -101,6 +104,22 @@ struct ShardReport {
 }
 
 impl ServerMonitor {
+    /// Records the drives of the sender if `request` is a heartbeat, and returns it without them.
+    pub fn extract_drive_report(&mut self, request: ControlRequest) -> ControlRequest {
+        match request {
+            ControlRequest::ServerHeartbeatWithDrives(contents) => {
+                let (heartbeat, drives) = *contents;
+                self.drives.insert(heartbeat.server.store, drives);
+                ControlRequest::ServerHeartbeat(heartbeat)
+            }
+            ControlRequest::ServerHeartbeat(ref heartbeat) => {
+                self.drives.remove(&heartbeat.server.store);
+                request
+            }
+            request => request,
+        }
+    }
+
     /// Records `heartbeat`, and returns the commands that log what is new in it.
     pub fn handle_heartbeat(
         &mut self,
@@ -415,6 +434,10 @@ impl ServerMonitor {
                 || self.lagging_replicas.has_penalty(*store, now),
             pressure: self.servers.get(store).map_or(Pressure::Normal, |report| report.pressure),
             capacity_bytes: self.servers.get(store).map_or(0, |report| report.disk_capacity_bytes),
+            drives: self.drives.get(store).cloned().unwrap_or_default(),
+            is_lastingly_silent: (self.disk_faults.measure_own_stall(*store, now))
+                .unwrap_or_else(|| measure_silence(cluster, health, &server.descriptor, now))
+                >= self.config.control_repair_delay,
             memory_limits: (self.servers.get(store))
                 .map_or_else(Vec::new, |report| report.memory_limits.clone()),
             is_lastingly_uneven: (self.uneven_starts.get(store))
@@ -439,12 +462,7 @@ impl ServerMonitor {
         now: Uptime,
     ) -> Health {
         let store = server.descriptor.store;
-        let silence = match !health.is_up(store, now)
-            && is_rack_lost(cluster, health, &server.descriptor.rack, now)
-        {
-            true => health.measure_total_silence(store, now),
-            false => health.measure_server_silence(store, now),
-        };
+        let silence = measure_silence(cluster, health, &server.descriptor, now);
         if let Some(stall) = self.disk_faults.measure_own_stall(store, now) {
             let is_dead = server.state == ServerState::Lost
                 || stall >= self.compute_repair_delay(cluster, settings, store);
@@ -585,6 +603,20 @@ fn is_rack_lost(cluster: &Cluster, health: &HealthTable, rack: &str, now: Uptime
         servers.iter().filter(|server| health.is_up(server.store, now)).count()
     };
     count_up_servers(&own) == 0 && 2 * count_up_servers(&others) > others.len()
+}
+
+/// Returns the silence of `server` that counts toward a repair. That of most servers does not, unless
+/// the loss of one rack explains it.
+fn measure_silence(
+    cluster: &Cluster,
+    health: &HealthTable,
+    server: &ServerDescriptor,
+    now: Uptime,
+) -> Duration {
+    match !health.is_up(server.store, now) && is_rack_lost(cluster, health, &server.rack, now) {
+        true => health.measure_total_silence(server.store, now),
+        false => health.measure_server_silence(server.store, now),
+    }
 }
 
 /// Returns whether `server` is silent while another store is up under its name. A new leader cannot

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_protocol::cluster::{ClusterSettings, ServerHeartbeat};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::context::{MAX_INPUT_BYTES, SubmitterContext};
 use tuplelog_protocol::control::{ControlRequest, OpenGuard};
@@ -83,11 +83,8 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             validate_name("process", name)?;
             validate_launch(&Launch { command: command.clone(), ..Launch::default() })
         }
-        ControlRequest::ServerHeartbeat(heartbeat) => {
-            validate_name("server", &heartbeat.server.name)?;
-            validate_name("rack", &heartbeat.server.rack)?;
-            validate_cluster_settings(&heartbeat.settings)
-        }
+        ControlRequest::ServerHeartbeat(heartbeat) => validate_heartbeat(heartbeat),
+        ControlRequest::ServerHeartbeatWithDrives(contents) => validate_heartbeat(&contents.0),
         ControlRequest::PollAssignments { agent, .. } => {
             validate_name("agent", &agent.name)?;
             validate_name("rack", &agent.rack)
@@ -159,6 +156,12 @@ fn validate_name(kind: &str, name: &str) -> Result<(), Refusal> {
 
 fn validate_checkpoint_length(length: u64) -> Result<(), Refusal> {
     require_range("the checkpoint length in bytes", length, 0..=MAX_STREAMED_CHECKPOINT_BYTES)
+}
+
+fn validate_heartbeat(heartbeat: &ServerHeartbeat) -> Result<(), Refusal> {
+    validate_name("server", &heartbeat.server.name)?;
+    validate_name("rack", &heartbeat.server.rack)?;
+    validate_cluster_settings(&heartbeat.settings)
 }
 
 fn validate_cluster_settings(settings: &ClusterSettings) -> Result<(), Refusal> {

@@ -47,7 +47,7 @@ impl Plan<'_> {
         }
     }
 
-    /// Returns the largest shard of `source` that fits elsewhere, and its target.
+    /// Returns the largest shard on the fullest drive of `source` that fits elsewhere, and its target.
     fn choose_relief(&self, source: ServerIndex) -> Option<(usize, ServerIndex)> {
         let is_full = self.servers[source].view.is_lastingly_full;
         let shards = self.shards.iter().enumerate().filter(|(_, shard)| {
@@ -68,7 +68,11 @@ impl Plan<'_> {
             });
             Some((index, target?))
         });
-        moves.max_by_key(|&(index, _)| self.shards[index].bytes)
+        moves.max_by_key(|&(index, _)| {
+            let shard = &self.shards[index];
+            // The bits of a positive float have its order.
+            (self.predict_drive_fill(shard, source).to_bits(), shard.bytes)
+        })
     }
 
     /// Starts moves that spread a shard over more racks, or give a new server its share.
@@ -133,7 +137,7 @@ impl Plan<'_> {
         server.view.pressure == Pressure::Normal
             && !server.view.is_evicted
             && server.joining_count < self.config.max_moves_per_server
-            && self.predict_fill(shard, target) <= self.config.high_fill
+            && self.predict_drive_fill(shard, target) <= self.config.high_fill
             && self.has_memory_for(shard, target, self.config.max_fill)
     }
 

@@ -26,6 +26,8 @@ pub(in crate::control) struct MovementConfig {
     /// What each server is assumed to receive in a repair. A repair waits for as long as it would
     /// take, so a server that returns has cost at most twice the better choice.
     pub repair_bytes_per_second: f64,
+    /// The control shard replaces one of two voters in one rack after both have been silent for this long.
+    pub control_repair_delay: Duration,
     /// A replica is replaced when it has been behind its leader for this long, plus the time of its copy.
     pub lag_timeout: Duration,
     /// How long its server then gets neither leaderships nor replicas for balance.
@@ -41,6 +43,7 @@ impl MovementConfig {
         bypass_delay: Duration::from_secs(5),
         max_moves_per_server: 2,
         repair_bytes_per_second: 200e6,
+        control_repair_delay: Duration::from_secs(5),
         lag_timeout: Duration::from_secs(10),
         lag_penalty: PenaltyConfig {
             min_duration: Duration::from_secs(30),

@@ -17,7 +17,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tuplelog_protocol::cluster::{CONTROL_REPLICA_COUNT, Pressure, ServerDescriptor};
+use tuplelog_protocol::cluster::{CONTROL_REPLICA_COUNT, DriveReport, Pressure, ServerDescriptor};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_state::control::{Cluster, PlacementChange, PlacementRecord};
 
@@ -46,7 +46,11 @@ pub(super) struct ServerView {
     /// It leads nothing, and gets a replica only if no other server can take that.
     pub is_evicted: bool,
     pub pressure: Pressure,
+    /// That of all its drives.
     pub capacity_bytes: u64,
+    pub drives: DriveReport,
+    /// Whether it has been silent, or its disk has hung, for `control_repair_delay`.
+    pub is_lastingly_silent: bool,
     /// The memory limit of each tuple engine that has reported, in bytes.
     pub memory_limits: Vec<u64>,
     /// Whether it has been among [`Outcome::uneven_stores`] for `min_imbalance_duration`.
@@ -183,6 +187,8 @@ struct ServerPlan<'a> {
     retiring_bytes: u64,
     /// The memory of its members and former members, in each tuple engine.
     memory_bytes: Vec<u64>,
+    /// The size of its members and former members on each drive, if it has several.
+    drive_bytes: Vec<u64>,
 }
 
 struct ShardPlan {
@@ -201,6 +207,8 @@ struct ShardPlan {
     failed: Vec<ServerIndex>,
     /// The members that stay behind the leader. They move as in a drain.
     lagging: Vec<ServerIndex>,
+    /// The replacements that stay behind. Each is better than none, so it only yields to another one.
+    lagging_replacements: Vec<ServerIndex>,
     leader: Option<ServerIndex>,
     /// Whether it has a leader to carry out a change of members, and allows one.
     is_changeable: bool,
@@ -231,6 +239,12 @@ impl ServerPlan<'_> {
         }
     }
 
+    fn reserve_drive_space(&mut self, shard: &ShardPlan) {
+        if let Some(index) = self.view.drives.get_drive_index(shard.id) {
+            self.drive_bytes[index] += shard.bytes;
+        }
+    }
+
     fn can_lead(&self) -> bool {
         self.view.health == Health::Up && !self.view.is_evicted && !self.is_reserved_for_control
     }
@@ -249,6 +263,7 @@ impl ShardPlan {
             retiring: Vec::new(),
             failed: Vec::new(),
             lagging: Vec::new(),
+            lagging_replacements: Vec::new(),
             leader: None,
             is_changeable: false,
             is_settled: false,
@@ -275,6 +290,7 @@ impl<'a> Plan<'a> {
             retiring_count: 0,
             retiring_bytes: 0,
             memory_bytes: vec![0; view.memory_limits.len()],
+            drive_bytes: vec![0; view.drives.capacities.len()],
         });
         let mut plan = Self {
             config,
@@ -325,14 +341,15 @@ impl<'a> Plan<'a> {
         };
         let current = view.voters.iter().flat_map(|(_, current)| current.iter().copied());
         let has_leader = view.voters.is_some() || placement.shard == ShardId::CONTROL;
-        // A slow replacement is still better than the member that it replaces.
-        let is_lagging = |member: &ServerIndex| {
-            let server = self.servers[*member].view;
-            server.lagging_shards.contains(&placement.shard)
-                && (members.len() <= target_count || !is_joining(&server.descriptor.store))
-        };
+        let (lagging_replacements, lagging) = (members.iter().copied())
+            .filter(|&member| self.servers[member].view.lagging_shards.contains(&placement.shard))
+            .partition(|&member| {
+                members.len() > target_count
+                    && is_joining(&self.servers[member].view.descriptor.store)
+            });
         let shard = ShardPlan {
-            lagging: members.iter().copied().filter(is_lagging).collect(),
+            lagging,
+            lagging_replacements,
             bytes: view.bytes,
             memory_bytes: view.memory_bytes,
             had_rack_majority: self.has_rack_majority(&members),
@@ -351,11 +368,13 @@ impl<'a> Plan<'a> {
             server.joining_count += usize::from(shard.joining.contains(&member));
             server.member_bytes += shard.bytes;
             server.reserve_memory(&shard);
+            server.reserve_drive_space(&shard);
         }
         for &former in &shard.retiring {
             self.servers[former].retiring_count += 1;
             self.servers[former].retiring_bytes += shard.bytes;
             self.servers[former].reserve_memory(&shard);
+            self.servers[former].reserve_drive_space(&shard);
         }
         self.shards.push(shard);
     }

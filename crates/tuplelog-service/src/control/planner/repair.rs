@@ -4,7 +4,8 @@
 //! whose server returns has a member too many, and drops the one that is unfinished. No leader of
 //! the control shard has to remember why a copy began.
 
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::cluster::{CONTROL_REPLICA_COUNT, Pressure};
+use tuplelog_protocol::ids::ShardId;
 
 use super::{Health, Plan, ServerIndex, ShardPlan};
 
@@ -17,12 +18,45 @@ impl Plan<'_> {
         order.sort_by_key(|&index| self.list_members(&self.shards[index], Health::Draining).len());
         for shard_index in order {
             self.remove_failed_members(shard_index);
-            while let Some(target) = self.choose_repair_target(&self.shards[shard_index]) {
+            self.redirect_lagging_replacements(shard_index);
+            while let Some(target) = self.choose_repair_target(&self.shards[shard_index], |_| true)
+            {
                 self.add_member(shard_index, target);
             }
             while let Some(member) = self.choose_surplus_member(&self.shards[shard_index]) {
                 self.remove_member(shard_index, member);
             }
+        }
+    }
+
+    /// A copy to a server that is slower than the writes of its shard would never end.
+    fn redirect_lagging_replacements(&mut self, shard_index: usize) {
+        for member in self.shards[shard_index].lagging_replacements.clone() {
+            if self.shards[shard_index].members.contains(&member) {
+                // The new target may need its share of a rack.
+                self.remove_member(shard_index, member);
+                let is_allowed =
+                    |server: usize| server != member && !self.servers[server].view.is_evicted;
+                let target = self.choose_repair_target(&self.shards[shard_index], is_allowed);
+                self.add_member(shard_index, target.unwrap_or(member));
+            }
+        }
+    }
+
+    /// Returns the members of `shard` that count, although they may be silent.
+    ///
+    /// A rebooted voter of five needs all its peers, or a leader that three others elect. The control shard is
+    /// small, so if one rack has cost it two voters, it replaces one without waiting for the repair delay.
+    fn list_staying_members(&self, shard: &ShardPlan) -> Vec<ServerIndex> {
+        let staying = self.list_members(shard, Health::Silent);
+        if shard.id != ShardId::CONTROL || shard.members.len() != CONTROL_REPLICA_COUNT {
+            return staying;
+        }
+        let (silent, working): (Vec<_>, Vec<_>) =
+            staying.iter().partition(|&&member| self.servers[member].view.is_lastingly_silent);
+        match silent[..] {
+            [first, second] if self.count_rack_peers([&first], second) == 1 => working,
+            _ => staying,
         }
     }
 
@@ -95,15 +129,19 @@ impl Plan<'_> {
     ///
     /// Only a missing copy goes to a draining server or past `high_fill`. It may make its target as
     /// full as a server that the shard already waits for.
-    fn choose_repair_target(&self, shard: &ShardPlan) -> Option<ServerIndex> {
-        let staying = self.list_members(shard, Health::Silent);
+    fn choose_repair_target(
+        &self,
+        shard: &ShardPlan,
+        is_allowed: impl Fn(ServerIndex) -> bool,
+    ) -> Option<ServerIndex> {
+        let staying = self.list_staying_members(shard);
         let working = self.list_members(shard, Health::Draining);
         if self.count_missing_members(shard, &staying) == 0 {
             return None;
         }
         let is_copy_missing = working.len() < shard.target_count;
         let max_fill = match is_copy_missing {
-            true => (working.iter().map(|&member| self.get_fill(member)))
+            true => (working.iter().map(|&member| self.predict_drive_fill(shard, member)))
                 .fold(self.config.max_fill, f64::max),
             false => self.config.high_fill,
         };
@@ -117,11 +155,12 @@ impl Plan<'_> {
         let is_candidate = |&server: &ServerIndex| {
             let view = self.servers[server].view;
             let has_capacity = view.pressure < Pressure::Full
-                && self.predict_fill(shard, server) <= max_fill
+                && self.predict_drive_fill(shard, server) <= max_fill
                 && has_memory(server);
             (view.health == Health::Up || view.health == Health::Draining && is_copy_missing)
                 && (has_capacity || shard.current.contains(&server))
                 && (!view.is_evicted || is_copy_missing || shard.lagging.is_empty())
+                && is_allowed(server)
                 && shard.can_add_member(server)
                 && self.has_rack_capacity(shard, &staying, server)
                 && self.allows_members(shard, &[&shard.members[..], &[server]].concat())
@@ -133,7 +172,7 @@ impl Plan<'_> {
                 self.count_rack_peers(&staying, server),
                 !shard.retiring.contains(&server),
                 view.is_evicted,
-                fill > self.config.high_fill,
+                self.predict_drive_fill(shard, server) > self.config.high_fill,
                 fill > self.uneven_fill,
                 self.rank_load(shard, server),
             )

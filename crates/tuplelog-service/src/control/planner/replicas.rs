@@ -71,6 +71,22 @@ impl Plan<'_> {
         server.compute_fill(server.member_bytes + server.retiring_bytes + new_bytes)
     }
 
+    /// Like [`Self::predict_fill`], for the drive that holds `shard`. Every limit on a move applies to this.
+    /// For a member, it returns the present fill.
+    pub(super) fn predict_drive_fill(&self, shard: &ShardPlan, server: ServerIndex) -> f64 {
+        let (is_member, own) = (shard.members.contains(&server), &self.servers[server]);
+        let Some(index) = own.view.drives.get_drive_index(shard.id) else {
+            return if is_member {
+                self.get_fill(server)
+            } else {
+                self.predict_fill(shard, server)
+            };
+        };
+        let new_bytes = if is_member || shard.retiring.contains(&server) { 0 } else { shard.bytes };
+        (own.drive_bytes[index] + new_bytes) as f64
+            / own.view.drives.capacities[index].max(1) as f64
+    }
+
     /// Like [`Self::predict_fill`], for the memory of the tuple engine of `shard`, if `server` has reported it.
     pub(super) fn predict_memory_fill(
         &self,
@@ -128,6 +144,7 @@ impl Plan<'_> {
             server.retiring_bytes -= shard.bytes;
         } else {
             server.reserve_memory(shard);
+            server.reserve_drive_space(shard);
         }
     }
 

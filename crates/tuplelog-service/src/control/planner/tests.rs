@@ -60,6 +60,8 @@ impl Model {
             is_evicted: false,
             pressure: Pressure::Normal,
             capacity_bytes: CAPACITY_BYTES,
+            drives: DriveReport::default(),
+            is_lastingly_silent: false,
             memory_limits: vec![CAPACITY_BYTES],
             is_lastingly_uneven: true,
             is_lastingly_full: false,
@@ -882,6 +884,65 @@ fn repair_may_make_its_target_slightly_fuller_than_a_full_member() {
 }
 
 #[test]
+fn replacement_that_stays_behind_yields_only_to_a_server_that_is_not_evicted() {
+    for (rack_count, health, has_other_target) in [3, 9].into_iter().flat_map(|rack_count| {
+        [Health::Dead, Health::Draining]
+            .into_iter()
+            .flat_map(move |health| [(rack_count, health, true), (rack_count, health, false)])
+    }) {
+        let mut model = Model::new((0..9).map(|server| server % rack_count));
+        let shard = ShardId::tuple(0);
+        let old_store = model.voters[&shard][0];
+        model.servers[old_store.0 as usize].health = health;
+        model.start_changes();
+        let list_joining = |model: &Model| {
+            let stores = model.cluster.placements()[&shard].stores();
+            Vec::from_iter(stores.filter(|store| !model.voters[&shard].contains(store)))
+        };
+        let [slow_store] = list_joining(&model)[..] else { panic!("no replacement has started") };
+        model.servers.iter_mut().for_each(|server| server.is_evicted = !has_other_target);
+        let slow_server = &mut model.servers[slow_store.0 as usize];
+        (slow_server.is_evicted, slow_server.lagging_shards) = (true, vec![shard]);
+
+        model.start_changes();
+
+        let [store] = list_joining(&model)[..] else { panic!("{:?} join", list_joining(&model)) };
+        assert_eq!(store != slow_store, has_other_target, "{rack_count} racks, {health:?}");
+        assert!(model.cluster.placements()[&shard].stores().any(|store| store == old_store));
+        assert_eq!(model.plan_changes(), []);
+    }
+}
+
+#[test]
+fn control_shard_replaces_one_of_two_silent_voters_in_one_rack_before_the_repair_delay() {
+    for (server_count, rack_count) in [(6, 3), (8, 4), (12, 3), (7, 7)] {
+        for silent_count in [1, 2] {
+            let mut model = Model::new((0..server_count).map(|server| server % rack_count));
+            let get_rack = |store: &StoreId| store.0 as usize % rack_count;
+            let mut voters = model.voters[&ShardId::CONTROL].clone();
+            let racks = Vec::from_iter(voters.iter().map(get_rack));
+            voters.sort_by_key(|store| {
+                (racks.iter().filter(|rack| **rack == get_rack(store)).count(), get_rack(store))
+            });
+            let silent = &voters[5 - silent_count..];
+            silent.iter().for_each(|own| model.servers[own.0 as usize].health = Health::Silent);
+            assert_eq!(model.plan_changes(), []);
+            silent.iter().for_each(|own| model.servers[own.0 as usize].is_lastingly_silent = true);
+            let shards = Vec::from_iter(model.plan_changes().iter().map(|change| change.shard));
+            let is_repaired = silent_count == 2 && rack_count < 5;
+            assert_eq!(shards, vec![ShardId::CONTROL; usize::from(is_repaired)]);
+
+            model.run_until_stable();
+
+            let voters = &model.voters[&ShardId::CONTROL];
+            assert_eq!(voters.len(), 5);
+            let remaining_count = voters.iter().filter(|voter| silent.contains(voter)).count();
+            assert_eq!(remaining_count, silent_count - usize::from(is_repaired));
+        }
+    }
+}
+
+#[test]
 fn copy_to_a_server_that_stays_full_goes_elsewhere() {
     let mut model = Model::new(0..6);
     model.servers[0].health = Health::Dead;
@@ -893,6 +954,46 @@ fn copy_to_a_server_that_stays_full_goes_elsewhere() {
 }
 
 proptest! {
+    /// Each server has a large data directory, and two drives for its chunk shards.
+    #[test]
+    fn no_move_takes_a_drive_past_its_limit(
+        capacities in prop::collection::vec((200_000..900_000u64, 200_000..900_000u64), 5..10),
+        sizes in prop::collection::vec(0..80_000u64, 12),
+        health in prop::sample::select(vec![Health::Up, Health::Draining, Health::Dead]),
+    ) {
+        // The last server is new.
+        let mut model = Model::new(1..capacities.len());
+        model.add_server(0);
+        for (server, (first, second)) in model.servers.iter_mut().zip(capacities) {
+            let capacities = vec![10 * CAPACITY_BYTES, first, second];
+            server.capacity_bytes = capacities.iter().sum();
+            let list_drives = |kind| if kind == ShardKind::Chunk { vec![1, 2] } else { vec![0] };
+            server.drives = DriveReport { capacities, drive_indexes: ShardKind::ALL.map(list_drives).into() };
+        }
+        model.shard_bytes = (0..).map(ShardId::chunk).zip(sizes).collect();
+        let compute_drive_fills = |model: &Model| {
+            let mut fills = BTreeMap::<_, f64>::new();
+            for (shard, bytes) in &model.shard_bytes {
+                for store in model.cluster.placements()[shard].stores() {
+                    let drive = 1 + shard.number as usize % 2;
+                    *fills.entry((store, drive)).or_default() +=
+                        *bytes as f64 / model.get_server(store).drives.capacities[drive] as f64;
+                }
+            }
+            fills
+        };
+        let old_fills = compute_drive_fills(&model);
+        let limit = match health {
+            Health::Dead => old_fills.values().copied().fold(CONFIG.max_fill, f64::max),
+            _ => CONFIG.high_fill,
+        };
+        model.servers[0].health = health;
+        model.run_until_stable();
+        for (drive, fill) in compute_drive_fills(&model) {
+            prop_assert!(fill <= limit.max(old_fills.get(&drive).copied().unwrap_or(0.0)) + 1e-9);
+        }
+    }
+
     #[test]
     fn optional_moves_end_and_take_no_target_past_the_high_fill(
         servers in prop::collection::vec((0..6usize, 300_000..2_000_000u64), 4..12),

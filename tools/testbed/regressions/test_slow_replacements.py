@@ -1,4 +1,4 @@
-"""A new replica is on a slow server and never catches up, while a healthy server is idle."""
+"""A new replica that never catches up on a slow server moves on to a healthy one."""
 
 from typing import Any
 
@@ -10,13 +10,11 @@ from testbed.processes import kill_processes
 from testbed.regressions.test_lagging_replicas import put_continuously
 from testbed.regressions.test_overload import cap_links, count_log_lines
 from testbed.space import Space
-from testbed.waiting import poll_until
+from testbed.waiting import poll_until, wait_until
 
 
 @pytest.mark.parametrize("cause", ["loss", "drain", "lag"])
-def test_new_replica_that_stays_behind_is_replaced(
-    cluster: Cluster, cause: str, is_control: bool
-) -> None:
+def test_new_replica_that_stays_behind_is_replaced(cluster: Cluster, cause: str) -> None:
     """Of the two servers without the shard, only the one that the planner chooses stays slow."""
     options = "--servers 5 --racks 5 --tuple-shards 1 --chunk-shards 1 --checkpoint-shards 1"
     cluster.start(*options.split(), "--repair-delay", "5s", "--", "--threads", "2")
@@ -41,16 +39,14 @@ def test_new_replica_that_stays_behind_is_replaced(
         cap_links([servers[name].ip for name in slow_names], "8mbit"),
         put_continuously(Space(cluster, "lag")),
     ):
-        if not poll_until(lambda: cluster.get_status()["tuple_count"] > 1000, 60):
-            pytest.skip("the load has not started")
+        wait_until(lambda: cluster.get_status()["tuple_count"] > 1000, 60)
         if cause == "loss":
             kill_processes([servers[old_name].pid])
         elif cause == "drain":
             cluster.run_checked("node", "drain", old_name)
-        if not (new_names := poll_until(list_new_members, 90)):
-            pytest.skip(f"no replacement has started: {cluster.get_status()['problems']}")
+        new_names = wait_until(list_new_members, 90)
         for number, name in enumerate(spare_names, 1):
-            if is_control or name != new_names[0]:
+            if name != new_names[0]:
                 run_shell(f"tc class change dev lo classid 1:{number} htb rate 10gbit quantum 1500")
         assert poll_until(is_replaced, 60, 1), (
             f"{get_shard()['servers']} after {count_log_lines(cluster, 'stays behind')} warnings "
