@@ -51,8 +51,9 @@ The child of a Python fork does not flush the files that it has inherited: it us
 
 - The buffers of most libraries have no list, and an `std::ofstream` has [no lock](bugs/cpp-output-lost.md). Refusing a checkpoint while such a file is open would refuse every program that flushes it correctly.
   So would a refusal at the restore: nothing shows how many bytes a buffer had.
+- A flush of `gzip` changes the bytes that a replay must repeat.
 - The flush of a parallel HDF5 or NetCDF file is collective, and no call makes another OS process flush.
-- Beside another thread, HDF5, NetCDF, `gzip` and a Fortran unit from `newunit=` [cannot be flushed safely](bugs/threaded-output-lost.md#what-remains).
+- Beside another thread, HDF5, NetCDF and a Fortran unit from `newunit=` [cannot be flushed safely](bugs/threaded-output-lost.md#what-remains).
 - Before Linux 5.8, `syncfs` reports no failed writeback.
 - An undeclared network file system, other than that of the working directory, is synced but not checked, because opening an idle, hung mount blocks.
 - A `syncfs` of another user or of another program can take the error first, unless the checking process has had that file system open since before the error.

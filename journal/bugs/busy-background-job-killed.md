@@ -6,7 +6,7 @@
 
 **Cause.** `exec` waited for 20 s at most, and only for processes whose main thread was runnable.
 
-**Fix.** A process is busy if any thread is runnable or waits for a disk, or if it has transferred 16 KiB since the last scan. Only idle time counts toward the 2 s and the 20 s. After 10 minutes of
+**Fix.** A process is busy if any thread is runnable or waits for a disk, or if it has transferred 16 KiB since the last scan or has that much unsent in a TCP socket. Only idle time counts toward the 2 s and the 20 s. After 10 minutes of
 work the worker fails. `exec` names the idle processes that it kills.
 
 **What remains.** `(sleep 60; tuplelog publish ...) &` and `(sleep 60; date >> log) &` make the same system calls until the sleep ends, and a monitor may sleep for any time. So each rule fails one of them:

@@ -1,4 +1,4 @@
-# A crash lost the records that HDF5, NetCDF and `gzip` had buffered at a checkpoint
+# A crash lost the records that HDF5 and NetCDF had buffered at a checkpoint
 
 **Found by** a model that tested the caveats of the manual, and did not write the code.
 
@@ -7,15 +7,18 @@
 **Cause.** A checkpoint flushed only the buffers of the language's runtime.
 
 **Fix.** `library_buffers.rs` finds each loaded copy of HDF5 and NetCDF, and lists its open files. It calls `H5Fflush` for a serial file of HDF5 or NetCDF-4, and `nc_sync` for a classic one.
-Python's search for file objects includes `GzipFile`. None of them is thread-safe, so this happens only while no other thread can run the program.
+Neither is thread-safe, so this happens only while no other thread can run the program.
 
 | Rejected or wrong | Reason |
 |---|---|
 | Ask `H5Fget_access_plist` for the driver (built first) | It duplicates the communicator of a parallel file. That is collective, so a checkpoint of rank 0 hung. `H5Fget_mpi_atomicity` is local. |
-| `nc_sync` of a NetCDF-4 file | By reasoning, it ends the define mode, and the program's own `nc_enddef` then fails. |
+| `nc_sync` of a NetCDF-4 file | By reasoning, it ends the define mode, and the program's own `nc_enddef` then fails. So an attribute that is updated after the last record stays buffered. |
+| Flush Python's `GzipFile` (built, then removed) | It adds a block to the compressed bytes. A tester's program that put such a file then diverged in its replay. |
+| Match a classic file only by a `stat` of its path (built first) | It missed a relative path after a `chdir`. The file name now matches too. |
+| Flush an HDF5 file that only a dataset keeps open | By reasoning, closing the temporary id of a parallel file is collective. |
 
 **Cost.** A whole checkpoint call took 0.5 to 0.9 ms with netCDF4 1.7.6 and h5py 3.16 loaded and three files open, against under 0.1 ms without those packages (medians of 30, debug build).
 The bytes of such a file can depend on the times of the checkpoints; its contents do not.
 
-**Tests.** `test_checkpoint_flushes_a_netcdf_file`, `test_checkpoint_makes_no_collective_call_of_hdf5` and `test_checkpoint_flushes_the_buffer_of_gzip`. The wheels above, with HDF5 2, were checked once.
-`test_checkpoint_flushes_the_buffer_of_a_filter` is expected to fail.
+**Tests.** `test_checkpoint_flushes_a_netcdf_file`, `test_checkpoint_makes_no_collective_call_of_hdf5` and `test_checkpoint_changes_no_byte_of_a_gzip_file`. The wheels above, with HDF5 2, were checked once.
+`test_checkpoint_flushes_the_buffer_of_a_library` and `test_checkpoint_flushes_the_buffer_of_a_filter` are expected to fail.

@@ -11,9 +11,17 @@
 | Runtime | Race | Condition |
 |---|---|---|
 | Python | The flush released the GIL while it held a reference, which postponed an implicit close. | `file_objects.rs` holds the GIL from the search to the end. It replaces `write` and `seek` of the raw file meanwhile. |
-| Python | Another thread is already within a call on the stream. | Each call of a method of `FileIO` holds a reference to that method. The flush waits up to 0.1 s until none does. |
+| Python | Another thread is already within a call on the stream. | The stream has no lock owner, and no call holds a reference to `FileIO.tell`. The flush waits up to 10 ms for the first, and 0.1 s for the second. |
 | C | `fwrite_unlocked` ignores the lock of the stream. | No loaded object imports such a function. MPICH, HDF5 and their dependencies on Debian 12 import none. |
 | Fortran | A closed unit from `newunit=` became an internal unit. | Only non-negative units are flushed. |
+
+A second tester broke the first version in three ways:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A thread that logs, or reads a pipe, prevented the flush of other files. | The flush waited until no thread was in any call on any file. Such a thread releases the GIL only there. | It reads the lock owner of each stream. A probe checks that layout. |
+| Four threads that call `fprintf` made each checkpoint take 1 s. | All streams had to be free in one pass. | Each is flushed once. That took 0.19 s on three cores of a machine with a load of about 100. |
+| A Fortran checkpoint in a critical section hung. | Another thread held a unit, and waited for that section. | Such a unit is skipped after 1 s. |
 
 | Rejected, by reasoning | Reason |
 |---|---|
@@ -24,9 +32,9 @@
 
 ## What remains
 
-libgfortran cannot lock a unit across two statements, and its flush of all units skips those from `newunit=`. NetCDF, `gzip` and most builds of HDF5 have no lock at all.
+libgfortran cannot lock a unit across two statements, and its flush of all units skips those from `newunit=`. NetCDF and most builds of HDF5 have no lock at all.
 `test_checkpoint_in_a_parallel_region_flushes_a_new_unit` is expected to fail.
 
-**Cost.** A checkpoint call from Python with one open file took 0.06 ms beside a thread, and 0.08 ms without one (medians of 200, debug build). Other threads of Python wait during the flush.
+**Cost.** A checkpoint call from Python with one open file took 0.06 ms beside a thread, and 0.08 ms without one (medians of 200, debug build, first version). Other threads of Python wait during the flush.
 
 **Tests.** `test_checkpoint_flushes_the_files_of_a_program_with_threads` and `test_flush_corrupts_no_file_of_another_thread`. Their Python programs also passed once with 3.12 and 3.13.

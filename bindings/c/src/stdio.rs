@@ -90,18 +90,26 @@ pub extern "C" fn tuplelog_flush_files(
             return Ok(());
         }
         // Another thread may close a unit from `newunit=`, whose number can then become that of an internal unit.
-        let is_flushable = |unit| unit >= 0 || unit != -1 && is_only_thread;
-        let units = map_without_deadlock(files, move |file| (file, find_unit(file.descriptor)))
-            .map_err(|cause| process.fail_output(&cause))?;
-        for (file, unit) in units.into_iter().flatten().filter(|&(_, unit)| is_flushable(unit)) {
+        let is_flushable = |&(_, unit): &(_, c_int)| unit >= 0 || unit != -1 && is_only_thread;
+        let flush_unit = move |(file, unit): (OutputFile, c_int)| {
             // SAFETY: it is the address of a variable of this thread.
             unsafe { *libc::__errno_location() = 0 };
             flush(unit);
-            let cause = io::Error::last_os_error();
-            if cause.raw_os_error().is_some_and(|errno| WRITE_ERRORS.contains(&errno)) {
-                return Err(process.fail_output(&file.describe_error(&cause)));
-            }
-        }
-        Ok(())
+            (file, io::Error::last_os_error())
+        };
+        let flush_units = || {
+            let units =
+                map_without_deadlock(&files, move |file| (file, find_unit(file.descriptor)))?;
+            let units = Vec::from_iter(units.into_iter().flatten().filter(is_flushable));
+            let outcomes = match is_only_thread {
+                true => Some(units.into_iter().map(flush_unit).collect()),
+                false => map_without_deadlock(&units, flush_unit)?,
+            };
+            let failure = outcomes.into_iter().flatten().find(|(_, cause)| {
+                cause.raw_os_error().is_some_and(|errno| WRITE_ERRORS.contains(&errno))
+            });
+            failure.map_or(Ok(()), |(file, cause)| Err(file.describe_error(&cause)))
+        };
+        flush_units().map_err(|cause| process.fail_output(&cause))
     })
 }

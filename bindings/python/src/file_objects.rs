@@ -3,8 +3,8 @@
 //! The interpreter has no list of them, so a search visits every object. While another would take a noticeable share
 //! of the run time, its result is reused, and updated from the youngest objects.
 //!
-//! Invariant: no other thread runs from the search to the end of the flush, and none is within a call on a file. A
-//! reference to its stream would postpone the implicit close, and neither a text stream nor `tell` takes a lock.
+//! Invariant: no other thread runs from the search to the end of the flush, and none is within a call on a flushed
+//! stream. A reference to its stream would postpone the implicit close, and neither a text stream nor `tell` takes a lock.
 
 use std::ffi::c_int;
 use std::os::fd::RawFd;
@@ -24,13 +24,11 @@ use crate::modules::get_module;
 /// The result of a search is reused for this multiple of its duration.
 const SEARCH_REUSE_FACTOR: u32 = 100;
 const YOUNG_GENERATIONS: [u32; 2] = [0, 1];
-/// A thread that is blocked in a write to a pipe may stay in that call.
-const FILE_CALL_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a flush waits for a moment at which no thread is within `tell`, which blocks every stream.
+const TELL_TIMEOUT: Duration = Duration::from_millis(100);
+/// The same for one locked stream. A thread that logs may release the GIL only within its writes.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(10);
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
-/// The methods of `FileIO` within which a buffered stream releases the GIL. Only a readable one calls the last two.
-const RAW_METHOD_NAMES: [&str; 7] =
-    ["close", "seek", "tell", "truncate", "write", "readall", "readinto"];
-const WRITER_METHOD_COUNT: usize = 5;
 /// The methods of [`RawFile`].
 const REPLACED_METHOD_NAMES: [&str; 2] = ["seek", "write"];
 
@@ -54,17 +52,33 @@ pub fn clear_writer_cache(py: Python<'_>) {
     drop(cache);
 }
 
-/// Returns whether a thread may be within one of the first `method_count` of `RAW_METHOD_NAMES`, on any file. Each
-/// call holds a reference to its method.
-fn has_file_call(py: Python<'_>, method_count: usize) -> bool {
+/// Returns whether a thread may be within `FileIO.tell`, on any file. Each call holds a reference to its method.
+fn has_tell_call(py: Python<'_>) -> bool {
     /// That of the class, and the one below.
     const IDLE_REFERENCE_COUNT: isize = 2;
-    RAW_METHOD_NAMES[..method_count].iter().any(|name| {
-        let method = get_module(py, "_io").getattr("FileIO").and_then(|class| class.getattr(name));
-        // SAFETY: the object is live, and this thread has the GIL.
-        !method
-            .is_ok_and(|method| unsafe { ffi::Py_REFCNT(method.as_ptr()) } == IDLE_REFERENCE_COUNT)
-    })
+    let method = get_module(py, "_io").getattr("FileIO").and_then(|class| class.getattr("tell"));
+    // SAFETY: the object is live, and this thread has the GIL.
+    !method.is_ok_and(|method| unsafe { ffi::Py_REFCNT(method.as_ptr()) } == IDLE_REFERENCE_COUNT)
+}
+
+/// Returns the thread that holds the lock of `buffer`, or 0, and its size. `buffer` is exactly a `BufferedWriter` or a
+/// `BufferedRandom`, in which these two fields and a third precede the dictionary.
+fn read_owner_and_size(buffer: &Bound<'_, PyAny>) -> PyResult<[usize; 2]> {
+    let dictionary_offset: usize = buffer.get_type().getattr("__dictoffset__")?.extract()?;
+    let Some(offset) = dictionary_offset.checked_sub(size_of::<[usize; 3]>()) else {
+        return Ok([usize::MAX; 2]);
+    };
+    // SAFETY: the offset is within the object, and the GIL protects both fields.
+    Ok(unsafe { buffer.as_ptr().byte_add(offset).cast::<[usize; 2]>().read() })
+}
+
+/// Returns whether [`read_owner_and_size`] is right for this interpreter.
+fn has_known_layout(py: Python<'_>) -> PyResult<bool> {
+    const PROBE_BYTES: usize = 1237;
+    let module = get_module(py, "_io");
+    let probe =
+        module.call_method1("BufferedWriter", (module.call_method0("BytesIO")?, PROBE_BYTES))?;
+    Ok(read_owner_and_size(&probe).is_ok_and(|fields| fields == [0, PROBE_BYTES]))
 }
 
 /// Disables the garbage collector, whose finalizers could release the GIL.
@@ -91,29 +105,34 @@ impl Drop for CollectorGuard<'_> {
 
 /// Flushes each buffered stream of `files`. Returns each error with its descriptor.
 pub fn flush_file_objects(py: Python<'_>, files: &[OutputFile]) -> PyResult<Vec<(RawFd, PyErr)>> {
-    let deadline = Instant::now() + FILE_CALL_TIMEOUT;
-    let count_threads = || {
-        let _guard = CollectorGuard::disable_collector(py);
-        get_module(py, "sys").call_method0("_current_frames")?.len()
-    };
-    // `threading.active_count` would miss foreign threads.
-    let has_other_threads = count_threads()? > 1;
-    while has_other_threads && has_file_call(py, WRITER_METHOD_COUNT) && Instant::now() < deadline {
+    let (start_time, classes) = (Instant::now(), StreamClasses::load(py)?);
+    loop {
+        let guard = CollectorGuard::disable_collector(py);
+        // `threading.active_count` would miss foreign threads.
+        let has_other_threads = get_module(py, "sys").call_method0("_current_frames")?.len()? > 1;
+        if has_other_threads && !has_known_layout(py)? {
+            return Ok(Vec::new());
+        }
+        let mut timeout = (has_other_threads && has_tell_call(py)).then_some(TELL_TIMEOUT);
+        let writers = if timeout.is_some() { Vec::new() } else { classes.list_writers(files)? };
+        let mut failures = Vec::new();
+        for (stream, descriptor) in writers {
+            let result = match has_other_threads {
+                true => classes.flush_with_gil(&stream, descriptor),
+                false => stream.call_method0("flush").map(|_| true),
+            };
+            match result {
+                Ok(true) => {}
+                Ok(false) => timeout = Some(LOCK_TIMEOUT),
+                Err(error) => failures.push((descriptor, error)),
+            }
+        }
+        drop(guard);
+        if !failures.is_empty() || timeout.is_none_or(|timeout| start_time.elapsed() >= timeout) {
+            return Ok(failures);
+        }
         run_without_gil(py, || thread::sleep(POLL_INTERVAL));
     }
-    let _guard = CollectorGuard::disable_collector(py);
-    if has_other_threads && has_file_call(py, WRITER_METHOD_COUNT) {
-        return Ok(Vec::new());
-    }
-    let (classes, mut failures) = (StreamClasses::load(py)?, Vec::new());
-    for (stream, descriptor) in classes.list_writers(files)? {
-        let result = match has_other_threads {
-            true => classes.flush_with_gil(&stream, descriptor),
-            false => stream.call_method0("flush").map(drop),
-        };
-        failures.extend(result.err().map(|error| (descriptor, error)));
-    }
-    Ok(failures)
 }
 
 struct StreamClasses<'py> {
@@ -121,23 +140,16 @@ struct StreamClasses<'py> {
     writer: Bound<'py, PyType>,
     random: Bound<'py, PyType>,
     raw: Bound<'py, PyType>,
-    /// Present if the program has imported it.
-    gzip: Option<Bound<'py, PyType>>,
 }
 
 impl<'py> StreamClasses<'py> {
     fn load(py: Python<'py>) -> PyResult<Self> {
         let get_class = |name| PyResult::Ok(get_module(py, "_io").getattr(name)?.cast_into()?);
-        let find_gzip_class = || {
-            let module = get_module(py, "sys").getattr("modules").ok()?.get_item("gzip").ok()?;
-            get_own_attribute(&module, "GzipFile")?.cast_into().ok()
-        };
         Ok(Self {
             text: get_class("TextIOWrapper")?,
             writer: get_class("BufferedWriter")?,
             random: get_class("BufferedRandom")?,
             raw: get_class("FileIO")?,
-            gzip: find_gzip_class(),
         })
     }
 
@@ -197,8 +209,7 @@ impl<'py> StreamClasses<'py> {
             get_module(self.text.py(), "gc").call_method1("get_objects", (generation,))?;
         let mut other_class = std::ptr::null_mut();
         let is_stream = |object: &Bound<'py, PyAny>| {
-            let mut classes =
-                [&self.text, &self.writer, &self.random].into_iter().chain(&self.gzip);
+            let mut classes = [&self.text, &self.writer, &self.random].into_iter();
             let is_stream = object.get_type_ptr() != other_class
                 && classes.any(|class| is_instance(object, class));
             if !is_stream {
@@ -217,12 +228,7 @@ impl<'py> StreamClasses<'py> {
     /// Returns the descriptor below `stream`, without running any code of the program. A stream may be closed,
     /// detached or uninitialized.
     fn find_descriptor(&self, stream: &Bound<'py, PyAny>) -> Option<RawFd> {
-        let mut stream = get_member(stream, &self.text, "buffer").unwrap_or_else(|| stream.clone());
-        if self.gzip.as_ref().is_some_and(|class| is_instance(&stream, class)) {
-            // Only a compressing stream has the first.
-            stream = get_own_attribute(&stream, "compress")
-                .and(get_own_attribute(&stream, "fileobj"))?;
-        }
+        let stream = get_member(stream, &self.text, "buffer").unwrap_or_else(|| stream.clone());
         let raw = self.find_raw_stream(&stream).unwrap_or(stream);
         is_instance(&raw, &self.raw)
             .then(|| self.raw.call_method1("fileno", (&raw,)).ok()?.extract().ok())?
@@ -232,26 +238,27 @@ impl<'py> StreamClasses<'py> {
         get_member(buffer, &self.writer, "raw").or_else(|| get_member(buffer, &self.random, "raw"))
     }
 
-    /// Skips a `stream` that has any layer in Python.
-    fn flush_with_gil(&self, stream: &Bound<'py, PyAny>, descriptor: RawFd) -> PyResult<()> {
+    /// Skips a `stream` that has any layer in Python. Returns false if another thread holds its lock.
+    fn flush_with_gil(&self, stream: &Bound<'py, PyAny>, descriptor: RawFd) -> PyResult<bool> {
         let py = stream.py();
         let buffer = get_member(stream, &self.text, "buffer").unwrap_or_else(|| stream.clone());
-        let Some(raw) = self.find_raw_stream(&buffer) else { return Ok(()) };
+        let Some(raw) = self.find_raw_stream(&buffer) else { return Ok(true) };
         let is_unmodified = |layer: &&Bound<'py, PyAny>| {
             let mut names = REPLACED_METHOD_NAMES.into_iter().chain(["flush"]);
             let classes = [&self.text, &self.writer, &self.random, &self.raw];
             classes.into_iter().any(|class| layer.get_type().is(class))
                 && names.all(|name| get_own_attribute(layer, name).is_none())
         };
-        if ![stream, &buffer, &raw].iter().all(is_unmodified)
-            || is_instance(&buffer, &self.random) && has_file_call(py, RAW_METHOD_NAMES.len())
-        {
-            return Ok(());
+        if ![stream, &buffer, &raw].iter().all(is_unmodified) {
+            return Ok(true);
+        }
+        if read_owner_and_size(&buffer)?[0] != 0 {
+            return Ok(false);
         }
         let replacement = Bound::new(py, RawFile(descriptor))?;
         let result = (REPLACED_METHOD_NAMES.into_iter())
             .try_for_each(|name| raw.setattr(name, replacement.getattr(name)?))
-            .and_then(|()| stream.call_method0("flush").map(drop));
+            .and_then(|()| stream.call_method0("flush").map(|_| true));
         REPLACED_METHOD_NAMES.into_iter().for_each(|name| _ = raw.delattr(name));
         result
     }

@@ -6,6 +6,7 @@ use std::collections::HashSet;
 use std::ffi::{CStr, OsStr, c_char, c_int, c_uint};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::{fs, io, ptr};
 
 use crate::loaded_objects::LibraryHandle;
@@ -136,11 +137,16 @@ fn flush_netcdf_files(library: &LibraryHandle, files: &[OutputFile]) -> Option<i
             }
             let mut path = vec![0; length + 1];
             get_path(id, &mut length, path.as_mut_ptr());
-            let metadata =
-                fs::metadata(OsStr::from_bytes(CStr::from_ptr(path.as_ptr()).to_bytes()));
-            let identity = metadata.ok().map(|metadata| (metadata.dev(), metadata.ino()));
+            let path = Path::new(OsStr::from_bytes(CStr::from_ptr(path.as_ptr()).to_bytes()));
+            let identity = path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+            // The path may be relative to an earlier working directory.
+            let has_name = |file: &OutputFile| {
+                let own_path = fs::read_link(format!("/proc/self/fd/{}", file.descriptor));
+                own_path.is_ok_and(|own_path| own_path.file_name() == path.file_name())
+            };
             // A negative status, as in define mode, is no write error.
-            if let Some(file) = files.iter().find(|file| Some(file.identity) == identity)
+            if let Some(file) =
+                files.iter().find(|file| Some(file.identity) == identity || has_name(file))
                 && let errno @ 1.. = sync_file(id)
             {
                 return Some(Err(file.describe_error(&io::Error::from_raw_os_error(errno))));

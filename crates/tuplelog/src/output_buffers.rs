@@ -2,6 +2,7 @@
 //!
 //! Only regular files are flushed. The reader of a pipe or a socket could block the program for ever.
 
+use std::collections::HashSet;
 use std::ffi::CStr;
 use std::fs;
 use std::io;
@@ -113,10 +114,12 @@ fn flush_c_streams(is_selected: impl Fn(&OutputFile) -> bool) -> io::Result<()> 
     let is_only_thread = is_only_program_thread();
     let deadline = Instant::now() + STREAM_LOCK_TIMEOUT;
     has_pending_data = is_only_thread || !has_unlocked_writer();
+    let mut flushed_streams = HashSet::new();
     while std::mem::take(&mut has_pending_data) {
         // SAFETY: `stream` is open during the visit.
         visit_pending_streams(|stream, file| unsafe {
             if !is_selected(&file)
+                || flushed_streams.contains(&stream)
                 || !is_only_thread
                     && __fsetlocking(stream, FSETLOCKING_QUERY) != FSETLOCKING_INTERNAL
             {
@@ -130,6 +133,7 @@ fn flush_c_streams(is_selected: impl Fn(&OutputFile) -> bool) -> io::Result<()> 
                 result = Err(file.describe_error(&io::Error::last_os_error()));
             }
             funlockfile(stream);
+            flushed_streams.insert(stream);
         });
         if has_pending_data {
             std::thread::sleep(STREAM_LOCK_INTERVAL);

@@ -39,6 +39,8 @@ const MAX_START_ROUTINE_OFFSET: usize = 1664;
 /// The offset of `__owner` in the `pthread_mutex_t` of glibc.
 const MUTEX_OWNER_OFFSET: u64 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The owner of a mutex may be waiting for the caller, as in a critical section.
+const MUTEX_TIMEOUT: Duration = Duration::from_secs(1);
 /// A new thread has no robust list until it is scheduled. A thread of the kernel never has one.
 const THREAD_START_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -178,26 +180,39 @@ fn is_library_routine(address: usize) -> bool {
 }
 
 /// Applies `function` to `items` on another thread. Returns `None` if that waits for a mutex that the caller
-/// holds. The thread then ends after its current item.
-pub fn map_without_deadlock<T: Send + 'static, R: Send + 'static>(
-    items: Vec<T>,
-    function: impl Fn(T) -> R + Send + 'static,
+/// holds, and omits an item for which it waits `MUTEX_TIMEOUT` for another one. The thread then ends after that item.
+pub fn map_without_deadlock<T: Copy + Send + 'static, R: Send + 'static>(
+    mut items: &[T],
+    function: impl Fn(T) -> R + Copy + Send + 'static,
 ) -> io::Result<Option<Vec<R>>> {
-    let ((id_sender, id_receiver), (sender, receiver)) = (mpsc::channel(), mpsc::channel());
-    let send_results = move || {
-        let _ = id_sender.send(get_thread_id());
-        let _ = items.into_iter().try_for_each(|item| sender.send(function(item)));
-    };
-    spawn_isolated_thread(|builder| builder.spawn(send_results))?;
-    let (thread_id, mut results) = (id_receiver.recv().map_err(io::Error::other)?, Vec::new());
-    loop {
-        match receiver.recv_timeout(POLL_INTERVAL) {
-            Ok(result) => results.push(result),
-            Err(RecvTimeoutError::Disconnected) => return Ok(Some(results)),
-            Err(_) if find_awaited_owner(thread_id) == Some(get_thread_id()) => return Ok(None),
-            Err(_) => {}
+    let mut results = Vec::new();
+    while !items.is_empty() {
+        let ((id_sender, id_receiver), (sender, receiver)) = (mpsc::channel(), mpsc::channel());
+        let own_items = items.to_vec();
+        let send_results = move || {
+            let _ = id_sender.send(get_thread_id());
+            let _ = own_items.into_iter().try_for_each(|item| sender.send(function(item)));
+        };
+        spawn_isolated_thread(|builder| builder.spawn(send_results))?;
+        let thread_id = id_receiver.recv().map_err(io::Error::other)?;
+        let mut unblocked_at = Instant::now();
+        while !items.is_empty() && unblocked_at.elapsed() < MUTEX_TIMEOUT {
+            match receiver.recv_timeout(POLL_INTERVAL) {
+                Ok(result) => {
+                    results.push(result);
+                    (items, unblocked_at) = (&items[1..], Instant::now());
+                }
+                Err(RecvTimeoutError::Disconnected) => return Ok(Some(results)),
+                Err(_) => match find_awaited_owner(thread_id) {
+                    Some(owner) if owner == get_thread_id() => return Ok(None),
+                    Some(_) => {}
+                    None => unblocked_at = Instant::now(),
+                },
+            }
         }
+        items = items.get(1..).unwrap_or_default();
     }
+    Ok(Some(results))
 }
 
 /// Returns the owner of the mutex on which the thread `thread_id` is blocked.

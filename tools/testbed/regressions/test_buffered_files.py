@@ -3,7 +3,6 @@
 import subprocess
 import sys
 import textwrap
-import zlib
 
 import pytest
 
@@ -16,19 +15,88 @@ def run_python(space: Space, program: str, *arguments: str) -> subprocess.Comple
     return run_client(space, sys.executable, "-c", textwrap.dedent(program), *arguments)
 
 
-@pytest.mark.parametrize("mode", ["wb", "wt"])
-def test_checkpoint_flushes_the_buffer_of_gzip(space: Space, mode: str) -> None:
+def test_checkpoint_changes_no_byte_of_a_gzip_file(space: Space) -> None:
+    """A replay may put that file."""
     program = """
-    import gzip, os, sys, tuplelog
+    import gzip, io, tuplelog
+    buffer = io.BytesIO()
     with tuplelog.open() as process:
-        file = gzip.open("records.gz", sys.argv[1])
-        file.write("before" if sys.argv[1] == "wt" else b"before")
-        process.checkpoint(b"1", wait=True)
-        os.kill(os.getpid(), 9)
+        first = gzip.GzipFile("a", "wb", 9, buffer, 0)
+        with first, gzip.GzipFile("a", "wb", mtime=0) as file:
+            first.write(b"before"), file.write(b"before")
+            process.checkpoint(b"1")
+    assert buffer.getvalue() == open("a", "rb").read()
     """
-    assert run_python(space, program, mode).returncode == -9
-    data = (space.cluster.working_directory / "records.gz").read_bytes()
-    assert zlib.decompressobj(wbits=31).decompress(data) == b"before"
+    assert run_python(space, program).returncode == 0
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["sum(range(50_000)); print(file=log, flush=True)", "pipe.readline()"],
+    ids=["logger", "reader"],
+)
+def test_checkpoint_flushes_a_file_beside_the_file_calls_of_a_thread(
+    space: Space, statement: str
+) -> None:
+    program = f"""
+    import os, threading, tuplelog
+    log, pipe, file = open("log", "w"), open(os.pipe()[0]), open("history", "a+")
+    def run_thread():
+        while True:
+            {statement}
+    threading.Thread(target=run_thread, daemon=True).start()
+    with tuplelog.open() as process:
+        for step in range(1, 21):
+            file.write("x")
+            process.checkpoint(b"1")
+            assert os.path.getsize("history") == step
+    os._exit(0)
+    """
+    result = run_python(space, program)
+    assert result.returncode == 0, result
+
+
+def test_checkpoint_returns_in_a_critical_section_that_a_write_awaits(space: Space) -> None:
+    source = """
+    program model
+      use omp_lib
+      use tuplelog
+      type(tuplelog_process) :: process
+      integer, volatile :: stage = 0
+      integer :: status(13)
+      call tuplelog_open(process)
+      open (10, file="a")
+      open (11, file="b", access="stream")
+      write (11) "before"
+      !$omp parallel num_threads(2)
+      if (omp_get_thread_num() == 0) then
+        !$omp critical
+        stage = 1
+        do while (stage /= 2)
+        end do
+        call tuplelog_add_variable(process, "step", 1)
+        call tuplelog_checkpoint_variables(process)
+        call stat("b", status)
+        !$omp end critical
+      else
+        do while (stage /= 1)
+        end do
+        write (10, *) enter_section()
+      end if
+      !$omp end parallel
+      call tuplelog_finish(process)
+      print *, status(8)
+    contains
+      integer function enter_section()
+        stage = 2
+        !$omp critical
+        enter_section = 1
+        !$omp end critical
+      end function
+    end program
+    """
+    result = run_client(space, *build_program(space.cluster.working_directory, "model.f90", source))
+    assert (result.returncode, result.stdout.strip()) == (0, "6"), result
 
 
 # It appends a record and saves, beside a file in define mode. A second argument prints the record.
@@ -39,6 +107,7 @@ NETCDF_SOURCE = r"""
 #include <stdio.h>
 #include <stdlib.h>
 #include <tuplelog.h>
+#include <unistd.h>
 int main(int argument_count, char **arguments) {
   int mode = strtol(arguments[1], NULL, 0), file, dimension, variable, other, value = 0;
   tuplelog_process *process;
@@ -51,7 +120,7 @@ int main(int argument_count, char **arguments) {
   assert(!nc_def_var(file, "depth", NC_INT, 1, &dimension, &variable) && !nc_enddef(file));
   assert(!nc_create("other.nc", mode, &other) && !nc_def_dim(other, "x", 1, &dimension));
   assert(!nc_put_var1_int(file, variable, (size_t[]){0}, (int[]){4000}));
-  assert(!tuplelog_checkpoint(process, "1", 1, true));
+  assert(!chdir("/") && !tuplelog_checkpoint(process, "1", 1, true));
   assert(!nc_enddef(other) && !nc_close(other));
   raise(SIGKILL);
 }

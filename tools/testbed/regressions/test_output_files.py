@@ -183,6 +183,20 @@ def test_worker_does_not_finish_before_a_busy_background_job(space: Space, work:
     assert read_file(space, "archive") == "result\n"
 
 
+def test_worker_does_not_finish_before_a_background_upload(space: Space) -> None:
+    """The receiver stalls for longer than a monitor may sleep."""
+    program = """if True:
+        import socket, time
+        listener = socket.create_server(('127.0.0.1', 0))
+        sender = socket.create_connection(listener.getsockname())
+        sender.send(bytes(1 << 26), socket.MSG_DONTWAIT)
+        time.sleep(5)
+    """
+    script = f'({sys.executable} -c "{program}"; echo result > "$home/archive") &'
+    run_script(space, f"--max-failures 1 {IN_SCRATCH}", script)
+    assert read_file(space, "archive") == "result\n"
+
+
 @pytest.mark.parametrize("monitor", ["sleep 1000", "while sleep 0.5; do ps -e > processes; done"])
 def test_script_that_leaves_a_monitor_in_the_background_finishes(
     space: Space, monitor: str

@@ -120,23 +120,52 @@ def test_successor_is_refused_an_initial_file_that_has_become_a_link(space: Spac
         process.restore_file(path)
 
 
+@pytest.mark.parametrize("is_setup", [False, True])
 @pytest.mark.parametrize("is_below_working_directory", [False, True])
-def test_successor_is_refused_the_files_in_a_recreated_parent(
-    space: Space, monkeypatch: pytest.MonkeyPatch, is_below_working_directory: bool
+def test_successor_accepts_only_a_parent_that_its_own_setup_has_recreated(
+    space: Space, is_below_working_directory: bool, is_setup: bool
 ) -> None:
-    root = space.create_directory()
-    write_state(path := root / "run/RESTART/state", "100")
-    if is_below_working_directory:
-        monkeypatch.chdir(root)
-    with contextlib.closing(space.open()) as process:
-        assert not process.restore_file(path)
-        shutil.rmtree(root / "run" if is_below_working_directory else path.parent)
-        write_state(path, "101")
-    with (
-        contextlib.closing(space.open()) as process,
-        pytest.raises(ValueError, match="has changed since its first start"),
-    ):
-        process.restore_file(path)
+    program = f"""
+        import os, pathlib, shutil, sys, time, tuplelog
+        path = pathlib.Path(sys.argv[1])
+        os.chdir(sys.argv[2])
+        def recreate_parent():
+            shutil.rmtree(path.parents[{is_below_working_directory}])
+            path.parent.mkdir(parents=True)
+            path.write_text(str(time.time()))
+        {is_setup} and recreate_parent()
+        with tuplelog.open() as process:
+            process.restore_file(path)
+            if process.incarnation == 1:
+                {is_setup} or recreate_parent()
+                # The clock of file times must advance before the next launch.
+                time.sleep(0.1)
+                os.kill(os.getpid(), 9)
+    """
+    write_state(path := space.cluster.working_directory / "run/RESTART/state", "100")
+    directory = "." if is_below_working_directory else space.create_directory()
+    result = space.run_job("--max-failures", "3", *create_command(program, path, directory))
+    is_refused = "has changed since its first start" in result.stdout + result.stderr
+    assert (result.returncode == 0, is_refused) == (is_setup, not is_setup), result
+
+
+def test_record_of_a_finished_job_refuses_no_job_of_a_later_cluster(cluster: Cluster) -> None:
+    program = """
+        import os, pathlib, tuplelog
+        path = pathlib.Path("state")
+        with tuplelog.open() as process:
+            if process.incarnation == 1 and path.read_text() == "1":
+                os.kill(os.getpid(), 9)
+            process.restore_file(path)
+            path.write_text(str(int(path.read_text()) + 1))
+    """
+    (path := cluster.working_directory / "state").write_text("0")
+    for _ in range(2):
+        shutil.rmtree(cluster.directory, ignore_errors=True)
+        cluster.start("--servers", "1", "--agents", "1")
+        assert Space(cluster, "ocean").run_job(*create_command(program)).returncode == 0
+        cluster.stop()
+    assert path.read_text() == "2"
 
 
 @pytest.mark.parametrize(("increment", "is_saved"), [(10, False), (10, True), (0, False)])

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use procfs::process::Process;
+use procfs::net::TcpState;
+use procfs::process::{FDTarget, Process};
 use rustix::process::RawPid;
 use tuplelog_agent::list_processes_with_variable;
 use tuplelog_protocol::job::environment;
@@ -77,6 +78,22 @@ fn is_busy(pid: RawPid, byte_counts: &mut BTreeMap<RawPid, u64>) -> bool {
     let mut threads = process.tasks().into_iter().flatten().flatten();
     byte_count.saturating_sub(previous_count) >= MIN_TRANSFER_BYTES
         || threads.any(|thread| thread.stat().is_ok_and(|stat| matches!(stat.state, 'R' | 'D')))
+        || has_unsent_data(&process)
+}
+
+/// The counters of a process omit `send`.
+fn has_unsent_data(process: &Process) -> bool {
+    let descriptors = process.fd().into_iter().flatten().flatten();
+    let inodes = Vec::from_iter(descriptors.filter_map(|descriptor| match descriptor.target {
+        FDTarget::Socket(inode) => Some(inode),
+        _ => None,
+    }));
+    !inodes.is_empty()
+        && [process.tcp(), process.tcp6()].into_iter().flatten().flatten().any(|socket| {
+            socket.state == TcpState::Established
+                && u64::from(socket.tx_queue) >= MIN_TRANSFER_BYTES
+                && inodes.contains(&socket.inode)
+        })
 }
 
 fn list_names(pids: &[RawPid]) -> Vec<String> {
