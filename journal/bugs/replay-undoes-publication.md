@@ -10,6 +10,8 @@ the state of the checkpoint, and a `checkpoint_file` after the `publish` then sa
 **Fix.** The copy also replaces a restart file of the handle, whose lock excludes all others, and a file that this replay has downloaded. The latter gets a marker with its inode and birth time just
 before the call, so the fence of [markers](../durable-output.md#a-missing-file) covers it, and so does a successor whose checkpoint follows the download.
 
+The markers are removed within that call, because a successor repeats the download or the restore. The first version kept them until the `finish`, and a tester's `rmdir` failed.
+
 **Rejected.** A marker for every replayed download would be saved in restart directories, and would fail an `rmdir`. Refusing such a `publish` would end programs that run today.
 
 **What remains.** A program that writes a path itself, and later publishes another file there, still keeps the first after a replay. That write looks like a newer file of another process.

@@ -20,8 +20,10 @@ A second tester broke the first version in three ways:
 | How it showed | Cause | Fix |
 |---|---|---|
 | A thread that logs, or reads a pipe, prevented the flush of other files. | The flush waited until no thread was in any call on any file. Such a thread releases the GIL only there. | It reads the lock owner of each stream. A probe checks that layout. |
-| Four threads that call `fprintf` made each checkpoint take 1 s. | All streams had to be free in one pass. | Each is flushed once. That took 0.19 s on three cores of a machine with a load of about 100. |
-| A Fortran checkpoint in a critical section hung. | Another thread held a unit, and waited for that section. | Such a unit is skipped after 1 s. |
+| Four threads that call `fprintf` made each checkpoint take 1 s. | All streams had to be free in one pass. | Each is flushed once, and skipped if it stays locked for 0.1 s. |
+| A Fortran checkpoint in a critical section hung. | Another thread held a unit, and waited for that section. | Such a unit is skipped after 0.1 s. |
+
+That tester also found that `wait` hung after the flush of an asynchronous unit whose read had reached the end of its file, as in release 0.10.0. Such units are no longer flushed.
 
 | Rejected, by reasoning | Reason |
 |---|---|

@@ -385,14 +385,16 @@ contains
   end subroutine
 
   !> Returns the unit of `descriptor`, or -1. gfortran's `call flush()` skips the units from `newunit=`.
-  !> No other thread may close a unit meanwhile. `inquire` blocks within an I/O statement on that file.
+  !> `inquire` blocks within an I/O statement on that file. It omits an asynchronous unit, whose `flush`
+  !> would consume a pending error, and then leave the unit locked.
   recursive integer(c_int) function find_file_unit(descriptor) result(unit) bind(c, name="tuplelog_find_file_unit")
     integer(c_int), value :: descriptor
-    character(32) :: path
+    character(32) :: path, mode
     integer :: status
+    mode = "NO"
     write (path, '(a, i0)') "/proc/self/fd/", descriptor
-    inquire (file=trim(path), number=unit, iostat=status)
-    if (status /= 0) unit = -1
+    inquire (file=trim(path), number=unit, asynchronous=mode, iostat=status)
+    if (status /= 0 .or. mode == "YES") unit = -1
   end function
 
   !> gfortran reports a failed flush only in `errno`.

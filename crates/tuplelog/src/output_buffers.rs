@@ -68,7 +68,7 @@ pub fn is_forked_child() -> bool {
 /// Without `/proc` or a free descriptor, each number below this costs a system call.
 const MAX_PROBED_DESCRIPTORS: libc::c_long = 1 << 16;
 /// A thread that has called `flockfile` may be waiting for the caller.
-const STREAM_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const STREAM_LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 const STREAM_LOCK_INTERVAL: Duration = Duration::from_micros(200);
 const FSETLOCKING_QUERY: libc::c_int = 0;
 const FSETLOCKING_INTERNAL: libc::c_int = 1;

@@ -40,7 +40,7 @@ const MAX_START_ROUTINE_OFFSET: usize = 1664;
 const MUTEX_OWNER_OFFSET: u64 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The owner of a mutex may be waiting for the caller, as in a critical section.
-const MUTEX_TIMEOUT: Duration = Duration::from_secs(1);
+const MUTEX_TIMEOUT: Duration = Duration::from_millis(100);
 /// A new thread has no robust list until it is scheduled. A thread of the kernel never has one.
 const THREAD_START_TIMEOUT: Duration = Duration::from_secs(1);
 

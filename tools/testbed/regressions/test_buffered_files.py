@@ -246,7 +246,7 @@ STRESS_SOURCES = {
                     time.sleep(generator.random() / 1000)
                     if file.readable():
                         file.seek(5 * number)
-                        assert int(file.read(5)) == number
+                        assert int(file.read(generator.choice([5, -1]))) == number
             assert [*map(int, open(path).read().split())] == [*range(20)]
     is_done = False
     with tuplelog.open() as process, concurrent.futures.ThreadPoolExecutor(3) as pool:
@@ -330,3 +330,24 @@ def test_flush_corrupts_no_file_of_another_thread(space: Space, name: str) -> No
     command = build_program(space.cluster.working_directory, name, STRESS_SOURCES[name])
     result = run_client(space, "env", "TUPLELOG_SYNC_OUTPUT=false", *command)
     assert result.returncode == 0, result
+
+
+def test_checkpoint_leaves_the_end_of_an_asynchronous_read_to_its_wait(space: Space) -> None:
+    source = """
+    program model
+      use tuplelog
+      type(tuplelog_process) :: process
+      real, asynchronous :: forcing(1000)
+      integer :: status
+      call tuplelog_open(process)
+      open (10, file="forcing", access="stream", asynchronous="yes")
+      read (10, asynchronous="yes", iostat=status) forcing
+      call tuplelog_add_variable(process, "step", 1)
+      call tuplelog_checkpoint_variables(process)
+      if (status == 0) wait (10, iostat=status)
+      print *, is_iostat_end(status)
+      call tuplelog_finish(process)
+    end program
+    """
+    result = run_client(space, *build_program(space.cluster.working_directory, "model.f90", source))
+    assert (result.returncode, result.stdout.strip()) == (0, "T"), result

@@ -25,6 +25,7 @@ def test_replayed_download_keeps_each_later_publication(space: Space, method: st
             for cycle in range(2):
                 publish_text(process, path, f"analysis {cycle}")
                 assert path.read_text() == f"analysis {cycle}"
+                assert list(path.parent.iterdir()) == [path]
 
 
 def test_replay_keeps_a_file_that_has_replaced_its_download(space: Space) -> None:

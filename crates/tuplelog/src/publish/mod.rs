@@ -203,7 +203,9 @@ impl AsyncProcess {
         // No other incarnation or process writes a restart file of this handle.
         let is_restart_file =
             !self.is_standby() && self.lock_restart_files()?.is_claimed(&canonical_path);
-        self.mark_replayed_download(canonical_path, &destination).await?;
+        let is_download = self
+            .mark_replayed_download(canonical_path, &destination, staging_directory.path())
+            .await?;
         // A call that fails may be logged all the same, and a successor then needs the file.
         staging_directory.disable_cleanup(!is_read_only);
         let started_at = Instant::now();
@@ -256,6 +258,10 @@ impl AsyncProcess {
                 destination.rename_logged_file(&logged_path, &markers)?;
             }
             sync_directory(&destination.directory)?;
+            // A successor repeats the restore or the download, and the program may remove this directory.
+            if !is_live_call && (is_restart_file || is_download) {
+                markers.remove_own_markers_and_parents()?;
+            }
             // The file is published even if its staging directory remains.
             let _ = fs::remove_dir_all(logged_directory);
             if must_clean {
@@ -289,20 +295,28 @@ impl AsyncProcess {
 
     /// A download of this replay may have replaced the file of the `publish` that it is about to repeat. This must
     /// precede that call, after which a checkpoint can be durable whose successor does not repeat the download.
+    /// Returns whether there was such a download. The copy in `staging_directory` then takes its role.
     async fn mark_replayed_download(
         &mut self,
         canonical_path: PathBuf,
         destination: &Destination,
-    ) -> Result<()> {
+        staging_directory: &Path,
+    ) -> Result<bool> {
         let is_replaying = self.is_replaying();
         let files = self.staged_files.get_mut()?;
         let origin = files.download_origins.remove(&canonical_path);
-        let Some(origin) = origin.filter(|_| is_replaying) else { return Ok(()) };
+        let Some(origin) = origin.filter(|_| is_replaying) else { return Ok(false) };
         let markers = RecreationMarkers::new(destination, &files.process_prefix);
-        files.marker_roots.insert(markers.root.clone());
-        let mark_download = move || markers.mark_download(&canonical_path, &origin);
-        (self.run_file_operation(mark_download).await)
-            .map_err(|cause| self.fail_publication(&destination.get_path(), &cause))
+        let (path, copy_path) =
+            (canonical_path.clone(), staging_directory.join(&destination.file_name));
+        let mark_download = move || {
+            markers.mark_download(&path, &origin)?;
+            Ok(format_origin(&copy_path.metadata()?))
+        };
+        let copy_origin = (self.run_file_operation(mark_download).await)
+            .map_err(|cause| self.fail_publication(&destination.get_path(), &cause))?;
+        self.staged_files.get_mut()?.download_origins.insert(canonical_path, copy_origin);
+        Ok(true)
     }
 
     /// Must follow a `finish`, before which every recreated file has got its last version.

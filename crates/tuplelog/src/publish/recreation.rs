@@ -127,6 +127,13 @@ impl RecreationMarkers {
         markers.into_iter().try_for_each(|marker| ignore_not_found(fs::remove_dir_all(marker.path)))
     }
 
+    /// A parent stays unless it is then empty.
+    pub fn remove_own_markers_and_parents(&self) -> io::Result<()> {
+        self.remove_own_markers()?;
+        let _ = fs::remove_dir(&self.parent).and(fs::remove_dir(&self.root));
+        Ok(())
+    }
+
     /// Another process may remove the parents of the marker while they are empty.
     fn add_marker(&self, sequence: Sequence, identity: &str) -> io::Result<PathBuf> {
         let marker = self.parent.join(format!("{}{}-{identity}", self.process_prefix, sequence.0));
