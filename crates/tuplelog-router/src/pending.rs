@@ -19,6 +19,8 @@ use crate::config::RouterConfig;
 /// After this many connections have failed amid its transfer, moving bytes no longer show that a request
 /// will complete, as under a policer that drops long transfers.
 const MAX_INTERRUPTION_COUNT: u32 = 2;
+/// A shorter request fits a packet of the smallest MTU of IPv6, as a route query does.
+const MIN_FULL_PACKET_BYTES: usize = 1100;
 
 /// A request that is held up by a fault, rather than by a missing tuple.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +72,8 @@ pub(crate) struct PendingRequest {
     pub delivered_bytes: u64,
     /// The connections that have failed after `postponed_at`.
     pub interruption_count: u32,
+    /// Whether any connection has failed while it carried the request.
+    pub has_lost_connection: bool,
     pub failure_count: u32,
     pub timeout_count: u32,
     pub forward_count: u32,
@@ -96,6 +100,7 @@ impl PendingRequest {
             in_transit_until: None,
             delivered_bytes: 0,
             interruption_count: 0,
+            has_lost_connection: false,
             message: Arc::new(message),
             target: None,
             relay: None,
@@ -244,6 +249,14 @@ impl PendingRequest {
     pub fn is_accepted(&self, config: &RouterConfig, now: Instant) -> bool {
         self.busy_cause.is_none()
             || (!self.is_queued() && now - self.sent_at > config.min_query_interval)
+    }
+
+    /// Returns whether the request may be what makes its connections fail, as on a link that drops full-size packets.
+    /// A healthy shard then does not show that it has arrived. A blocked connection is replaced within a probe window.
+    pub fn may_block_connection(&self, config: &RouterConfig, now: Instant) -> bool {
+        self.has_lost_connection
+            && self.upload_bytes >= MIN_FULL_PACKET_BYTES
+            && now - self.sent_at < config.probes.window
     }
 
     pub fn get_timeout(&self, config: &RouterConfig) -> Duration {

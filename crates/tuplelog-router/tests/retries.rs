@@ -702,3 +702,20 @@ fn first_query_is_hedged_once_if_its_server_is_silent() {
         assert_eq!(fixture.queried_stores.len(), 1, "{silent_store}");
     }
 }
+
+#[test]
+fn request_that_blocks_each_connection_is_stalled_although_its_shard_is_healthy() {
+    let mut fixture = Fixture::new();
+    let payload = Payload(vec![0; 2000].into());
+    fixture.send(Request::StoreChunk(StoreChunk { payload, ..create_chunk() }));
+    fixture.advance(1);
+    let blocked_at = fixture.now;
+    for duration_ms in [1000, 1000, 1000, 1000, 3000] {
+        fixture.router.handle_disconnect(fixture.now, STORES[0], Channel::Interactive);
+        assert_ne!(fixture.advance(duration_ms), []);
+        let notice = ServerMessage::LeadersChanged(vec![fixture.route.clone()]);
+        fixture.router.handle_message(fixture.now, STORES[0], notice);
+        let since = fixture.router.get_longest_stall().unwrap().since;
+        assert_eq!(since < blocked_at, duration_ms == 1000);
+    }
+}

@@ -260,6 +260,7 @@ impl Router {
                 Some((store, _))
                     if report.is_some()
                         && request.is_accepted(&self.config, now)
+                        && !request.may_block_connection(&self.config, now)
                         && !self.detector.is_suspected(now, store) =>
                 {
                     request.healthy_at = now;
@@ -552,7 +553,7 @@ impl Endpoint for Router {
                 }
                 request.interruption_count +=
                     u32::from(request.postponed_at.is_some_and(|time| time > request.sent_at));
-                request.busy_cause = None;
+                (request.busy_cause, request.has_lost_connection) = (None, true);
                 request.back_off(&self.config, now, &mut self.random);
             } else if is_query_lost && request.target.is_none() {
                 request.query_at = request.query_at.min(now + self.config.min_backoff);
