@@ -48,7 +48,7 @@ const RIGHTS: [(&str, &str); 6] = [
     (
         "S",
         "ApplyFeed ListReleases ListReleasesFrom ReleaseChunks ReleaseValue AcknowledgeReleases WithdrawCall \
-         InHistory ServerHeartbeat ReportLiveness GetFeed",
+         InHistory ServerHeartbeat ServerHeartbeatWithDrives ReportLiveness GetFeed",
     ),
 ];
 
