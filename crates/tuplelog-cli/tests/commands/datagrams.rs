@@ -72,12 +72,17 @@ fn calls_use_tcp_while_udp_is_blocked_and_datagrams_afterwards() {
         for expression in ["ip protocol udp", &replies, "udp length > 600"] {
             network.heal_links();
             client.wait_for_datagram_calls(1024, 2 * PAIR_COUNT);
-            // Heartbeats are smaller than 600 bytes, and probes and their echoes are larger.
+            // Of the datagrams on a working path, only those with a tuple exceed 600 bytes.
             network.drop_packets(&format!("{expression} udp length > 600 counter"));
             network.drop_packets(expression);
             // A slow call is answered on the connection, so it loses no reply.
-            wait_until("a put has lost a datagram", || {
-                client.process.put(tuple!["first", vec![0u8; 1024]]).unwrap();
+            wait_until("a call has lost a datagram", || {
+                match expression == replies {
+                    true => {
+                        drop(client.process.read(&template!["first", FieldType::Bytes]).unwrap())
+                    }
+                    false => client.process.put(tuple!["first", vec![0u8; 1024]]).unwrap(),
+                }
                 network.has_counted_packet().then_some(())
             });
             assert_eq!(client.exchange_tuples(1024), 0, "{expression}");
