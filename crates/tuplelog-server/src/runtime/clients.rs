@@ -346,6 +346,8 @@ impl Clients {
             *blocked_request = None;
         }
         if connection.queued_bytes() >= READ_PAUSE_BYTES {
+            // Its permits, and its turn to get them, would delay other connections.
+            *upload = Upload::Idle;
             return Poll::Pending;
         }
         let mut received_bytes = 0;

@@ -61,12 +61,12 @@ impl ReplyAccount {
         body: &ClientMessageBody,
     ) -> Result<(), Refusal> {
         let is_large_fetch = match body {
-            ClientMessageBody::Shard(_, Request::FetchChunk(..)) => true,
             // A single small tuple is what a live call waits for.
             ClientMessageBody::Shard(
                 _,
                 Request::FetchTuples(ids, _) | Request::FetchTuplesOfSpace(_, ids, _),
             ) => ids.len() > 1,
+            ClientMessageBody::Shard(_, request) => request.is_fetch(),
             _ => false,
         };
         match is_large_fetch && !self.has_capacity(budget, FETCH_LIMIT_BYTES) {
