@@ -253,8 +253,8 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-replication/src/replica/exclusion.rs",
-            original: "result.get() == Some(&Some(true))",
-            replacement: "result.get().is_some()",
+            original: "result.get() == Some(&Some(true))\n",
+            replacement: "result.get().is_some()\n",
         }],
     },
     // A log checks its fence before it writes a frame, and not after the sync.
