@@ -155,6 +155,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Planted bugs](planted-bugs.md)
 - [Stalls that the simulator had exempted](remaining-stalls.md)
 - [Seed campaigns](seed-campaigns.md)
+- [Fuzzing the requests and the decoders](fuzzing.md)
 - [The fault harness and the history checker](fault-harness.md)
 - [Persistent faults in the harness, and what the long runs found](persistent-faults.md)
 - [Recovery faults in the fault harness](recovery-faults.md)
@@ -199,6 +200,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Where the time goes](where-the-time-goes.md)
 - [Overload with large tuples, and why 5 TB was not run](overload.md)
 - [Slow links and overload: what each change gains](slow-is-not-dead.md)
+- [The fixes of overload on separate machines](overload-on-separate-machines.md)
 - [Replicas that stay behind](lagging-replicas.md)
 - [Past figures: one machine](figures-one-machine.md)
 - [Past figures: recovery on one machine](figures-recovery.md)
