@@ -28,6 +28,8 @@ pub struct RouterConfig {
     pub max_transfer_pause: Duration,
     /// A server loses its fetches if an idle one has delivered this many times as fast since they were sent.
     pub slow_replica_ratio: f64,
+    /// The least age of such a fetch. On a full link, a few lost packets stall one connection for over a second.
+    pub slow_replica_delay: Duration,
     /// A call, a chunk or a slice of this length is a *large upload*. It costs more to repeat than a round trip.
     pub large_upload_bytes: usize,
     /// The upper limit of the backoff of a large upload or a fetch that a busy server has refused. A
@@ -100,6 +102,7 @@ impl Default for RouterConfig {
             max_transfer_time: Duration::from_secs(300),
             max_transfer_pause: Duration::from_secs(8),
             slow_replica_ratio: 4.0,
+            slow_replica_delay: Duration::from_secs(2),
             large_upload_bytes: 64 << 10,
             max_busy_backoff: Duration::from_secs(2),
             min_query_interval: Duration::from_millis(250),

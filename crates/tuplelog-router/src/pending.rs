@@ -285,16 +285,34 @@ impl PendingRequest {
         self.send_at = self.send_at.max((start + self.get_timeout(config)).min(latest_at));
     }
 
-    /// Notes that bytes moved between the router and the server of the request at `time`.
-    ///
     /// A transfer that has been slow so far is on a congested link, where TCP pauses for seconds. So the
     /// pause that it may make grows with its age, and a dead server still delays a young one by little.
+    /// The age of a refused request includes its earlier attempts.
+    pub fn allow_pause(&mut self, config: &RouterConfig, time: Instant) {
+        let started_at = if self.busy_cause.is_some() { self.created_at } else { self.sent_at };
+        let pause =
+            (2 * (time - started_at)).clamp(config.failover_timeout, config.max_transfer_pause);
+        let end = (time + pause).min(self.sent_at + config.max_transfer_time);
+        self.in_transit_until = self.in_transit_until.max(Some(end));
+        self.send_at = self.send_at.max(end);
+    }
+
+    /// Notes that bytes of a long message arrived from any server at `time`. On a full link, one connection
+    /// can stall for seconds while the others move.
+    ///
+    /// A repetition to the same leader would use the same connection, so it waits like that of a large upload.
+    pub fn record_busy_link(&mut self, config: &RouterConfig, time: Instant) {
+        if self.needs_leader() {
+            self.send_at = self.send_at.max(self.sent_at + config.max_timeout);
+        } else if self.is_fetch() {
+            self.allow_pause(config, time);
+        }
+    }
+
+    /// Notes that bytes moved between the router and the server of the request at `time`.
     pub fn record_progress(&mut self, config: &RouterConfig, time: Instant) {
         self.restart_timeout(config, time);
-        let pause =
-            (2 * (time - self.sent_at)).clamp(config.failover_timeout, config.max_transfer_pause);
-        let end = (time + pause).min(self.sent_at + config.max_transfer_time);
-        (self.in_transit_until, self.send_at) = (Some(end), self.send_at.max(end));
+        self.allow_pause(config, time);
         if self.busy_cause.is_none() && self.interruption_count < MAX_INTERRUPTION_COUNT {
             (self.healthy_at, self.postponed_at) = (self.healthy_at.max(time), Some(time));
         }

@@ -242,6 +242,38 @@ fn fetch_outlasts_a_pause_of_its_transfer_in_proportion_to_its_age() {
     }
 }
 
+#[test]
+fn request_is_not_repeated_while_bytes_of_another_server_fill_the_link() {
+    let fetch = Request::FetchTuples(vec![TupleId(1)], FetchMode::Mandatory);
+    for request in [fetch, Request::ListReleases] {
+        let mut fixture = Fixture::new();
+        fixture.send(request.clone());
+        let [store] = fixture.advance(1)[..] else { panic!("{request:?}") };
+        fixture.silent_store = Some(store);
+        let other_store = STORES.into_iter().find(|&other| other != store).unwrap();
+        for _ in 0..100 {
+            fixture.router.handle_partial_message(fixture.now, other_store);
+            assert_eq!(fixture.advance(200), [], "{request:?}");
+        }
+        assert_ne!(fixture.advance(11_000), [], "{request:?}");
+    }
+}
+
+#[test]
+fn timeout_of_a_refused_fetch_grows_with_its_age() {
+    let mut fixture = Fixture::new();
+    fixture.route.replicas = vec![STORES[0]];
+    let id = fixture.send(Request::FetchTuples(vec![TupleId(1)], FetchMode::Mandatory));
+    fixture.advance(1);
+    for _ in 0..14 {
+        fixture.reply(STORES[0], id, Err(Refusal::Busy(BusyCause::Overloaded)));
+        while fixture.advance(1).is_empty() {}
+    }
+    fixture.silent_store = Some(STORES[0]);
+    assert_eq!(fixture.advance(7_900), []);
+    assert_eq!(fixture.advance(200), [STORES[0]]);
+}
+
 /// Downloads 30 chunks through a window of 8, from servers that take `chunk_ms` for each. Returns the
 /// milliseconds that this took, and the number of transmitted fetches.
 fn download_chunks(chunk_ms: [u64; 3]) -> (u64, usize) {
@@ -294,7 +326,7 @@ fn download_leaves_the_replicas_that_are_far_slower_than_another() {
     for slow_ms in [1_000, 8_000, 200_000] {
         for chunk_ms in [[slow_ms, 40, 40], [40, 40, slow_ms], [slow_ms, 40, slow_ms]] {
             let (time_ms, sent_count) = download_chunks(chunk_ms);
-            assert!(time_ms < 3_000 && sent_count <= 36, "{chunk_ms:?}: {time_ms} {sent_count}");
+            assert!(time_ms < 6_000 && sent_count <= 38, "{chunk_ms:?}: {time_ms} {sent_count}");
         }
     }
 }

@@ -68,6 +68,8 @@ pub struct Router {
     fan_out_reply_at: Option<Instant>,
     /// When bytes of a long message last moved to or from each server, if no timeout reflects that yet.
     progress_times: BTreeMap<StoreId, Instant>,
+    /// When bytes of a long message last arrived from a server that is not slow, if no timeout reflects that yet.
+    download_progress_at: Option<Instant>,
     delivery_rates: DeliveryRates,
     homes: Homes,
     links: LinkMonitor,
@@ -106,6 +108,7 @@ impl Router {
             gateways: Gateways::default(),
             fan_out_reply_at: None,
             progress_times: BTreeMap::new(),
+            download_progress_at: None,
             delivery_rates: DeliveryRates::default(),
             homes: Homes::new(seed),
             links: LinkMonitor::new(config.probes),
@@ -357,6 +360,10 @@ impl Router {
         request.sent_at = now;
         if request.is_fetch() {
             request.delivered_bytes = self.delivery_rates.get_total_bytes(store);
+            // A server refuses fetches because its replies are queued, so the reply will be late.
+            if request.busy_cause.is_some() {
+                request.allow_pause(&self.config, now);
+            }
         }
         let message = request.select_message(now, self.claim);
         self.transmits.push_back(Transmit { store, channel: request.get_channel(), message });
@@ -524,6 +531,9 @@ impl Endpoint for Router {
 
     fn handle_partial_message(&mut self, now: Instant, store: StoreId) {
         self.record_download_progress(now, store);
+        if !self.detector.is_slow(now, store) {
+            self.download_progress_at = Some(now);
+        }
     }
 
     fn handle_upload_progress(&mut self, now: Instant, store: StoreId) {

@@ -44,12 +44,13 @@ impl Router {
     /// Moves the fetches of each server that is far slower than another, which has delivered all of its
     /// own meanwhile. That one shows what the link of the client allows: if the link is full, all are slow.
     pub(super) fn abandon_slow_replicas(&mut self, now: Instant) {
-        let fetches = (self.pending.values().filter(|request| request.is_fetch()))
-            .filter_map(|fetch| Some((fetch.get_receiver()?, fetch)));
+        let mut all_fetches = self.pending.values().filter(|request| request.is_fetch());
+        let fetches = all_fetches.clone().filter_map(|fetch| Some((fetch.get_receiver()?, fetch)));
         let mut overdue = (fetches.clone())
-            .filter(|(_, fetch)| now - fetch.sent_at >= self.config.failover_timeout)
+            .filter(|(_, fetch)| now - fetch.sent_at >= self.config.slow_replica_delay)
             .peekable();
-        if overdue.peek().is_none() {
+        // While a refused fetch backs off, a server without fetches may be overloaded instead of idle.
+        if overdue.peek().is_none() || all_fetches.any(|fetch| fetch.target.is_none()) {
             return;
         }
         let busy_stores = BTreeSet::from_iter(fetches.map(|(store, _)| store));
@@ -87,6 +88,12 @@ impl Router {
                 .filter(|request| request.is_sent_to(store) && request.sent_at <= time)
                 .filter(|request| request.relay.is_none() && !request.is_renewal())
                 .for_each(|request| request.record_progress(&self.config, time));
+        }
+        if let Some(time) = self.download_progress_at.take() {
+            (self.pending.values_mut())
+                .filter(|request| request.target.is_some() && request.sent_at <= time)
+                .filter(|request| request.relay.is_none())
+                .for_each(|request| request.record_busy_link(&self.config, time));
         }
     }
 
