@@ -11,6 +11,9 @@ queue if any still waits, and the scheduler places the job as it did at the resu
 
 My first version requeued only the borrower. The generated test showed that other workers take the rest of what a lender has freed, so that it never returns. Requeuing the workers after the first waiting one still gave another packing.
 
+A model that tested the fix found two more hangs, which `regressions/test_slot_loans.py` shows. A worker without streams took that rest and kept it, so none starts during such a loan.
+And no loan was made beside a free slot that was reserved for an older job, so a lender now leaves even then.
+
 **Rejected.** A free spare slot without any lender. A job that merely waits behind another would then use the slots of recoveries.
 
 **Tests.** `test_resumed_worker_is_verified_in_the_slot_of_another_shape`, and `barrier_opens_for_any_shapes_that_each_fit_and_the_first_placement_returns` for 500 generated jobs.

@@ -9,6 +9,9 @@
 **Fix.** The shim reports exit code 0 once its agent is overdue. It uses the cluster file of the agent, and the start count in the data directory as its epoch, because
 another agent may have adopted it since. A copy of that directory with a higher count still fences it.
 
+A model that tested the fix found that a shim started no heartbeats while it waited for an output filter, so a slow one outlasted the lease. The shim now watches its agent during that wait and
+during the last sync, which therefore has a thread.
+
 **Rejected.**
 
 - Heartbeats until the agent returns. The job would never finish without that agent.
@@ -16,4 +19,4 @@ another agent may have adopted it since. A copy of that directory with a higher 
 
 **What remains.** A worker runs again if it exits in the 400 ms before the watchdog of a paused agent expires, or if the agent dies between the exit and its report. A gang still needs its agents.
 
-**Test.** `test_worker_that_succeeds_while_its_agent_is_down_runs_once`.
+**Tests.** `test_worker_that_succeeds_while_its_agent_is_down_runs_once`, `test_success_keeps_its_lease_while_a_filter_writes_and_the_agent_dies`.

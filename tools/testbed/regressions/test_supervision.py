@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import re
 import signal
 import sys
 import textwrap
@@ -25,7 +26,7 @@ from testbed.network import drop_packets
 from testbed.processes import kill_processes, pause_processes, send_signal
 from testbed.regressions.scripts import create_arguments, write_file
 from testbed.space import create_command
-from testbed.waiting import poll_until, wait_until
+from testbed.waiting import wait_until
 
 PTRACE_ATTACH = 16
 WAITING_SCRIPT = """
@@ -38,6 +39,12 @@ def get_process(cluster: Cluster, name: str) -> dict[str, Any]:
     return dict(next(row for row in cluster.query_json("process", "list") if row["name"] == name))
 
 
+def wait_for_standby_start(cluster: Cluster) -> None:
+    """Reads the logs, because a poll could miss the few seconds of the standby of a live worker."""
+    paths = list((cluster.directory / "logs").glob("server-*"))
+    wait_until(lambda: any(re.search("started_count=[1-9]", path.read_text()) for path in paths))
+
+
 def test_worker_resumes_after_the_agent_of_its_warm_standby_dies(cluster: Cluster) -> None:
     """That agent must die in the second half of the lease of the lost machine."""
     lease_seconds = 12
@@ -46,7 +53,10 @@ def test_worker_resumes_after_the_agent_of_its_warm_standby_dies(cluster: Cluste
     execution, *_ = [wait_for_execution(space, f"worker-{rank}") for rank in range(4)]
     fault_time = time.monotonic() + 0.75 * lease_seconds
     find_agent(cluster, execution.agent_ip).kill_machine()
-    name = poll_until(lambda: get_process(cluster, "worker-0")["standby_agent"], lease_seconds)
+    wait_for_standby_start(cluster)
+    row = get_process(cluster, "worker-0")
+    # A late poll finds the standby activated.
+    name = row["standby_agent"] or row["agent"]
     time.sleep(max(0, fault_time - time.monotonic()))
     kill_processes(agent.pid for agent in cluster.get_nodes("agent") if agent.name == name)
     assert poll_for_successor(space, execution)
@@ -61,6 +71,7 @@ def test_hot_standby_is_promoted_beside_a_live_worker_of_a_silent_agent(
     space.submit_job(*options, *create_command(PROGRAM))
     execution, *_ = [wait_for_execution(space, f"worker-{rank}") for rank in range(6)]
     with drop_packets(f"ip saddr {execution.agent_ip}", f"ip daddr {execution.agent_ip}"):
+        wait_for_standby_start(cluster)
         time.sleep(delay_seconds)
         kill_processes([execution.pid])
         assert poll_for_successor(space, execution)
@@ -71,7 +82,8 @@ def test_standby_of_a_live_worker_yields_its_slot_to_a_crashed_worker(cluster: C
     space.submit_job("-n", "3", "--env", "HAS_DATA_NETWORK=1", *create_command(PROGRAM))
     survivor, *others = [wait_for_execution(space, f"worker-{rank}") for rank in range(3)]
     with drop_packets(f"ip saddr {survivor.agent_ip}", f"ip daddr {survivor.agent_ip}"):
-        name = poll_until(lambda: get_process(cluster, survivor.name)["standby_agent"], 10)
+        wait_for_standby_start(cluster)
+        name = get_process(cluster, survivor.name)["standby_agent"]
         wait_until(lambda: not all(agent["up"] for agent in cluster.get_status()["agents"]))
         victim = next(own for own in others if find_agent(cluster, own.agent_ip).name != name)
         find_agent(cluster, victim.agent_ip).kill_machine()
@@ -163,8 +175,26 @@ def test_worker_that_succeeds_while_its_agent_is_down_runs_once(
     with pause_processes([agent_pid]):
         if fault != "pause":
             kill_processes([agent_pid])
-        # The thread of the heartbeats shows that the shim has noticed the fault.
-        wait_until(lambda: psutil.Process(int(shim_pid)).num_threads() > 1)
+        if fault != "kill":
+            # Only the watchdog shows these faults, and its expiry starts a thread.
+            wait_until(lambda: psutil.Process(int(shim_pid)).num_threads() > 1)
         write_file(space, "end", "")
         assert space.wait_for_job_end(RECOVERY_TIMEOUT_SECONDS) == "finished"
-    assert space.read_lines("starts") == [start]
+    cluster.start()
+    records = find_agent(cluster, ip).data_directory / "workers"
+    wait_until(lambda: not list(records.iterdir()))
+    assert (space.get_job_state(), space.read_lines("starts")) == ("finished", [start])
+
+
+def test_success_keeps_its_lease_while_a_filter_writes_and_the_agent_dies(cluster: Cluster) -> None:
+    script = """
+    echo "$TUPLELOG_SOURCE_IP" >> starts
+    exec > >(python3 -c 'import sys, time; sys.stdin.read(); open("exited", "w"); time.sleep(12)')
+    """
+    space = start_cluster(cluster, "--agents 2")
+    space.submit_job(*create_arguments(space, "--stream-count 0", script))
+    wait_until((cluster.working_directory / "exited").exists, 120)
+    [ip] = space.read_lines("starts")
+    kill_processes([find_agent(cluster, ip).pid])
+    assert space.wait_for_job_end(RECOVERY_TIMEOUT_SECONDS) == "finished"
+    assert space.read_lines("starts") == [ip]

@@ -125,12 +125,17 @@ pub fn run_shim() -> io::Result<()> {
             // because an error would run the code that follows it.
             let (is_active, listener) = (server.is_active(), server.into_listener());
             let is_success = cause == ExitCause::Code(0) && !metadata.is_further_machine();
-            let cause = kill_descendants(&mut events, is_success).unwrap_or(cause);
+            // A success keeps its lease until its output is durable.
+            let mut lease = (is_success && is_active).then_some((&mut monitor, &metadata));
+            let cause = kill_descendants(&mut events, is_success, &mut lease).unwrap_or(cause);
             drop(listener);
             // This exit may finish the worker, and then nothing writes its files again (R32).
             // Declared directories may be those of a container, or deleted by now.
             let output = output.filter(|_| cause == ExitCause::Code(0));
-            let cause = match output.map(|output| output.sync_machine()) {
+            let cause = match output.map(|output| match lease {
+                Some((monitor, metadata)) => monitor.run_task(metadata, || output.sync_machine()),
+                None => output.sync_machine(),
+            }) {
                 Some(Err(error)) => ExitCause::MachineFault(error.to_string()),
                 _ => cause,
             };
@@ -391,7 +396,11 @@ fn wait_for_worker(
 
 /// Kills what is left of the worker, and waits until its output is written. After a success no successor repeats
 /// that output, so it also waits for filters and for a full disk. Returns the failure if it has given up on those.
-fn kill_descendants(events: &mut EventSource, is_success: bool) -> Option<ExitCause> {
+fn kill_descendants(
+    events: &mut EventSource,
+    is_success: bool,
+    lease: &mut Option<(&mut AgentMonitor, &WorkerMetadata)>,
+) -> Option<ExitCause> {
     let start_time = Instant::now();
     let (timeout, filter_timeout) = match is_success {
         true => (SUPERVISION.output_timeout, SUPERVISION.cleanup_timeout),
@@ -402,8 +411,14 @@ fn kill_descendants(events: &mut EventSource, is_success: bool) -> Option<ExitCa
     while Instant::now() < deadline {
         let interval =
             (start_time.elapsed() / 10).clamp(POLLING.local_interval, POLLING.interrupt_interval);
-        match events.wait_for_event(interval, None, None) {
+        let monitor = lease.as_ref().map(|(monitor, _)| &**monitor);
+        let monitor = monitor.filter(|monitor| monitor.get_retry_time().is_none());
+        match events.wait_for_event(interval, None, monitor.map(AsFd::as_fd)) {
             Some(Event::Drained) => return None,
+            Some(Event::Monitor) if let Some((monitor, metadata)) = lease => {
+                monitor.handle_event(metadata)
+            }
+            Some(Event::Orphaned) if let Some((monitor, _)) = lease => monitor.handle_agent_exit(),
             Some(Event::OutputBlocked) if !is_success && !events.has_descendants => return None,
             Some(Event::Signal(ShimSignal::Stop(_))) if is_success => {
                 deadline = deadline.min(Instant::now() + SUPERVISION.exit_timeout);

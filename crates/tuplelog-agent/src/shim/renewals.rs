@@ -26,6 +26,7 @@ use tuplelog_transport::{ClusterFile, Dialer, Driver, LocalSocket};
 
 use super::ShimSignal;
 use super::election::Election;
+use super::events::wait_until_readable;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
 use crate::procfs::has_stopped_descendant;
@@ -63,6 +64,31 @@ impl AgentMonitor {
     pub fn handle_agent_exit(&mut self) {
         self.retry_at = None;
         self.watchdog.expire();
+    }
+
+    /// Runs `task` in another thread and handles the events meanwhile, or runs it here if no thread can start.
+    pub fn run_task<T: Send>(
+        &mut self,
+        metadata: &WorkerMetadata,
+        task: impl Fn() -> T + Sync,
+    ) -> T {
+        let Ok((completion, writer)) = io::pipe() else { return task() };
+        thread::scope(|scope| {
+            let run = || (task(), drop(writer)).0;
+            let Ok(thread) = thread::Builder::new().spawn_scoped(scope, run) else { return task() };
+            loop {
+                let is_waiting = self.get_retry_time().is_some();
+                let monitor = if is_waiting { completion.as_fd() } else { (*self).as_fd() };
+                match wait_until_readable(
+                    [completion.as_fd(), monitor],
+                    SUPERVISION.heartbeat_interval,
+                ) {
+                    [true, _] => return thread.join().expect("the task does not panic"),
+                    [false, true] if !is_waiting => self.handle_event(metadata),
+                    [false, _] => {}
+                }
+            }
+        })
     }
 
     /// Starts the thread, or joins it. It blocks for a tick if no thread can start.

@@ -151,10 +151,21 @@ impl ControlState {
         }
         let member_count =
             counted_ranks.len() as u32 + ensemble.count_departures(Departure::Succeeded);
-        // The members that keep crashing in the same way would be retired next.
+        // The members that keep crashing in the same way would be retired next. The counts of one that has
+        // recovered are stale until its next durable checkpoint, so it must have crashed beside this one.
+        let concurrent_names = self.get_failure_history(id).map(|history| {
+            let counts = history.counts.values().map(|count| count.crash_count + count.kill_count);
+            self.list_concurrent_failures(job, history.name, counts.sum())
+        });
         let shares_crash = |other: &&u32| {
             let name = format!("{}-{other}", record.groups[index].name);
-            self.find_log(record.space, &name, 0).is_some_and(|peer| self.repeats_crash(peer, id))
+            self.find_log(record.space, &name, 0).is_some_and(|peer| {
+                self.repeats_crash(peer, id)
+                    && (self.tables.workers[&peer].is_interrupted
+                        || concurrent_names
+                            .as_ref()
+                            .is_some_and(|names| names.contains(name.as_str())))
+            })
         };
         let member_count = member_count
             - counted_ranks.iter().filter(|&&other| other != rank).filter(shares_crash).count()

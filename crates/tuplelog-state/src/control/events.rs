@@ -1,5 +1,6 @@
-//! The history of each job. It stays until the space is deleted, and no decision depends on it.
+//! The history of each job. It stays until the space is deleted. Only a retirement depends on it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -79,6 +80,28 @@ impl ControlState {
         let host = self.agents()[&agent].descriptor.name.clone();
         let process = self.tables.logs[&id].name.to_string();
         Some((self.tables.workers[&id].job, WorkerSite { process, agent, host }))
+    }
+
+    /// Lists the names of the workers of `job` that have failed since the last `exit_count` exits of `name` began.
+    pub(super) fn list_concurrent_failures(
+        &self,
+        job: JobId,
+        name: &str,
+        mut exit_count: u64,
+    ) -> BTreeSet<&str> {
+        let mut names = BTreeSet::new();
+        for event in self.tables.jobs.records[&job].events.events.values().rev() {
+            if exit_count == 0 {
+                break;
+            }
+            if let JobEventKind::Interrupted { worker, cause: InterruptionCause::Exit(_), .. } =
+                &event.kind
+            {
+                exit_count -= u64::from(worker.process == name);
+                names.insert(worker.process.as_str());
+            }
+        }
+        names
     }
 
     /// Returns one page of the events of `job` from the number `start` on, each with its number.

@@ -27,6 +27,19 @@ impl ControlState {
                 .any(|(shape, kind)| self.plan_eviction(&shape, kind, &lenders).is_some())
     }
 
+    /// Returns whether the worker `id` must not start yet. It has no streams, and so would not give back the rest of
+    /// the slots that a lender has freed.
+    pub fn is_deferred_by_loan(&self, id: ProcessId) -> bool {
+        self.tables.workers.get(&id).is_some_and(|worker| {
+            self.count_declared_streams(worker) == 0 && self.has_loan_between_shapes(worker.job)
+        })
+    }
+
+    fn has_loan_between_shapes(&self, job: JobId) -> bool {
+        let mut loans = self.tables.jobs.records[&job].slot_lenders.iter();
+        loans.any(|(borrower, lender)| borrower == lender)
+    }
+
     /// Returns the awaited workers of `job`, and those that can lend slots. There is no loan while any awaited
     /// worker has a slot: a loan costs a second replay, and more agents may be starting.
     fn list_loan_candidates(
@@ -61,11 +74,12 @@ impl ControlState {
         last_kind: SlotKind,
         lenders: &BTreeSet<ProcessId>,
     ) -> Option<Eviction> {
-        let evict_from = |(&id, agent): (&AgentId, &Agent)| {
+        let evict_from = |(&id, agent): (&AgentId, &Agent), min_count: usize| {
             let (mut usage, mut evicted) = (agent.measure_usage(), Vec::new());
             let mut candidates = agent.processes().filter(|id| lenders.contains(id));
-            while (agent.find_slot_kind(usage, shape))
-                .is_none_or(|kind| kind > last_kind && evicted.is_empty())
+            while evicted.len() < min_count
+                || (agent.find_slot_kind(usage, shape))
+                    .is_none_or(|kind| kind > last_kind && evicted.is_empty())
             {
                 let lender = candidates.next()?;
                 usage = usage.remove_worker(&self.get_shape(lender));
@@ -73,13 +87,24 @@ impl ControlState {
             }
             Some((evicted, id))
         };
-        let mut machines = Vec::from_iter(self.agents().iter().filter_map(evict_from));
-        machines.sort_by_key(|(evicted, _)| evicted.len());
-        let machines = machines.get(..shape.machine_count as usize)?;
+        let list_machines = |min_count| {
+            let mut machines =
+                Vec::from_iter(self.agents().iter().filter_map(|row| evict_from(row, min_count)));
+            machines.sort_by_key(|(evicted, _)| evicted.len());
+            machines
+        };
+        let (mut machines, count) = (list_machines(0), shape.machine_count as usize);
+        // The scheduler has not used these free slots, as it reserves them for an older job.
+        if machines.get(count - 1)?.0.is_empty() {
+            let machine = list_machines(1).into_iter().next()?;
+            machines.retain(|(_, agent)| *agent != machine.1);
+            machines.insert(count - 1, machine);
+        }
+        let machines = &machines[..count];
         let agents = machines.iter().rev().map(|&(_, agent)| agent).collect();
         let lenders =
             BTreeSet::from_iter(machines.iter().flat_map(|(evicted, _)| evicted).copied());
-        (!lenders.is_empty()).then_some(Eviction { agents, lenders })
+        Some(Eviction { agents, lenders })
     }
 
     /// A borrower that has displaced other shapes is recorded as its own lender.
@@ -115,8 +140,9 @@ impl ControlState {
     /// Restores the placement of the scheduler. A borrower may block on a tuple of its lender, which
     /// would then never run.
     pub(super) fn return_lent_slots(&mut self, job: JobId) {
+        let has_changed_shapes = self.has_loan_between_shapes(job);
         let lenders = std::mem::take(&mut self.get_job_mut(job).slot_lenders);
-        if lenders.iter().any(|(borrower, lender)| borrower == lender) {
+        if has_changed_shapes {
             // Any worker may have taken the rest of what a lender has freed, so the scheduler starts again.
             if self.tables.jobs.records[&job].pending_count > 0 {
                 self.list_lenders(job).into_iter().for_each(|id| self.requeue_worker(id));

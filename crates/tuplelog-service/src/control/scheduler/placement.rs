@@ -176,6 +176,7 @@ impl<'a> Planner<'a> {
                 return;
             }
             let mut displaced = Vec::from_iter(state.waiting_processes(job, SlotKind::Spare));
+            displaced.retain(|&id| !state.is_deferred_by_loan(id));
             let mut expired = expired_processes.remove(&job).unwrap_or_default();
             self.place_displaced_gangs(&mut displaced, |_| true);
             self.place_displaced_gangs(&mut expired, |agent| {
@@ -310,7 +311,8 @@ impl<'a> Planner<'a> {
         let (state, reserved_agents) = (self.state, self.reserved_agents.clone());
         let (mut unplaced_shapes, mut skipped_count) = (BTreeSet::new(), 0);
         let gang_shape = state.find_gang_shape(job);
-        for id in state.waiting_processes(job, SlotKind::Ordinary) {
+        let waiting = state.waiting_processes(job, SlotKind::Ordinary);
+        for id in waiting.filter(|&id| !state.is_deferred_by_loan(id)) {
             let shape = state.get_shape(id);
             let is_placed = match shape.is_gang() {
                 _ if unplaced_shapes.contains(&shape) => false,
