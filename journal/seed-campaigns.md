@@ -176,11 +176,12 @@ about 3,800 results for each release was lost or doubled.
   then gets no assignment. The agent may still be draining after the simulated operator has stopped looking for a drain, but that was not shown.
 - 5000033047 at 63dca206, and none of 12 variations: the job never ends, because two shards have no leader from second 6 on. One of three servers returns with an old disk and is retired, and the
   other two are superseded before those shards elect a leader. They then wait as unverified, and log that `status` has the command that continues. No answer is wrong. It resembles the
-  [block without a proof](exclusions.md#what-still-blocks), but that was not shown. Replication and storage have not changed since d6af04a5.
+  [block without a proof](exclusions.md#what-still-blocks), but that was not shown. Replication and storage have not changed since d6af04a5. Seed 357 later showed
+  the same symptoms, and its [causes are fixed](bugs/token-lost-beside-retired-voter.md).
 - 5000055000 at 6c104ebe, and none of 8 variations: a server reboots 5 s after another has died, and stays unverified. It had excluded the dead one in three shards, and not in the fourth.
   Why is not known. The seed passes at 327fb7b9, with another schedule.
 - 52177 at 919c1b98, and 7 at a commit of that day: the same block. One replica of a shard is retired for an old or damaged disk while the other two reboot, and they wait for it although its server runs.
-  Only the logs were read.
+  Only the logs were read. They too resemble seed 357.
 - 1000053087, also at 327fb7b9: a worker is killed 4 ms after its start, before its `open`, in a resumed job with five workers and three slots. No work is lost. The simulator finds no cause;
   the lending of slots is the likely one.
 - 2500001206 is [fixed since](slow-disks.md). Beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,

@@ -28,7 +28,9 @@ disk. If the read of the last segment fails and the marker names a frame in it, 
 **Rejected.** Ending the log at any unreadable block after the mark of the marker: a marker on disk lags after a power loss, so a
 transient error could drop acknowledged frames. Truncating the segment after the failure: a successor may have recovered the frame whole.
 
-**What remains.** A server that is killed during the failing sync notes nothing, and needs that new mount.
+**What remains.** A server that is killed during the failing sync notes nothing, and needs that new mount (`log_opens_after_a_kill_during_a_failing_sync`, expected to fail). With
+several replicas it is [rebuilt](../../docs/operating/failures.md#reboots-moves-and-restores) instead, if it has the space. Noting every frame before its write would end this only for those: a sole
+replica has its marker on disk, where it can name a frame that was acknowledged later.
 
 **Cost.** 8 bytes of the marker that were zero.
 

@@ -320,6 +320,25 @@ fn log_opens_although_the_frame_whose_sync_failed_is_unreadable() {
     }
 }
 
+/// It is expected to fail; see journal/bugs/failed-sync-recovered.md.
+#[test]
+#[should_panic(expected = "the log needs a new mount")]
+fn log_opens_after_a_kill_during_a_failing_sync() {
+    let mut driver = reopen_log(&create_log());
+    driver.put_payload(SHARD, 100);
+    driver.run_jobs();
+    let marker = driver.file_system.read_rollback_marker();
+    driver.file_system.inject_fault(fs::Fault::UnreadableSyncError, 0);
+    driver.put_payload(SHARD, 100);
+    driver.run_jobs();
+    // The process ends before it can note the frame.
+    driver.file_system.write_rollback_marker(0, &marker);
+
+    let result = Driver::open(driver.file_system.clone(), Options::tiny(), 1);
+
+    assert!(result.is_ok(), "the log needs a new mount");
+}
+
 #[test]
 fn frame_whose_sync_failed_is_not_recovered_from_the_page_cache() {
     let mut driver = create_log();
