@@ -200,13 +200,17 @@ def test_control_shard_serves_after_a_rack_loss_and_a_reboot(servers: Servers) -
     names = wait_until(get_control_shard)["servers"]
     voters = [node for node in servers.nodes if node.name in names]
     rack, _ = collections.Counter(node.rack for node in voters).most_common()[0]
-    lost_nodes = [node for node in servers.nodes if node.rack == rack]
-    kill_processes(node.pid for node in lost_nodes)
+    kill_processes(node.pid for node in servers.nodes if node.rack == rack)
 
     def has_replaced_a_voter() -> bool:
-        shard = get_control_shard()
-        lost_count = sum(node.name in shard.get("servers", []) for node in lost_nodes)
-        return lost_count == 1 and shard["current_replica_count"] == 4
+        status = json.loads(servers.cluster.run("--json", "status").stdout or "{}")
+        rows = [row for row in status.get("servers", []) if row["rack"] == rack]
+        member_count = sum(
+            row["name"] in shard["servers"] for row in rows for shard in status["shards"]
+        )
+        lost_count = sum(row["name"] in status["shards"][0]["servers"] for row in rows)
+        # A `replica_count` also has a former member until its removal is complete.
+        return lost_count == 1 and member_count == sum(row["replica_count"] for row in rows)
 
     wait_until(has_replaced_a_voter, 60, 0.5)
     servers.require_puts()
@@ -242,14 +246,14 @@ def test_drain_leaves_space_on_the_chunk_drives(servers: Servers) -> None:
     servers.require_puts(1024, 500_000)
     servers.cluster.run_checked("node", "drain", "server-0")
 
-    def list_remaining_shards() -> list[str]:
+    def has_stopped() -> bool:
         shards = servers.cluster.get_status()["shards"]
-        if any(len(shard["servers"]) > 3 for shard in shards):
-            return ["moving"]
-        return [shard["name"] for shard in shards if "server-0" in shard["servers"]]
+        names = [shard["name"] for shard in shards if "server-0" in shard["servers"]]
+        assert any(name.startswith("chunk") for name in names)
+        is_moving = any(len(shard["servers"]) > 3 for shard in shards)
+        return not is_moving and all(name.startswith("chunk") for name in names)
 
-    wait_until(lambda: all(name.startswith("chunk") for name in list_remaining_shards()), 120, 0.5)
-    assert any(name.startswith("chunk") for name in list_remaining_shards())
+    wait_until(has_stopped, 120, 0.5)
     servers.require_puts(1, 500_000)
 
 
