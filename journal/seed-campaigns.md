@@ -173,7 +173,7 @@ about 3,800 results for each release was lost or doubled.
 ## Still open
 
 - 1000000285 at cd432d4c, and just before it: the job never ends, and no answer is wrong. The only agent is drained at second 20, stops at 39, loses its lease and registers again at 76. The resumed job
-  then gets no assignment. The agent may still be draining after the simulated operator has stopped looking for a drain, but that was not shown.
+  then gets no assignment. The agent may still be draining after the simulated operator has stopped looking for a drain, but that was not shown. At 19ba1f68, 100 variations pass.
 - 5000033047 at 63dca206, and none of 12 variations: the job never ends, because two shards have no leader from second 6 on. One of three servers returns with an old disk and is retired, and the
   other two are superseded before those shards elect a leader. They then wait as unverified, and log that `status` has the command that continues. No answer is wrong. It resembles the
   [block without a proof](exclusions.md#what-still-blocks), but that was not shown. Replication and storage have not changed since d6af04a5. Seed 357 later showed
@@ -183,7 +183,8 @@ about 3,800 results for each release was lost or doubled.
 - 52177 at 919c1b98, and 7 at a commit of that day: the same block. One replica of a shard is retired for an old or damaged disk while the other two reboot, and they wait for it although its server runs.
   Only the logs were read. They too resemble seed 357.
 - 1000053087, also at 327fb7b9: a worker is killed 4 ms after its start, before its `open`, in a resumed job with five workers and three slots. No work is lost. The simulator finds no cause;
-  the lending of slots is the likely one.
+  the lending of slots is the likely one. At 19ba1f68, 2 of 100 variations fail so. In both, the victim has never opened, and an awaited worker starts on its agent in the same instant. That is a loan,
+  which the check excuses only after an `open`. The check is unchanged.
 - 2500001206 is [fixed since](slow-disks.md). Beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,
   but frees files more slowly than it writes them. In one trace its chunk log grew from 4.4 to 6.2 MB with 3.1 MB live, and 1.5 MB only waited for their removal. The job
   then stands still for 3 to 7 s, until the server is bypassed. Just before d9d29ff, two of four variations had 68 and 82%; those were not traced. No run lost data or restarted
