@@ -111,6 +111,14 @@ def test_resume(
     cluster.start()
     cluster.wait_until_healthy()
 
+    def has_stable_leaders() -> bool:
+        """After a restart the leaderships are balanced, which would count as losses."""
+        first_count = count_log_lines(cluster, "leadership ended")
+        time.sleep(15)
+        return count_log_lines(cluster, "leadership ended") == first_count
+
+    wait_until(has_stable_leaders, 120)
+
     def resume() -> None:
         space.control_job("resume")
         assert space.wait_for_job().count("restored") == PROCESS_COUNT
