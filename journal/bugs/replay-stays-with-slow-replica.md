@@ -14,6 +14,8 @@ over four times the rate of the server of the fetch, even with one more chunk co
 **A first version** moved fetches after 0.75 s. With 96 readers behind a link of 1 Gbit/s it made 3,228 moves for 10,000 fetches: lost packets stall single connections, and a server whose
 refused fetches back off looks idle. Now a fetch must be 2 s old, and none may be backing off. That run then made 591 moves.
 
+**Cost.** The worker resumes after 2.4 s, which is 1.6 s later than with 0.9.0. The slow server still sends the replies that it has queued.
+
 **What remains.** A download that has gone only to the slow server has no comparison, so one chunk can take as long as that link needs for it.
 
 **Tests.** `test_replay_leaves_a_replica_with_a_slow_uplink`, `download_leaves_the_replicas_that_are_far_slower_than_another` and `download_repeats_no_fetch_while_the_rates_of_the_replicas_are_similar`.

@@ -14,9 +14,12 @@ The age of a refused fetch includes its earlier attempts.
 | Link, bytes of each process | Before: use, bytes | After: use, bytes |
 |---|---|---|
 | 100 Mbit/s, 4 MB | 0.71, 0.75 and 0.79; 1.38, 1.31 and 1.24 times | 0.92; 1.06 times |
-| 1 Gbit/s, 32 MB | 0.72 to 0.75; 1.18 to 1.21 times | 0.77; 1.08 times |
+| 1 Gbit/s, 32 MB | 0.72 to 0.75; 1.18 to 1.21 times | 0.77, 0.81 and 0.83; 1.08, 1.08 and 1.07 times |
 
-These are debug builds on three cores of a loaded machine.
+These are debug builds on three cores of a loaded machine. In the last run the link was full from the third second to the last but one, so the backoff of the 80,000 or so refused fetches does not leave it idle.
+
+`job resume` now uses 0.82 of the link at 100 Mbit/s, and 0.65 and 0.63 at 1 Gbit/s, with at most 1.07 times the bytes. That includes the start and the end of 96 workers on the same three cores.
+At 1 Gbit/s the link is not full in between either. That was not examined on more cores.
 
 **A wrong guess.** Replaced connections were suspected. There were 7 of them, against over 200 timeouts.
 
