@@ -126,7 +126,9 @@ pub(crate) fn copy_files(transfers: &mut [Transfer<'_>]) -> Result<u64> {
     }
     let lengths =
         map_in_parallel(THREAD_COUNT, copies, |(source, target, mode, length, checksum)| {
-            let file = File::options().write(true).create_new(true).mode(mode).open(&target);
+            // The restored cluster writes to its logs and its output, also if the source is write-protected.
+            let file =
+                File::options().write(true).create_new(true).mode(mode | 0o600).open(&target);
             let file = file.map_err(describe_io("create", &target))?;
             let write_block = |offset, block: &[u8]| match *block != ZEROS[..block.len()] {
                 true => file.write_all_at(block, offset).map_err(describe_io("write", &target)),

@@ -10,7 +10,7 @@ use tuplelog_server::{StoppedStore, StoreSummary, read_run_records};
 use tuplelog_transport::ClusterFile;
 
 use crate::error::Result;
-use crate::files::{FileKind, FileRecord, Transfer};
+use crate::files::{FileRecord, Transfer};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 pub(crate) const FILES_NAME: &str = "files";
@@ -46,14 +46,7 @@ impl StoreCopy {
         let summary = store.read_summary()?;
         let paths = store.list_log_files()?.into_iter();
         let files = paths.filter_map(|path| FileRecord::describe(data_path, path).transpose());
-        let mut files: Vec<_> = files.collect::<Result<_>>()?;
-        for record in &mut files {
-            // A restore writes to the copy, also if the original is write-protected.
-            if let FileKind::File { mode, .. } = &mut record.kind {
-                *mode |= 0o600;
-            }
-        }
-        Ok(Self { name, summary, files })
+        Ok(Self { name, summary, files: files.collect::<Result<_>>()? })
     }
 
     /// Returns a checksum of the checksums of its files.

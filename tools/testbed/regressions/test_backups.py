@@ -269,6 +269,7 @@ def test_backup_has_no_issued_credential(cluster):
 def test_archive_is_restored(cluster, script):
     stop_cluster_with_tuples(cluster)
     run_without_root(cluster, f"{script}; tuplelog restore a --dir new")
+    run_without_root(cluster, "tuplelog local start --dir new; tuplelog local stop --dir new")
     check_restored_tuples(cluster)
 
 
