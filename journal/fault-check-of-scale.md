@@ -35,11 +35,11 @@ Each cell has the medians of the first, middle and last ten days. Each run had 4
 |---|---|
 | Rendezvous files and failed connections | Removed servers were never forgotten. Fixed. |
 | The descriptors of an agent | First taken for a leak. They are connections to dead holders, in a pool of at most 64, and had stopped at 104. The test now leaves that pool out. |
-| The memory of a server | Most of it is huge pages that the allocator keeps. With `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=0`, a further run at d6af04a5 had 25 MB on day 1, 45 on day 10, 54 on day 20 and 59 on day 29. That growth slows, but **its cause was not found**. |
+| The memory of a server | Most of it is huge pages that the allocator keeps. With `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=0`, a further run at d6af04a5 had 25 MB on day 1, 45 on day 10, 54 on day 20 and 59 on day 29. That growth [ends at about 75 MB](bugs/server-memory-in-the-accelerated-month.md). |
 | Agents in `status` | A lost agent is listed for 15 minutes, which is longer than the run. So the run does not show that they are forgotten. |
 | Removed servers | One row for each stays, so that it is refused if it returns. |
 | The processor time for a step | It rose by 6% and by 23% in the two later runs. Load of the machine is the likely cause, but a quiet run has not shown that. |
-| The control logs | Their segments double in size from 64 KiB. **The run is too short to show their limit,** and the test sets none. |
+| The control logs | Their segments double in size from 64 KiB. The run is too short to show their limit. In a longer one they stayed near 80 MB from day 33 on. |
 
 ## The promises
 

@@ -12,4 +12,15 @@ such inputs by hand.
 Numbers come from 0 to 4, so that requests name what exists, or from the limits of their type. A request that the server accepts joins a corpus. A mutation
 replaces one LEB128 number in its encoding, which usually leaves it valid, and so reaches fields behind a validation that random values rarely pass.
 
-It found [numbers that overflowed](bugs/numbers-of-clients-overflow.md).
+| Input | Long run | Finds |
+|---|---|---|
+| Requests to a server with one replica of each shard | 20,000 seeds of 1,500 steps after the fixes | [Numbers that overflowed](bugs/numbers-of-clients-overflow.md) |
+| The snapshots after 8,000 of those | 100 mutations of each below 64 KiB | No abort or hang |
+| Messages, tuples and keys | 300,000 seeds | None |
+| Job files, arguments, and values to print or export | 1,000,000 seeds | None |
+
+The first version reached little: most of its corpus was reads, and most runs deleted their space early. The corpus now keeps four requests of each variant, and the
+job is protected for most of a run. In 600 seeds, `PollReports` and `PollDirective` still succeeded under five times.
+
+It does not reach the threads and sockets of a server, the space guard, forwarding, requests that only servers may send, or what a client or an agent does with a valid but
+wrong reply. Log records and the envelopes of datagrams have older tests of their own with damaged inputs.
