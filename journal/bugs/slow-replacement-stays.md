@@ -11,4 +11,4 @@ A catch-up also counts as lag once an evicted server has copied nothing for 30 s
 
 **Rejected by reasoning.** That timeout for every server: a healthy one may wait as long for its leaders in a large repair, and would lose what it has copied.
 
-**Tests.** `replacement_that_stays_behind_yields_only_to_a_server_that_is_not_evicted` and `test_new_replica_that_stays_behind_is_replaced`.
+**Tests.** `copy_without_progress_counts_as_lag_only_on_an_evicted_server`, `replacement_that_stays_behind_yields_only_to_a_server_that_is_not_evicted` and `test_new_replica_that_stays_behind_is_replaced`.

@@ -233,3 +233,37 @@ impl LaggingReplicas {
         lags.filter(|(_, lag)| lag.needs_replacement).map(|((_, shard), _)| *shard).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_without_progress_counts_as_lag_only_on_an_evicted_server() {
+        let (shard, store) = (ShardId::tuple(0), StoreId(1));
+        for (is_evicted, bytes_per_second) in [(false, 0), (true, 1), (true, 0)] {
+            let mut monitor = LaggingReplicas::default();
+            for second in 1..120 {
+                let servers = BTreeMap::from_iter((0..5).map(StoreId).map(|own| {
+                    let eviction =
+                        (is_evicted && own == store).then_some(EvictionCause::Unreachable);
+                    let copied_bytes = second * bytes_per_second;
+                    (own, ServerSample { is_absent: false, eviction, copied_bytes })
+                }));
+                let (leader, bytes) = (Some(StoreId(0)), 1000);
+                let replica = ReplicaSample {
+                    shard,
+                    store,
+                    leader,
+                    is_current: false,
+                    is_learner: true,
+                    bytes,
+                };
+                let now = Duration::from_secs(second);
+                monitor.update_lags(&MovementConfig::DEFAULT, &servers, &[replica], now);
+            }
+            let is_lagging = monitor.list_lagging_shards(store) == [shard];
+            assert_eq!(is_lagging, is_evicted && bytes_per_second == 0);
+        }
+    }
+}
