@@ -14,6 +14,10 @@ The model already allows an exclusion at any step. If the reboot comes first, th
 **Rejected by reasoning.** A hung follower that falls silent by itself: if all disks stall, the leader would lose its quorum. Inferring the stall from a mark that does not rise: a follower
 that gets no entries looks the same, and once excluded it gets none. A write only on eviction: that needs the control shard, and comes 5 s later.
 
+**Faults of the first fix**, found by a model that tested it. The retry of a frame that waits for free space reset the timer each second, so a full disk never counted; the timer now runs before that retry.
+And the other follower kept its exclusion after the hang, as it already did after a pause, because followers send each other nothing. It now readmits the voter once the leader stops reporting it.
+`reboot_beside_a_disk_without_free_space_needs_no_operator` and `both_voters_readmit_one_that_returns_without_a_restart` test these.
+
 **Cost.** One message of wire version 14. While one log of a server waits for over 1 s, each idle log writes a frame each second. A follower that has stalled for 5 s may need a snapshot afterwards.
 
 **Tests.** `any_reboots_beside_a_hung_disk_need_no_operator`, `old_disk_among_hung_disks_and_lost_tokens_loses_nothing`, `test_majority_serves_after_a_reboot_beside_a_hung_disk` and

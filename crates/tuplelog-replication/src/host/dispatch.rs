@@ -202,6 +202,8 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     }
 
     pub(super) fn dispatch_tick(&mut self, now: Instant) {
+        // The tick of the store may repeat a frame that waits for free space, which is briefly not pending then.
+        self.time_writes();
         let memory_bytes = self.estimate_memory_bytes();
         let resources = &mut self.context.resources;
         resources.tick += 1;
@@ -211,7 +213,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             resources.priority_tick = Some(resources.tick);
         }
         self.is_store_active = true;
-        self.time_writes();
         self.exchange_contacts(now);
         self.count_late_followers();
         self.update_all_replicas(Replica::handle_tick);

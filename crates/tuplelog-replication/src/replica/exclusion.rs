@@ -26,6 +26,8 @@ use crate::token::{Token, TokenResult, TokenStore};
 
 /// A leader has a voter excluded once it has been silent for this long, and repeats that.
 const EXCLUSION_TICKS: u64 = 2 * *ELECTION_TICKS.end() as u64;
+/// A follower readmits a voter once its leader has not reported that as silent for this long.
+const REPORT_TIMEOUT_TICKS: u64 = 3 * EXCLUSION_TICKS;
 /// A readmission waits this long for the other voters before it cancels the token. Their marks also
 /// reveal an old disk that was rolled back together with the token store.
 const MARK_WAIT_TICKS: u64 = 2 * HEARTBEAT_TICKS as u64;
@@ -41,6 +43,8 @@ pub(super) struct ExclusionProgress {
     probe_ticket: Option<WriteTicket>,
     redemption: TokenRequest,
     token_check: TokenRequest,
+    /// The consecutive ticks in which the partner has led, and has sent no `SilentVoter`.
+    unreported_tick_count: u64,
     /// The token of an exclusion that has ended, with that write. Until it is durable, a restart would
     /// need the token for another readmission.
     ended_token: Option<(WriteTicket, Token)>,
@@ -130,6 +134,9 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     pub(super) fn prepare_exclusion(&mut self, resources: &Resources, peer: Member) {
+        if self.peers.marks.exclusion.is_none_or(|exclusion| exclusion.peer == peer) {
+            self.exclusion.unreported_tick_count = 0;
+        }
         if self.exclusion.creation.is_none()
             && self.may_exclude(peer, resources.tick)
             && let Some(token_store) = &resources.config.token_store
@@ -225,6 +232,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             // The other exclusions can prove nothing, and a new one needs a new token. Without a valid
             // token only the partner can end one, so that happens while the partner is still up.
             if has_returned
+                || self.detect_end_of_silence(&exclusion, context.resources.tick)
                 || exclusion.is_revoked
                 || self.exclusion.redemption.0.is_some()
                 || !self.membership.voters.contains(&exclusion.partner)
@@ -234,6 +242,18 @@ impl<M: StateMachine, T> Replica<M, T> {
             }
             self.advance_readmission(context, exclusion.token);
         }
+    }
+
+    /// Returns whether the leader hears the excluded voter again. After a pause or a hung disk, that voter
+    /// sends another follower nothing. It is called on every tick.
+    fn detect_end_of_silence(&mut self, exclusion: &Exclusion, tick: u64) -> bool {
+        let partner = exclusion.partner;
+        let expects_report = self.node.get_leader() == Some(partner.replica)
+            && self.find_partner(exclusion.peer) == Some(partner)
+            && self.peers.get_peer(partner.replica).is_some_and(|own| own.is_responsive(tick));
+        let tick_count = &mut self.exclusion.unreported_tick_count;
+        *tick_count = if expects_report { *tick_count + 1 } else { 0 };
+        *tick_count >= REPORT_TIMEOUT_TICKS
     }
 
     fn advance_readmission(&mut self, context: &mut Context<M, T>, token: Token) {

@@ -292,3 +292,37 @@ fn superseded_process_keeps_the_token_of_its_successor() {
     simulation.start_node(2);
     simulation.verify_convergence();
 }
+
+#[test]
+fn both_voters_readmit_one_that_returns_without_a_restart() {
+    for is_disk_hung in [false, true] {
+        let mut simulation = start_shard(3, &[0, 1, 2]);
+        match is_disk_hung {
+            true => simulation.nodes[2].is_disk_stalled = true,
+            false => simulation.network.blocked_links.extend([(2, 0), (2, 1)]),
+        }
+        simulation.run_until(10_000, |this| this.token_store.count_tokens() == 2);
+        for _ in 0..200 {
+            simulation.run_for(100);
+            assert_eq!(simulation.token_store.count_tokens(), 2);
+        }
+        simulation.nodes[2].is_disk_stalled = false;
+        simulation.network.blocked_links.clear();
+
+        simulation.run_until(10_000, |this| this.token_store.count_tokens() == 0);
+    }
+}
+
+#[test]
+fn reboot_beside_a_disk_without_free_space_needs_no_operator() {
+    let mut simulation = start_shard(3, &[0, 1, 2]);
+    simulation.nodes[2].disk.set_capacity_bytes(0);
+    simulation.run_until(60_000, |this| this.token_store.count_tokens() == 2);
+    simulation.run_for(100);
+
+    reboot_node(&mut simulation, 1);
+
+    verify_commits(&mut simulation);
+    simulation.nodes[2].disk.set_capacity_bytes(1 << 40);
+    simulation.verify_convergence();
+}
