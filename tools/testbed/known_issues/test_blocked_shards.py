@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from testbed.network import run_shell
 from testbed.processes import kill_processes
 from testbed.regressions.test_blocked_shards import Servers, servers
 
@@ -46,3 +47,18 @@ def test_shards_serve_after_a_disk_dies_while_one_of_three_racks_is_down(
     time.sleep(20)
     servers.kill_server(1)
     assert servers.put_tuples(RECOVERY_TIMEOUT_SECONDS)
+
+
+def test_majority_serves_after_a_reboot_beside_a_full_disk(
+    servers: Servers, is_control: bool
+) -> None:
+    """Another program fills the disk of the first server, except in the control."""
+    servers.start_three_servers(has_volumes=True)
+    if not is_control:
+        path = servers.volumes[0] / "filler"
+        run_shell(f"for _ in 1 2; do ! cat /dev/zero >> {path} 2>/dev/null; sync -f {path}; done")
+    servers.require_puts(300, 200_000)
+    # A voter whose writes stall is excluded after about 8 s.
+    time.sleep(12)
+    servers.reboot_server(1)
+    assert servers.put_tuples(RECOVERY_TIMEOUT_SECONDS, 50, 200_000)
