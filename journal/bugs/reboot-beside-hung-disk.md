@@ -18,8 +18,8 @@ that gets no entries looks the same, and once excluded it gets none. A write onl
 And the other follower kept its exclusion after the hang, as it already did after a pause, because followers send each other nothing. It now readmits the voter once the leader stops reporting it.
 `reboot_beside_a_disk_without_free_space_needs_no_operator` and `both_voters_readmit_one_that_returns_without_a_restart` test these.
 
-**What remains.** On a real disk without a free byte, 9 of 25 shards still blocked after a reboot, and `status` printed the command. The likely cause is a log that can write to its
-preallocated segment until about the reboot; that was not shown. `test_majority_serves_after_a_reboot_beside_a_full_disk` is expected to fail.
+**What remains.** On a real disk without a free byte, 9 of 25 shards still blocked after a reboot, and `status` printed the command. A bypassed replica refuses entries, so its log had no pending frame
+and was not excluded. It first ran out of space at the reboot. Excluding every bypassed replica was rejected by reasoning: it frees its space in catch-ups, which an excluded one does not get. To try: reserve blocks for marks. `test_majority_serves_after_a_reboot_beside_a_full_disk` is expected to fail.
 
 **Cost.** One message of wire version 14. While one log of a server waits for over 1 s, each idle log writes a frame each second. A follower that has stalled for 5 s may need a snapshot afterwards.
 
