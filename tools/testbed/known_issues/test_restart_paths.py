@@ -1,9 +1,11 @@
 """Restart paths whose state a restore does not bring back, or does not clean up."""
 
 import contextlib
+import shutil
 
+from testbed.cluster import Cluster
 from testbed.regressions.scripts import IN_SCRATCH, create_arguments, write_file
-from testbed.space import MIB, Space
+from testbed.space import MIB, Space, create_command
 
 
 def test_restore_notices_a_write_beside_a_new_file_of_a_linked_directory(
@@ -52,6 +54,45 @@ def test_successor_without_a_checkpoint_reads_no_file_of_the_crash(
     with contextlib.closing(space.open()) as process, contextlib.suppress(ValueError):
         process.restore_file(path)
         assert not path.exists() or path.read_text() == "100"
+
+
+def test_successor_accepts_a_timestamp_in_the_initial_file_of_its_setup(
+    space: Space, is_control: bool
+) -> None:
+    """The file of the control is the same at each start."""
+    program = f"""
+        import os, pathlib, shutil, time, tuplelog
+        shutil.rmtree("run", ignore_errors=True)
+        os.mkdir("run")
+        (path := pathlib.Path("run/state")).write_text(str({is_control} or time.time()))
+        with tuplelog.open() as process:
+            process.restore_file(path)
+            if process.incarnation == 1:
+                os.kill(os.getpid(), 9)
+    """
+    assert space.run_job("--max-failures", "3", *create_command(program)).returncode == 0
+
+
+def test_record_of_a_finished_job_refuses_no_job_of_a_later_cluster(
+    cluster: Cluster, is_control: bool
+) -> None:
+    """The second job is killed before its restore, except in the control."""
+    program = f"""
+        import os, pathlib, tuplelog
+        path = pathlib.Path("state")
+        with tuplelog.open() as process:
+            if process.incarnation == 1 and path.read_text() == "1" and not {is_control}:
+                os.kill(os.getpid(), 9)
+            process.restore_file(path)
+            path.write_text(str(int(path.read_text()) + 1))
+    """
+    (path := cluster.working_directory / "state").write_text("0")
+    for _ in range(2):
+        shutil.rmtree(cluster.directory, ignore_errors=True)
+        cluster.start("--servers", "1", "--agents", "1")
+        Space(cluster, "ocean").run_job("--max-failures", "3", *create_command(program))
+        cluster.stop()
+    assert path.read_text() == "2"
 
 
 def test_cancelled_process_leaves_no_initial_state(space: Space, is_control: bool) -> None:

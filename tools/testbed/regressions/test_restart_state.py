@@ -120,52 +120,94 @@ def test_successor_is_refused_an_initial_file_that_has_become_a_link(space: Spac
         process.restore_file(path)
 
 
-@pytest.mark.parametrize("is_setup", [False, True])
 @pytest.mark.parametrize("is_below_working_directory", [False, True])
-def test_successor_accepts_only_a_parent_that_its_own_setup_has_recreated(
-    space: Space, is_below_working_directory: bool, is_setup: bool
+def test_successor_is_refused_the_files_in_a_recreated_parent(
+    space: Space, monkeypatch: pytest.MonkeyPatch, is_below_working_directory: bool
 ) -> None:
+    root = space.create_directory()
+    write_state(path := root / "run/RESTART/state", "100")
+    if is_below_working_directory:
+        monkeypatch.chdir(root)
+    with contextlib.closing(space.open()) as process:
+        assert not process.restore_file(path)
+        shutil.rmtree(root / "run" if is_below_working_directory else path.parent)
+        write_state(path, "101")
+    with (
+        contextlib.closing(space.open()) as process,
+        pytest.raises(ValueError, match="has changed since its first start"),
+    ):
+        process.restore_file(path)
+
+
+@pytest.mark.parametrize("is_carried_over", [False, True])
+def test_setup_that_recreates_the_parent_repeats_no_step(
+    space: Space, is_carried_over: bool
+) -> None:
+    """It writes either the initial state or that of the previous directory."""
     program = f"""
-        import os, pathlib, shutil, sys, time, tuplelog
-        path = pathlib.Path(sys.argv[1])
-        os.chdir(sys.argv[2])
-        def recreate_parent():
-            shutil.rmtree(path.parents[{is_below_working_directory}])
-            path.parent.mkdir(parents=True)
-            path.write_text(str(time.time()))
-        {is_setup} and recreate_parent()
+        import os, pathlib, shutil, time, tuplelog
+        path = pathlib.Path("run/state")
+        state = path.read_text() if {is_carried_over} else "100"
+        shutil.rmtree("run")
+        os.mkdir("run")
+        path.write_text(state)
         with tuplelog.open() as process:
             process.restore_file(path)
+            path.write_text(str(int(path.read_text()) + 10))
             if process.incarnation == 1:
-                {is_setup} or recreate_parent()
-                # The clock of file times must advance before the next launch.
+                # The next directory is then newer than the record.
                 time.sleep(0.1)
                 os.kill(os.getpid(), 9)
     """
-    write_state(path := space.cluster.working_directory / "run/RESTART/state", "100")
-    directory = "." if is_below_working_directory else space.create_directory()
-    result = space.run_job("--max-failures", "3", *create_command(program, path, directory))
-    is_refused = "has changed since its first start" in result.stdout + result.stderr
-    assert (result.returncode == 0, is_refused) == (is_setup, not is_setup), result
+    path = write_file(space, "run/state", "100")
+    result = space.run_job("--max-failures", "3", *create_command(program))
+    assert (result.returncode != 0, path.read_text()) == (is_carried_over, "110"), result
 
 
-def test_record_of_a_finished_job_refuses_no_job_of_a_later_cluster(cluster: Cluster) -> None:
+def test_spare_is_refused_a_parent_that_was_recreated_after_its_launch(cluster: Cluster) -> None:
+    """Like a warm standby, a spare is launched while its predecessor still runs."""
     program = """
-        import os, pathlib, tuplelog
-        path = pathlib.Path("state")
+        import os, pathlib, shutil, time, tuplelog
+        pathlib.Path(f"launched-{os.getpid()}").touch()
         with tuplelog.open() as process:
-            if process.incarnation == 1 and path.read_text() == "1":
+            process.restore_file(path := pathlib.Path("run/state"))
+            state = int(path.read_text())
+            while len(list(pathlib.Path().glob("launched-*"))) < 2:
+                time.sleep(0.05)
+            shutil.rmtree("run")
+            os.mkdir("run")
+            path.write_text(str(state + 10))
+            if process.incarnation == 1:
                 os.kill(os.getpid(), 9)
-            process.restore_file(path)
-            path.write_text(str(int(path.read_text()) + 1))
     """
-    (path := cluster.working_directory / "state").write_text("0")
-    for _ in range(2):
-        shutil.rmtree(cluster.directory, ignore_errors=True)
-        cluster.start("--servers", "1", "--agents", "1")
-        assert Space(cluster, "ocean").run_job(*create_command(program)).returncode == 0
-        cluster.stop()
-    assert path.read_text() == "2"
+    cluster.start("--servers", "1", "--agents", "1")
+    path = write_file(space := Space(cluster, "ocean"), "run/state", "100")
+    result = space.run_job("--spares", "--max-failures", "3", *create_command(program))
+    assert "has changed since its first start" in result.stdout + result.stderr
+    assert path.read_text() == "110"
+
+
+def test_restored_cluster_repeats_no_step_of_a_program_that_has_exited(cluster: Cluster) -> None:
+    """Its wrapper fails in a later stage."""
+    program = """
+        import pathlib, tuplelog
+        with tuplelog.open() as process:
+            process.restore_file(path := pathlib.Path("state"))
+            path.write_text(str(int(path.read_text()) + 10))
+    """
+    cluster.start("--servers", "1", "--agents", "1")
+    path = write_file(space := Space(cluster, "ocean"), "state", "100")
+    wrapper = ["--", "sh", "-c", '"$@" 2>> errors && false', "sh"]
+    space.run_job("--max-failures", "2", *wrapper, *create_command(program)[1:])
+    cluster.stop()
+    cluster.run_checked("backup", "--dir", "cluster", "backup")
+    shutil.rmtree(cluster.directory)
+    cluster.run_checked("restore", "backup", "--dir", "cluster")
+    cluster.start("--agents", "1")
+    write_file(space, "errors", "")
+    space.control_job("resume")
+    wait_until(lambda: "has changed since its first start" in read_file(space, "errors"), 120)
+    assert path.read_text() == "110"
 
 
 @pytest.mark.parametrize(("increment", "is_saved"), [(10, False), (10, True), (0, False)])

@@ -15,13 +15,10 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
 
-use rustix::time::{ClockId, clock_gettime};
 use tempfile::NamedTempFile;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{Digest, DigestBuilder, Incarnation};
-use tuplelog_protocol::job::environment;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{RestartFiles, describe_error, resolve_parent};
@@ -37,8 +34,6 @@ unsafe extern "C" {
 pub(super) struct InitialRecord {
     path: PathBuf,
     target: PathBuf,
-    /// The name under which only this cluster finds it.
-    cluster_name: String,
 }
 
 impl InitialRecord {
@@ -71,13 +66,7 @@ impl RestartFiles {
                 // SAFETY: it is the box below, and the handler runs once.
                 let (mut records, has_checkpoint): (Vec<InitialRecord>, bool) =
                     *unsafe { Box::from_raw(argument.cast()) };
-                for record in
-                    records.extract_if(.., |record| !has_checkpoint && record.has_changed_target())
-                {
-                    // A process of a later cluster may get the same id and names.
-                    let _ =
-                        fs::rename(&record.path, record.path.with_file_name(record.cluster_name));
-                }
+                records.retain(|record| has_checkpoint || !record.has_changed_target());
                 delete_records(records);
             }
         }
@@ -109,8 +98,8 @@ impl AsyncProcess {
             )
         };
         let identity = format!("{}\n{}\n{}", self.process_id(), self.space(), self.name());
-        // Release 0.10.0 has used only the second.
-        let [name, cluster_name] = [xxh3_64(identity.as_bytes()), owner_id].map(format_name);
+        // Release 0.10.0 has used the second.
+        let [name, old_name] = [xxh3_64(identity.as_bytes()), owner_id].map(format_name);
         {
             let files = self.lock_restart_files()?;
             let is_repeated = files.initial_records.iter().any(|record| record.target == target);
@@ -119,19 +108,15 @@ impl AsyncProcess {
             }
         }
         let mut record = match find_record(&target, &name).map_err(describe)? {
-            None => find_record(&target, &cluster_name).map_err(describe)?,
+            None => find_record(&target, &old_name).map_err(describe)?,
             record => record,
         };
-        // A process of an earlier cluster may have left it, with the same id and names.
-        let is_foreign = |path: &Path| {
+        // A process of an earlier cluster has left it, with the same id and names.
+        if let Some(path) = record.take_if(|path| {
             self.incarnation() == Incarnation(1)
                 && !fs::read(path)
                     .is_ok_and(|contents| contents.starts_with(&owner_id.to_le_bytes()))
-        };
-        let is_obsolete = |path: &mut PathBuf| {
-            is_foreign(path) || path.parent() != target.parent() && has_new_parent(&target, path)
-        };
-        if let Some(path) = record.take_if(is_obsolete) {
+        }) {
             fs::remove_file(path).map_err(describe)?;
         }
         let described_path = target.clone();
@@ -146,31 +131,10 @@ impl AsyncProcess {
                 self.run_file_operation(check).await.map_err(describe)?
             }
         };
-        let record =
-            record.map(|path| InitialRecord { path, target: described_path, cluster_name });
+        let record = record.map(|path| InitialRecord { path, target: described_path });
         self.lock_restart_files()?.initial_records.extend(record);
         Ok(())
     }
-}
-
-/// Returns whether the setup of this incarnation has recreated the directory of `target` since `record`, so that it has
-/// no file of a crash. Without birth times, `target` must have been written instead.
-fn has_new_parent(target: &Path, record: &Path) -> bool {
-    /// The clock of file times may be this far behind.
-    const CLOCK_TICK: Duration = Duration::from_millis(10);
-    let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
-    let launch_time =
-        std::env::var(environment::LAUNCH_TIME).ok().and_then(|text| text.parse().ok());
-    let start_time = match launch_time.map(Duration::from_millis) {
-        Some(launch_time) => Ok(SystemTime::now() - now.saturating_sub(launch_time)),
-        None => crate::get_start_time(),
-    };
-    let birth_time =
-        target.parent().unwrap_or(target).metadata().and_then(|parent| parent.created());
-    let birth_time = birth_time.or_else(|_| target.metadata()?.modified());
-    let recorded_at = record.metadata().and_then(|record| record.modified());
-    matches!((birth_time, start_time, recorded_at), (Ok(birth_time), Ok(start_time), Ok(recorded_at))
-        if birth_time > recorded_at && birth_time + CLOCK_TICK >= start_time)
 }
 
 fn find_record(target: &Path, name: &str) -> io::Result<Option<PathBuf>> {
