@@ -9,6 +9,8 @@
 **Fix.** A process is busy if any thread is runnable or waits for a disk, or if it has transferred 16 KiB since the last scan or has that much unsent in a TCP socket. Only idle time counts toward the 2 s and the 20 s. After 10 minutes of
 work the worker fails. `exec` names the idle processes that it kills.
 
+A further tester found that a monitor whose TCP peer had stopped reading then failed its worker after those 10 minutes. A send queue now counts only until it has not shrunk for 20 s.
+
 **What remains.** `(sleep 60; tuplelog publish ...) &` and `(sleep 60; date >> log) &` make the same system calls until the sleep ends, and a monitor may sleep for any time. So each rule fails one of them:
 
 | Rule | Result |
@@ -21,4 +23,5 @@ work the worker fails. `exec` names the idle processes that it kills.
 
 **Cost.** A script that leaves a process which never sleeps now fails, and must kill it.
 
-**Tests.** `test_worker_does_not_finish_before_a_busy_background_job` and `test_script_that_leaves_a_monitor_in_the_background_finishes`.
+**Tests.** `test_worker_does_not_finish_before_a_busy_background_job`, `test_worker_waits_for_a_background_upload_unless_its_receiver_has_stopped` and
+`test_script_that_leaves_a_monitor_in_the_background_finishes`.

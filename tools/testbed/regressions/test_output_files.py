@@ -183,18 +183,21 @@ def test_worker_does_not_finish_before_a_busy_background_job(space: Space, work:
     assert read_file(space, "archive") == "result\n"
 
 
-def test_worker_does_not_finish_before_a_background_upload(space: Space) -> None:
+@pytest.mark.parametrize(("stall_seconds", "expected"), [(5, "result\n"), (1000, "")])
+def test_worker_waits_for_a_background_upload_unless_its_receiver_has_stopped(
+    space: Space, stall_seconds: int, expected: str
+) -> None:
     """The receiver stalls for longer than a monitor may sleep."""
-    program = """if True:
+    program = f"""if True:
         import socket, time
         listener = socket.create_server(('127.0.0.1', 0))
         sender = socket.create_connection(listener.getsockname())
         sender.send(bytes(1 << 26), socket.MSG_DONTWAIT)
-        time.sleep(5)
+        time.sleep({stall_seconds})
     """
-    script = f'({sys.executable} -c "{program}"; echo result > "$home/archive") &'
+    script = f'({sys.executable} -c "{program}" && echo result > "$home/archive") &'
     run_script(space, f"--max-failures 1 {IN_SCRATCH}", script)
-    assert read_file(space, "archive") == "result\n"
+    assert read_file(space, "archive") == expected
 
 
 @pytest.mark.parametrize("monitor", ["sleep 1000", "while sleep 0.5; do ps -e > processes; done"])

@@ -22,6 +22,9 @@ const MAX_BUSY_DURATION: Duration = Duration::from_secs(600);
 /// A monitor reads or writes less between two scans, except at its samples.
 const MIN_TRANSFER_BYTES: u64 = 16 << 10;
 
+/// For the inode of each TCP socket, the length of its send queue at the last scan, and when that last shrank.
+type SendQueues = BTreeMap<u64, (u32, Instant)>;
+
 /// Waits until they have ended, or have been idle for `exit_timeout` in a row or for `cleanup_timeout` in total. Fails
 /// if one starts a `tuplelog` command, whose call would otherwise be lost without an error.
 pub(super) async fn wait_for_background_processes(listener: &Listener) -> anyhow::Result<()> {
@@ -37,14 +40,16 @@ pub(super) async fn wait_for_background_processes(listener: &Listener) -> anyhow
 async fn wait_until_idle(socket_name: &str) -> anyhow::Result<()> {
     let start_time = Instant::now();
     let (mut busy_at, mut scanned_at, mut idle_duration) = (start_time, start_time, Duration::ZERO);
-    let mut byte_counts = BTreeMap::new();
+    let (mut byte_counts, mut send_queues) = (BTreeMap::new(), SendQueues::new());
     loop {
         let pids = list_processes_with_variable(environment::EXEC_SOCKET, socket_name);
         if pids.is_empty() {
             return Ok(());
         }
-        let (now, busy_count) =
-            (Instant::now(), pids.iter().filter(|&&pid| is_busy(pid, &mut byte_counts)).count());
+        let (now, busy_count) = (
+            Instant::now(),
+            pids.iter().filter(|&&pid| is_busy(pid, &mut byte_counts, &mut send_queues)).count(),
+        );
         match busy_count {
             0 => idle_duration += now - scanned_at,
             _ => busy_at = now,
@@ -71,29 +76,43 @@ async fn wait_until_idle(socket_name: &str) -> anyhow::Result<()> {
 }
 
 /// `byte_counts` has what each process had read and written at the last scan.
-fn is_busy(pid: RawPid, byte_counts: &mut BTreeMap<RawPid, u64>) -> bool {
+fn is_busy(
+    pid: RawPid,
+    byte_counts: &mut BTreeMap<RawPid, u64>,
+    send_queues: &mut SendQueues,
+) -> bool {
     let Ok(process) = Process::new(pid) else { return false };
     let byte_count = process.io().map_or(0, |counters| counters.rchar + counters.wchar);
     let previous_count = byte_counts.insert(pid, byte_count).unwrap_or(byte_count);
     let mut threads = process.tasks().into_iter().flatten().flatten();
-    byte_count.saturating_sub(previous_count) >= MIN_TRANSFER_BYTES
+    has_unsent_data(&process, send_queues)
+        || byte_count.saturating_sub(previous_count) >= MIN_TRANSFER_BYTES
         || threads.any(|thread| thread.stat().is_ok_and(|stat| matches!(stat.state, 'R' | 'D')))
-        || has_unsent_data(&process)
 }
 
-/// The counters of a process omit `send`.
-fn has_unsent_data(process: &Process) -> bool {
+/// The counters of a process omit `send`. A queue that has not shrunk for `cleanup_timeout` has no reader.
+fn has_unsent_data(process: &Process, send_queues: &mut SendQueues) -> bool {
     let descriptors = process.fd().into_iter().flatten().flatten();
     let inodes = Vec::from_iter(descriptors.filter_map(|descriptor| match descriptor.target {
         FDTarget::Socket(inode) => Some(inode),
         _ => None,
     }));
-    !inodes.is_empty()
-        && [process.tcp(), process.tcp6()].into_iter().flatten().flatten().any(|socket| {
-            socket.state == TcpState::Established
-                && u64::from(socket.tx_queue) >= MIN_TRANSFER_BYTES
-                && inodes.contains(&socket.inode)
-        })
+    if inodes.is_empty() {
+        return false;
+    }
+    let mut has_unsent_data = false;
+    for socket in [process.tcp(), process.tcp6()].into_iter().flatten().flatten() {
+        if socket.state == TcpState::Established && inodes.contains(&socket.inode) {
+            let (length, shrunk_at) =
+                send_queues.entry(socket.inode).or_insert((0, Instant::now()));
+            let is_short = u64::from(socket.tx_queue) < MIN_TRANSFER_BYTES;
+            if std::mem::replace(length, socket.tx_queue) > socket.tx_queue || is_short {
+                *shrunk_at = Instant::now();
+            }
+            has_unsent_data |= !is_short && shrunk_at.elapsed() < SUPERVISION.cleanup_timeout;
+        }
+    }
+    has_unsent_data
 }
 
 fn list_names(pids: &[RawPid]) -> Vec<String> {
