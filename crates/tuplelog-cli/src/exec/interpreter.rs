@@ -20,10 +20,17 @@ pub(super) fn find_interpreted_script(command: &[OsString]) -> Option<PathBuf> {
     let name =
         name.trim_end_matches(|character: char| character.is_ascii_digit() || character == '.');
     let code_flags: &[char] = if name == "perl" { &['e', 'E'] } else { &['c', 'm', 's'] };
+    // The rest of an argument after one of these is its value.
+    let value_flags: &[char] = match name {
+        "perl" => &['I', 'M', 'm'],
+        "python" => &['W', 'X'],
+        _ => &[],
+    };
     let gives_code = |argument: &&OsString| {
         let flags = argument.to_str().and_then(|text| text.strip_prefix('-'));
         flags.is_some_and(|flags| {
-            flags.is_empty() || !flags.starts_with('-') && flags.contains(code_flags)
+            let own_flags = &flags[..flags.find(value_flags).unwrap_or(flags.len())];
+            flags.is_empty() || !flags.starts_with('-') && own_flags.contains(code_flags)
         })
     };
     let mut arguments = command[1..].iter().take_while(|argument| !gives_code(argument));
@@ -47,8 +54,10 @@ pub(super) fn find_interpreted_script(command: &[OsString]) -> Option<PathBuf> {
 fn has_value(interpreter: &str, option: &str) -> bool {
     match interpreter {
         "perl" => option == "-I",
-        "python" => ["-W", "-X", "--check-hash-based-pycs"].contains(&option),
-        _ if option.starts_with("--") => ["--init-file", "--rcfile"].contains(&option),
+        _ if option.starts_with("--") => {
+            ["--check-hash-based-pycs", "--init-file", "--rcfile"].contains(&option)
+        }
+        "python" => option.find(['W', 'X']) == Some(option.len() - 1),
         _ => option.contains(['o', 'O']),
     }
 }
@@ -65,6 +74,10 @@ mod tests {
             ("bash --norc -eu -o pipefail", true),
             ("bash -euo pipefail +O extglob --", true),
             ("python3.12 -u -W error", true),
+            ("python3 -uX dev -BW ignore -Xdev", true),
+            ("python3 -Wignore::UserWarning", true),
+            ("perl -Ilib/site -Mfeature=say", true),
+            ("python3 -Wignore -ucpass", false),
             ("bash missing-script", false),
             ("sh -ec true name", false),
             ("python3 -m model", false),
