@@ -6,11 +6,14 @@
 |---|---|---|
 | A model rewrote its state below a link to a directory, and crashed before its next checkpoint. It restarted from the later files. | Only a link to a file had a fingerprint. | That of a directory sums the hashes of the paths and of the samples of its listed files. A restore is refused if only the second sum differs. |
 | A model added one output file there in each cycle. After one crash, every checkpoint was refused. Release 0.9.0 recovered. | The restore recorded what the crashed incarnation had written, and the replay wrote that again with another timestamp. | Unless the fingerprint matches, each listed file may change once after a restore. |
+| By reading, one set of new files in 65,536 left the first sum unchanged, and the restore was refused. A test that searches for such a name confirmed it. | That sum has 16 bits. | The restore is accepted if the oldest files alone have the whole fingerprint. |
 
 **What remains.** The mode of a link has 31 free bits, so a restore cannot tell which files are new, and compares nothing if any is. Adding entries to the index would fail a worker that moves to an
 older agent during an upgrade. A write between the samples of a large file passes too: a full digest would read terabytes, and the time changes with each `touch` and copy.
+The refusal in 65,536 stays possible if a file was also deleted, if a new one has an old modification time, or if new ones displace others from the 256 listed entries.
 
 **Cost.** None in reads. The restore is now also refused if a crash has interrupted the copy of an input below a linked directory.
 
 **Tests.** `test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint_and_restore` and `test_successor_rewrites_the_new_files_of_a_linked_directory`.
+The unit test `new_file_of_a_linked_directory_is_no_change_although_the_path_hash_is_equal` has the collision.
 `test_restore_notices_a_write_beside_a_new_file_of_a_linked_directory` and `test_restore_notices_a_write_between_the_samples_of_a_link` are expected to fail.

@@ -146,10 +146,14 @@ impl LinkTargets {
                 let target = read_target(&path, &metadata, path == target_path);
                 (path, target)
             };
-            let files = Vec::from_iter(
+            let mut files = Vec::from_iter(
                 list_target_files(root, Some(&target_path)).into_iter().map(read_file),
             );
             let fingerprint = compute_fingerprint(&files);
+            let difference = fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
+            let has_changed = entry.mode != FINGERPRINT_FLAG
+                && (1..=CONTENTS_MASK).contains(&difference)
+                && !has_only_added_files(&mut files, entry.mode);
             for (path, target) in files {
                 let is_direct = path == target_path;
                 if let Some(text) = get_link_text(entry).filter(|_| is_direct) {
@@ -158,8 +162,7 @@ impl LinkTargets {
                 let is_unverified = !is_direct && fingerprint != Some(entry.mode);
                 self.targets.insert((path, is_direct), Target { is_unverified, ..target });
             }
-            let difference = fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
-            if entry.mode != FINGERPRINT_FLAG && (1..=CONTENTS_MASK).contains(&difference) {
+            if has_changed {
                 let message = format!(
                     "its target {target_path:?} has changed since the checkpoint, which lacks its contents; \
                      bring those back, or accept the change by moving it and leaving a link to it"
@@ -234,6 +237,14 @@ fn compute_fingerprint(files: &[(PathBuf, Target)]) -> Option<u32> {
     }
     let fingerprint = FINGERPRINT_FLAG | path_hash & !CONTENTS_MASK | contents_hash & CONTENTS_MASK;
     (!files.is_empty()).then_some(fingerprint)
+}
+
+/// Returns whether the oldest of `files` have `fingerprint`. One set of new files in 65,536 keeps the path hash.
+fn has_only_added_files(files: &mut [(PathBuf, Target)], fingerprint: u32) -> bool {
+    files.sort_by_key(|(_, Target { version: (_, seconds, nanoseconds), .. })| {
+        (*seconds, *nanoseconds)
+    });
+    (1..files.len()).any(|count| compute_fingerprint(&files[..count]) == Some(fingerprint))
 }
 
 /// The samples include the start and the end, and cover a file of up to `SAMPLE_COUNT * sample_bytes`.

@@ -6,6 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::os::unix::net::UnixListener;
 
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::index::{Entry, EntryKind, Index};
 use super::*;
@@ -210,6 +211,34 @@ fn entry_that_cannot_be_restored_is_refused_by_name() {
     expect_refusal("make the link relative");
     File::create(&path).unwrap().set_permissions(Permissions::from_mode(0o4755)).unwrap();
     expect_refusal("set-user-ID");
+}
+
+#[test]
+fn new_file_of_a_linked_directory_is_no_change_although_the_path_hash_is_equal() {
+    let (_archive_directory, archive) = create_files(&[("old", "saved")]);
+    let (archive, (directory, root)) = (archive.canonicalize().unwrap(), create_files(&[]));
+    let old_path = archive.join("old");
+    File::open(&old_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    symlink(&archive, root.join("archive")).unwrap();
+    let capture = Capture::start(&root).unwrap().check_links(&mut LinkTargets::default()).unwrap();
+    let data = read_capture(&capture).unwrap();
+    let check_links = || {
+        let tree = StagedTree::extract(directory.path().join("restored"), &data[..]).unwrap();
+        tree.check_links(&mut LinkTargets::default())
+    };
+    fs::write(&old_path, "other").unwrap();
+    assert!(check_links().unwrap_err().to_string().contains("has changed"));
+    fs::write(&old_path, "saved").unwrap();
+    File::open(&old_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+
+    let hash_path = |path: &Path| xxh3_64(path.as_os_str().as_bytes()) as u32;
+    let old_hash = hash_path(&old_path);
+    let has_equal_sum =
+        |path: &PathBuf| (old_hash.wrapping_add(hash_path(path)) ^ old_hash) & 0x7fff_8000 == 0;
+    let new_path = (0..).map(|day| archive.join(format!("day-{day}"))).find(has_equal_sum);
+    fs::write(new_path.unwrap(), "output").unwrap();
+
+    check_links().unwrap();
 }
 
 /// Stored checkpoints have this form.

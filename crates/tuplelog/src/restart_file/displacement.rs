@@ -65,10 +65,13 @@ pub(crate) fn displace_path(path: &Path) -> io::Result<PathBuf> {
 /// Like `fs::rename`. An overlay mount renames no directory of its lower layers, so the entries of one are moved
 /// separately. After a crash in between, each entry has one of the two paths.
 fn move_path(source: &Path, target: &Path) -> io::Result<()> {
+    // A directory without write permission cannot get another parent either.
+    let is_immovable = |cause: &io::Error| {
+        cause.kind() == ErrorKind::CrossesDevices
+            || cause.kind() == ErrorKind::PermissionDenied && source.parent() != target.parent()
+    };
     match fs::rename(source, target) {
-        Err(cause)
-            if cause.kind() == ErrorKind::CrossesDevices && source.symlink_metadata()?.is_dir() => {
-        }
+        Err(cause) if is_immovable(&cause) && source.symlink_metadata()?.is_dir() => {}
         result => return result,
     }
     let permissions = source.metadata()?.permissions();
