@@ -18,6 +18,7 @@ Neither is thread-safe, so this happens only while no other thread can run the p
 | Flush an HDF5 file that only a dataset keeps open | By reasoning, closing the temporary id of a parallel file is collective. |
 
 **Cost.** A whole checkpoint call took 0.5 to 0.9 ms with netCDF4 1.7.6 and h5py 3.16 loaded and three files open, against under 0.1 ms without those packages (medians of 30, debug build).
+Each flush compresses every open chunk in full. A tester wrote 400 records in deflated chunks of 100, with a checkpoint after each: 6.35 s of CPU time, against 0.19 s with release 0.10.0, which lost them at a crash.
 The bytes of such a file can depend on the times of the checkpoints; its contents do not.
 
 **Tests.** `test_checkpoint_flushes_a_netcdf_file`, `test_checkpoint_makes_no_collective_call_of_hdf5` and `test_checkpoint_changes_no_byte_of_a_gzip_file`. The wheels above, with HDF5 2, were checked once.
