@@ -358,3 +358,32 @@ Twelve tests that are expected to fail had been deleted or reversed without a fi
 Another reader [found a loss](flaky-tests.md#a-retired-replica-must-not-answer-for-a-mark), and the rule was reverted with its two tests.
 
 That model changed one check itself: the simulator excuses the move of a gang whose machine was replaced before the command started. A second reader agrees that it is as strict.
+
+# The tests that had stayed weaker
+
+A model that had loosened none of these tests compared each with its old form. Its own changes have had no second reader.
+
+## Restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `new_cluster_is_exactly_balanced…` | The case of 200 servers | `new_large_cluster_is_balanced_and_needs_no_move` has it, for five sets of ids. The leaders are exact, and none is on a control member. Replica counts may differ by one, since the shards are a multiple of 195. |
+| `export_and_branch_do_not_wait…` | The export could succeed or fail. | A second checkpoint has a chunk on every checkpoint shard. Its export must exit with 1, and leave no file. |
+| `loss_during_a_burst…` | Two stalled links after 0.7 s | Partly: one after 1 s, and two after 2 s. They appear after 0.9 and 1.7 s of virtual time. The old time belonged to the search by probes, which heartbeats have replaced. |
+| `test_gang_survives_an_unreachable_machine…` | The outage lasted for five rejected connections instead of 5 s. | It lasts for both. |
+| `test_resumed_job_keeps_checkpoints_beside_a_script…` | The marker, the lost machine and the restored step | `test_marked_set_beside_a_script_without_calls_survives_a_lost_machine` has them. It waits until a holder has a checkpoint, instead of 20 steps. |
+| `test_file_calls_during_an_exchange…` | The case in which the exchange completes first | A peer sends the reply either before or after the calls. |
+| `test_successor_is_refused_the_files_in_a_recreated_parent` | Its replacement waited 0.1 s before the successor, and checked no state in its accepting case. | It is back, with [the rule that it tested](bugs/initial-record-lost.md). A further test checks the state after an accepted setup. |
+
+**A wrong guess.** The first version of the planner test failed, and seemed to show a bug: the median server had 10 peers, and seven shards were only on control members. The cause was the
+consecutive ids of the model, for which `rank_load` orders the servers in almost the same cycle for each shard. Real servers have random ids, with which the test passes.
+
+## Not restored
+
+| Test | Reason |
+|---|---|
+| `weakest_server_…`: an eviction at an unchanged load | The old form was wrong. A slow server and the weakest of a saturated cluster give the same reports at an unchanged throughput, so it required [the eviction of healthy servers](blame.md#saturation-is-not-a-fault). |
+| `first_small_checkpoints_wait_at_the_disk_quota…`: a deadline of 120 s for the producers | The old form was wrong. They must stay blocked while the test fills the disk and makes 2,000 polls, so it was a speed target. Each take of the drain still has 120 s, and the wait for the producers has a timeout. |
+| `large_values_arrive_intact_…`: a tuple of exactly the limit | The old form was right, for a limit of 64 MiB, and that size is still sent. At 4 GiB, three replicas write 12 GiB, which is unreliable beside other tests with deadlines. **Only validation** is tested at the limit. |
+| `random_faults`: one fence for each open | The old form was wrong: an open whose reply is lost takes effect more than once. |
+| The excuses for a restart after a drain, a discarded checkpoint or an edited program | Each of these must restart a worker, so the old form would reject right behaviour. The history of the checker shows no discarded checkpoint, so it still excuses **every** incarnation of which a stream never opened. |

@@ -13,4 +13,5 @@
 **Cost.** If a changed model rejects its restart files after more than 5 s, other workers may already have continued with the changed program. That was already so for a
 script whose first call precedes its model. The failing worker keeps its checkpoint, since only its own next one frees that.
 
-**Tests.** `test_resumed_job_keeps_checkpoints_beside_a_script_without_calls` and `test_script_that_fails_at_its_start_keeps_the_barrier_closed`.
+**Tests.** `test_resumed_job_keeps_checkpoints_beside_a_script_without_calls`, `test_marked_set_beside_a_script_without_calls_survives_a_lost_machine` and
+`test_script_that_fails_at_its_start_keeps_the_barrier_closed`.

@@ -364,8 +364,10 @@ fn loss_during_a_burst_is_not_reported() {
     fixture.run_for(8_000);
     assert_eq!(fixture.list_stalled_links(), []);
     fixture.router.set_saturation(fixture.now, false);
-    fixture.run_for(2_000);
+    fixture.run_for(1_000);
     assert_ne!(fixture.list_stalled_links(), []);
+    fixture.run_for(1_000);
+    assert!(fixture.list_stalled_links().len() >= 2);
 }
 
 #[test]

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -53,22 +54,35 @@ def test_openmp_thread_opens_a_private_process(space: Space, optimization: str) 
     assert space.wait_for_job_end(60) == "finished"
 
 
-def test_file_calls_during_an_exchange_are_refused_and_keep_its_result(space: Space) -> None:
+@pytest.mark.parametrize("state", ["blocked", "complete"])
+def test_file_calls_during_an_exchange_are_refused_and_keep_its_result(
+    space: Space, state: str
+) -> None:
+    """Only `wait_exchange` shows that the reply has arrived, so the complete case sleeps."""
     program = """
-    import pathlib, pytest, sys, tuplelog
+    import pathlib, pytest, sys, time, tuplelog
     (path := pathlib.Path(sys.argv[1])).write_text("state")
     process = tuplelog.open(space="exchange", name="model")
     process.checkpoint_file(path, wait=True)
     process.close()
     process = tuplelog.open(space="exchange", name="model")
-    process.start_exchange([("halo", 1)], [("halo", 1)])
+    peer = tuplelog.open(space="exchange", name="peer")
+    process.start_exchange([("request", 1)], [("halo", 1)])
+    peer.take(("request", 1))
+    if sys.argv[2] == "complete":
+        peer.put(("halo", 1))
+        while peer.try_read(("halo", 1)):
+            time.sleep(0.05)
+        time.sleep(1)
     for name in ["restore_file", "restore_directory", "checkpoint_file", "checkpoint_directory"]:
         with pytest.raises(ValueError, match="an exchange is in progress"):
             getattr(process, name)(path)
+    if sys.argv[2] == "blocked":
+        peer.put(("halo", 1))
     assert process.wait_exchange() == [("halo", 1)]
     """
     path = space.cluster.working_directory / "restart"
-    command = create_command(program, path)
+    command = create_command(program, path, state)
     assert subprocess.run(command[1:], env=space.cluster.get_environment()).returncode == 0
 
 
@@ -114,6 +128,32 @@ def test_state_directory_in_a_lower_overlay_layer_is_restored(space: Space) -> N
     finally:
         kill_started_processes()
         subprocess.run(["umount", "--lazy", "--quiet", mount_point, layers])
+
+
+def test_read_only_directory_in_a_lower_overlay_layer_is_restored_without_root(
+    space: Space,
+) -> None:
+    program = """
+    import contextlib, tuplelog
+    for _ in range(2):
+        with contextlib.closing(tuplelog.open(space="overlay", name="model")) as process:
+            if not (is_restored := process.restore_directory("RESTART")):
+                process.checkpoint_directory("RESTART", wait=True)
+    assert is_restored and open("RESTART/grid/depth").read() == "1"
+    """
+    script = """
+    mkdir layers; mount -t tmpfs tmpfs layers; cd layers
+    mkdir -p lower/RESTART/grid upper work overlay
+    printf 1 > lower/RESTART/grid/depth; chmod 555 lower/RESTART/grid
+    options=lowerdir=lower,upperdir=upper,workdir=work,redirect_dir=off
+    mount -t overlay -o $options overlay overlay || exit 77
+    cd overlay; unshare --map-user=1000 --map-group=1000 "$@"
+    """
+    command = ["unshare", "--mount", "sh", "-ec", script, "sh", *create_command(program)[1:]]
+    directory, environment = space.cluster.working_directory, space.cluster.get_environment()
+    if (exit_code := subprocess.run(command, cwd=directory, env=environment).returncode) == 77:
+        pytest.skip("cannot mount an overlay file system")
+    assert exit_code == 0
 
 
 def test_gang_on_local_disks_restarts_after_an_upgrade_of_the_command(cluster: Cluster) -> None:
@@ -179,7 +219,7 @@ def test_launch_command_tells_open_mpi_the_syntax_of_its_commands(cluster: Clust
 def test_gang_survives_an_unreachable_machine_within_the_lease(
     cluster: Cluster, command: str
 ) -> None:
-    """Connections to the launch server of the second machine fail with EHOSTUNREACH."""
+    """For at least 5 s, connections to the launch server of the second machine get EHOSTUNREACH."""
     script = f"""
     host=$(tail -1 "$TUPLELOG_HOST_FILE")
     echo "$host" >> "$home/starts"
@@ -202,6 +242,7 @@ def test_gang_survives_an_unreachable_machine_within_the_lease(
         with drop_packets(f"{selector} counter reject with icmp type host-unreachable; {selector}"):
             write_file(space, "outage", "")
             wait_until(lambda: count_rejections() >= 5 or space.read_lines("starts")[1:])
+            time.sleep(5)
     except subprocess.CalledProcessError:
         pytest.skip("the kernel has no `reject` statement for nftables")
     assert (space.wait_for_job_end(60), space.read_lines("starts")) == ("finished", [ip])

@@ -4,12 +4,14 @@ import json
 import textwrap
 from concurrent.futures import ThreadPoolExecutor
 
+from testbed.cluster import Cluster
+from testbed.known_issues.workers import find_agent, start_cluster
 from testbed.regressions.scripts import IN_SCRATCH, PROLOGUE, write_file
 from testbed.space import Space, create_command
 from testbed.waiting import wait_until
 
 
-def resume_scripts(space: Space, scripts: dict[str, str]) -> None:
+def resume_scripts(space: Space, scripts: dict[str, str], *exec_options: str) -> None:
     """Suspends a job with one group for each script after their checkpoints, and resumes it."""
     job = ""
     for name, script in scripts.items():
@@ -23,7 +25,7 @@ def resume_scripts(space: Space, scripts: dict[str, str]) -> None:
         """
         text = PROLOGUE + textwrap.dedent(start) + script
         write_file(space, f"{name}.sh", text).chmod(0o755)
-        command = [*IN_SCRATCH.split()[1:], "--", f"./{name}.sh"]
+        command = [*IN_SCRATCH.split()[1:], *exec_options, "--", f"./{name}.sh"]
         job += f'[[group]]\nname = "{name}"\ncommand = {json.dumps(command)}\n'
     job_path = write_file(space, "job.toml", job)
     space.submit_job("--env", "TUPLELOG_SYNC_OUTPUT=false", str(job_path))
@@ -36,6 +38,33 @@ def test_resumed_job_keeps_checkpoints_beside_a_script_without_calls(space: Spac
     member = "touch RESTART/step; tuplelog checkpoint --wait; tuplelog tuple put saved"
     resume_scripts(space, {"member": member, "truth": "sleep 600"})
     space.wait_for_tuples(("saved",), 1)
+
+
+def test_marked_set_beside_a_script_without_calls_survives_a_lost_machine(cluster: Cluster) -> None:
+    member = """
+    step=$(cat RESTART/step 2>/dev/null || echo 0)
+    echo "$step $TUPLELOG_SOURCE_IP" >> "$home/starts"
+    while true; do
+        echo $((++step)) > RESTART/step
+        echo $step > RESTART/marker
+        sleep 0.5
+    done
+    """
+    space = start_cluster(cluster, "--agents 3 --slots 1", lease_seconds=15)
+    resume_scripts(space, {"member": member, "truth": "sleep 600"}, "--marker", "RESTART/marker")
+
+    def wait_for_start(index: int) -> tuple[int, str]:
+        step, ip = wait_until(lambda: space.read_lines("starts")[index:], 120)[0].split()
+        return int(step), ip
+
+    def has_held_checkpoint() -> bool:
+        report = cluster.query_json("process", "inspect", "--space", space.name, "member-0")
+        return report["held_checkpoint_sequence"] is not None
+
+    resumed_step, ip = wait_for_start(0)
+    wait_until(has_held_checkpoint, 120)
+    find_agent(cluster, ip).kill_machine()
+    assert wait_for_start(1)[0] > resumed_step
 
 
 def test_script_that_fails_at_its_start_keeps_the_barrier_closed(space: Space) -> None:

@@ -3,7 +3,8 @@
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tuplelog_admin::Admin;
-use tuplelog_protocol::limits::MAX_FRAME_BYTES;
+use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
 use tuplelog_protocol::space::{KeyDeclaration, SpaceSettings};
 
 use crate::support::{
@@ -33,12 +34,18 @@ fn run_and_attach_wait_through_an_outage_that_outlasts_the_timeout_of_other_comm
 fn export_and_branch_do_not_wait_for_a_shard_that_is_down() {
     let (cluster, server) = TestCluster::start_unreplicated();
     cluster.open_process("model").checkpoint_and_wait("state").unwrap();
+    // It has a chunk on each checkpoint shard.
+    let large_state =
+        vec![1; ClusterSettings::new(2).checkpoint_shard_count as usize * CHUNK_BYTES];
+    cluster.open_process("large").checkpoint_and_wait(large_state).unwrap();
     cluster.expect_exit("run --space test --detach -- false", 0);
     cluster.expect_exit("job suspend test --timeout 0", 0);
     let directory = TempDir::new().unwrap();
     cluster.0.kill_node(&server).unwrap();
 
-    let path = directory.path().join("state");
+    let (path, large_path) = (directory.path().join("state"), directory.path().join("large"));
+    let mut large_export = cluster.build_command("process export large --format raw");
+    let large_export = Background::spawn(large_export.arg(&large_path));
     let branch = Background::spawn(&mut cluster.build_command("job branch test copy"));
     let export = cluster.build_command("process export model --format raw").arg(&path).output();
 
@@ -49,6 +56,8 @@ fn export_and_branch_do_not_wait_for_a_shard_that_is_down() {
         code => panic!("the export ended with the code {code:?}"),
     };
     assert_eq!(std::fs::read(path).ok(), expected);
+    large_export.expect_exit(1);
+    assert!(!large_path.exists());
     branch.expect_exit(1);
 }
 

@@ -22,6 +22,8 @@ struct Model {
     voters: BTreeMap<ShardId, Vec<StoreId>>,
     /// The size of the replicas that have been added.
     copied_bytes: u64,
+    /// Fills the bits of each `StoreId` above its index, as in a real cluster.
+    id_generator: Option<fastrand::Rng>,
 }
 
 impl Model {
@@ -40,17 +42,26 @@ impl Model {
         racks: impl IntoIterator<Item = usize>,
         adapt_settings: fn(ClusterSettings) -> ClusterSettings,
     ) -> Self {
-        let mut model = Self::default();
-        racks.into_iter().for_each(|rack| model.add_server(rack));
-        let settings = adapt_settings(ClusterSettings::new(model.servers.len() as u32));
-        model.cluster.apply(ClusterCommand::Bootstrap(settings, StoreId(0))).unwrap();
-        model.run_round();
-        assert!(model.cluster.is_initialized());
-        model
+        Self::default().bootstrap_cluster(racks, adapt_settings)
+    }
+
+    fn bootstrap_cluster(
+        mut self,
+        racks: impl IntoIterator<Item = usize>,
+        adapt_settings: fn(ClusterSettings) -> ClusterSettings,
+    ) -> Self {
+        racks.into_iter().for_each(|rack| self.add_server(rack));
+        let settings = adapt_settings(ClusterSettings::new(self.servers.len() as u32));
+        let first_store = self.servers[0].descriptor.store;
+        self.cluster.apply(ClusterCommand::Bootstrap(settings, first_store)).unwrap();
+        self.run_round();
+        assert!(self.cluster.is_initialized());
+        self
     }
 
     fn add_server(&mut self, rack: usize) {
-        let store = StoreId(self.servers.len() as u64);
+        let random_bits = self.id_generator.as_mut().map_or(0, |generator| generator.u64(..));
+        let store = StoreId(random_bits << u16::BITS | self.servers.len() as u64);
         let descriptor =
             ServerDescriptor { store, name: store.to_string(), rack: rack.to_string() };
         self.cluster.apply(ClusterCommand::RegisterServer(descriptor.clone())).unwrap();
@@ -90,7 +101,7 @@ impl Model {
     }
 
     fn get_server(&self, store: StoreId) -> &ServerView {
-        &self.servers[store.0 as usize]
+        &self.servers[usize::from(store.0 as u16)]
     }
 
     fn plan_changes(&self) -> Vec<PlacementChange> {
@@ -175,7 +186,7 @@ impl Model {
 
     fn count_by_server(&self, stores: impl Iterator<Item = StoreId>) -> Vec<usize> {
         let mut counts = vec![0; self.servers.len()];
-        stores.for_each(|store| counts[store.0 as usize] += 1);
+        stores.for_each(|store| counts[usize::from(store.0 as u16)] += 1);
         counts
     }
 
@@ -212,6 +223,28 @@ fn new_cluster_is_exactly_balanced_and_needs_no_move() {
         }
         let control_replica_count: usize = model.count_replicas(ShardKind::Control).iter().sum();
         assert_eq!(control_replica_count, if server_count < 5 { 3 } else { 5 });
+        assert_eq!(model.plan_changes(), []);
+    }
+}
+
+/// The members of its control shard lead no data shard, so the shards are no multiple of the servers.
+/// With consecutive ids, `rank_load` would order the servers in almost the same cycle for each shard.
+#[test]
+fn new_large_cluster_is_balanced_and_needs_no_move() {
+    for seed in 0..5 {
+        let model =
+            Model { id_generator: Some(fastrand::Rng::with_seed(seed)), ..Model::default() }
+                .bootstrap_cluster((0..200).map(|server| server % 20), |settings| settings);
+        let control_counts = model.count_replicas(ShardKind::Control);
+        assert_eq!(control_counts.iter().sum::<usize>(), 5);
+        for kind in [ShardKind::Tuple, ShardKind::Chunk, ShardKind::Checkpoint] {
+            let shard_count = model.list_records(kind).count();
+            let expected_counts = 3 * shard_count / 200..=(3 * shard_count).div_ceil(200);
+            assert!(model.count_replicas(kind).iter().all(|count| expected_counts.contains(count)));
+            let count_leaders = |&count: &usize| if count == 0 { shard_count / 195 } else { 0 };
+            let expected_counts = Vec::from_iter(control_counts.iter().map(count_leaders));
+            assert_eq!(model.count_leaders(kind), expected_counts, "seed {seed}, {kind:?}");
+        }
         assert_eq!(model.plan_changes(), []);
     }
 }
