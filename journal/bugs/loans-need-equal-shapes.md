@@ -11,7 +11,7 @@ queue if any still waits, and the scheduler places the job as it did at the resu
 
 My first version requeued only the borrower. The generated test showed that other workers take the rest of what a lender has freed, so that it never returns. Requeuing the workers after the first waiting one still gave another packing.
 
-A model that tested the fix found two more hangs, which `regressions/test_slot_loans.py` shows. A worker without streams took that rest and kept it, so none starts during such a loan.
+A model that tested the fix found two more hangs, which `regressions/test_slot_loans.py` shows. A worker without streams took that rest and kept it, so none starts during such a loan while a worker with streams is queued. Without that condition, a third tester saw a borrower wait for such a worker beside empty agents, and all workers restart when the barrier opened.
 And no loan was made beside a free slot that was reserved for an older job, so a lender now leaves even then.
 
 **Rejected.** A free spare slot without any lender. A job that merely waits behind another would then use the slots of recoveries.

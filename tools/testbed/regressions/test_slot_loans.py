@@ -69,3 +69,31 @@ def test_loan_is_made_beside_a_reserved_slot(cluster: Cluster) -> None:
     older.control_job("resume")
     space.control_job("resume")
     assert space.wait_for_job_end(60) == "finished", describe_job(space)
+
+
+def test_worker_without_streams_starts_on_a_late_agent_during_a_loan(cluster: Cluster) -> None:
+    """The borrower waits for that worker before its `open`."""
+    space = start_cluster(cluster, "--agents 3 --slots 2 --spare-slots 0", lease_seconds=10)
+    prefix = """
+import os, time
+open("borrower.started", "w").close()
+while not os.path.exists("service.started"):
+    time.sleep(0.1)
+"""
+    service = "touch service.started; until [ -e analysis-0.result ]; do sleep 0.1; done"
+    job = format_group("model", "slots_per_machine = 2")
+    job += format_group("analysis", "", [sys.executable, "-c", prefix + PROGRAM])
+    job += format_group("service", "stream_count = 0", ["sh", "-c", service])
+    start_and_suspend_job(space, job, ["model-0", "analysis-0"])
+    commands = {agent: agent.get_command() for agent in cluster.get_nodes("agent")[1:]}
+    for agent in commands:
+        agent.kill_machine()
+    wait_until(lambda: sum(agent["up"] for agent in cluster.get_status()["agents"]) == 1)
+    for path in cluster.working_directory.glob("*.started"):
+        path.unlink()
+    write_file(space, "end", "")
+    space.control_job("resume")
+    wait_until((cluster.working_directory / "borrower.started").exists, 60)
+    for agent, command in commands.items():
+        cluster.start_node(agent.name, command)
+    assert space.wait_for_job_end(60) == "finished", describe_job(space)

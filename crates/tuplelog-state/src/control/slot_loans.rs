@@ -28,10 +28,20 @@ impl ControlState {
     }
 
     /// Returns whether the worker `id` must not start yet. It has no streams, and so would not give back the rest of
-    /// the slots that a lender has freed.
+    /// the slots that a lender has freed, while a worker with streams waits for them.
     pub fn is_deferred_by_loan(&self, id: ProcessId) -> bool {
+        let is_queued_with_streams = |other: &ProcessId| {
+            self.tables.workers.get(other).is_some_and(|worker| {
+                worker.state == WorkerState::Queued && self.count_declared_streams(worker) > 0
+            })
+        };
         self.tables.workers.get(&id).is_some_and(|worker| {
-            self.count_declared_streams(worker) == 0 && self.has_loan_between_shapes(worker.job)
+            self.count_declared_streams(worker) == 0
+                && self.has_loan_between_shapes(worker.job)
+                && self.tables.jobs.records[&worker.job]
+                    .remaining
+                    .iter()
+                    .any(is_queued_with_streams)
         })
     }
 
