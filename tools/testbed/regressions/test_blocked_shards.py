@@ -17,7 +17,7 @@ from testbed.cluster import Cluster, Node
 from testbed.network import run_shell
 from testbed.processes import kill_processes, kill_started_processes
 from testbed.space import create_command
-from testbed.waiting import wait_until
+from testbed.waiting import poll_until, wait_until
 
 SETUP_TIMEOUT_SECONDS = 180
 
@@ -185,6 +185,20 @@ def test_majority_serves_after_a_change_of_the_tokens(servers: Servers, change: 
     servers.require_puts()
 
 
+def test_majority_serves_after_a_chmod_of_the_rendezvous_files(servers: Servers) -> None:
+    """The files change while one server is down and two run. One crashes before it returns."""
+    shard_count = servers.start_three_servers(has_volumes=False)
+    servers.kill_server(2)
+    servers.wait_for_exclusions(shard_count)
+    command = ["chmod", "-R", "o-rwx", str(servers.cluster.directory / "rendezvous")]
+    # It fails for a temporary file that a server has renamed meanwhile.
+    wait_until(lambda: subprocess.run(command).returncode == 0)
+    servers.require_puts()
+    servers.kill_server(0)
+    servers.start_server(2)
+    servers.require_puts()
+
+
 def test_control_shard_serves_after_a_rack_loss_and_a_reboot(servers: Servers) -> None:
     """The lost rack has two of the five control voters."""
     servers.initialize_cluster(6, "--repair-delay", "10m")
@@ -244,10 +258,17 @@ def test_drain_leaves_space_on_the_chunk_drives(servers: Servers) -> None:
         servers.add_server("--chunk-dir", drive, "--checkpoint-dir", drive)
     servers.wait_until_healthy()
     servers.require_puts(1024, 500_000)
+
+    def has_full_server(status: Any) -> bool:
+        return "full" in str(status["problems"])
+
+    wait_until(lambda: not has_full_server(servers.cluster.get_status()), SETUP_TIMEOUT_SECONDS)
     servers.cluster.run_checked("node", "drain", "server-0")
 
     def has_stopped() -> bool:
-        shards = servers.cluster.get_status()["shards"]
+        status = servers.cluster.get_status()
+        assert not has_full_server(status), status["problems"]
+        shards = status["shards"]
         names = [shard["name"] for shard in shards if "server-0" in shard["servers"]]
         assert any(name.startswith("chunk") for name in names)
         is_moving = any(len(shard["servers"]) > 3 for shard in shards)
@@ -255,6 +276,7 @@ def test_drain_leaves_space_on_the_chunk_drives(servers: Servers) -> None:
 
     wait_until(has_stopped, 120, 0.5)
     servers.require_puts(1, 500_000)
+    assert not poll_until(lambda: has_full_server(servers.cluster.get_status()), 40, 0.5)
 
 
 def test_crashed_server_starts_while_the_rendezvous_directory_has_no_inodes(

@@ -69,6 +69,8 @@ struct ServerRecord {
 pub(super) struct LaggingReplicas {
     lags: BTreeMap<(StoreId, ShardId), Lag>,
     servers: BTreeMap<StoreId, ServerRecord>,
+    /// The learners that have needed a replacement. Each is kept until its shard has no learner.
+    slow_targets: BTreeSet<(StoreId, ShardId)>,
     /// The time for which many servers lagged, less the time since. One is always the last to catch up.
     overload_duration: Duration,
     updated_at: Uptime,
@@ -111,7 +113,15 @@ impl LaggingReplicas {
                 lag.needs_replacement = true;
                 server.penalty.record_fault(&config.lag_penalty, now);
             }
+            if lag.needs_replacement && replica.is_learner {
+                self.slow_targets.insert((store, shard));
+            }
         }
+        self.slow_targets.retain(|&(_, shard)| {
+            replicas
+                .iter()
+                .any(|own| own.shard == shard && (own.is_learner || own.leader.is_none()))
+        });
     }
 
     fn advance_lag(
@@ -232,11 +242,47 @@ impl LaggingReplicas {
         let lags = lags.take_while(|((own, _), _)| *own == store);
         lags.filter(|(_, lag)| lag.needs_replacement).map(|((_, shard), _)| *shard).collect()
     }
+
+    /// Lists the shards whose unfinished move has had a learner on `store` that stayed behind.
+    pub fn list_slow_target_shards(&self, store: StoreId) -> Vec<ShardId> {
+        let targets = self.slow_targets.range((store, ShardId::CONTROL)..);
+        targets.take_while(|(own, _)| *own == store).map(|(_, shard)| *shard).collect()
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn slow_target_is_recorded_until_its_shard_has_no_learner() {
+        let (shard, slow_store, next_store) = (ShardId::tuple(0), StoreId(1), StoreId(2));
+        let servers = BTreeMap::from_iter((0..5).map(StoreId).map(|own| {
+            let eviction = (own == slow_store).then_some(EvictionCause::Slow);
+            (own, ServerSample { is_absent: false, eviction, copied_bytes: 0 })
+        }));
+        let mut monitor = LaggingReplicas::default();
+        for (seconds, store, leader, is_learner, expected_shards) in [
+            (1..20, slow_store, Some(StoreId(0)), true, vec![shard]),
+            (20..600, next_store, Some(StoreId(0)), true, vec![shard]),
+            (600..601, next_store, None, false, vec![shard]),
+            (601..602, next_store, Some(StoreId(0)), false, vec![]),
+        ] {
+            let replicas = [ReplicaSample {
+                shard,
+                store,
+                leader,
+                is_current: false,
+                is_learner,
+                bytes: 1000,
+            }];
+            for now in seconds.map(Duration::from_secs) {
+                monitor.update_lags(&MovementConfig::DEFAULT, &servers, &replicas, now);
+            }
+            assert_eq!(monitor.list_slow_target_shards(slow_store), expected_shards);
+            assert_eq!(monitor.list_slow_target_shards(next_store), []);
+        }
+    }
 
     #[test]
     fn copy_without_progress_counts_as_lag_only_on_an_evicted_server() {

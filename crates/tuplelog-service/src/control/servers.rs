@@ -449,6 +449,7 @@ impl ServerMonitor {
                 || is_replaced(cluster, health, &server.descriptor, now),
             failed_shards: Vec::new(),
             lagging_shards: self.lagging_replicas.list_lagging_shards(*store),
+            slow_target_shards: self.lagging_replicas.list_slow_target_shards(*store),
         };
         cluster.servers().iter().map(view_server).collect()
     }

@@ -42,6 +42,9 @@ pub(super) fn delete_stores(directory: &DataDirectory, kept_stores: BTreeSet<Sto
 pub(super) async fn free_space_for_rebuild(directory: &DataDirectory, dialer: Dialer) {
     let mut client = None;
     loop {
+        // The status must be from after the last write of the retired stores. An older one can name a
+        // voter as current that lacks such a write.
+        tokio::time::sleep(SERVERS.housekeeping_interval).await;
         let (paths, store) = (directory.list_drive_paths(), directory.store());
         match spawn_blocking(move || detect_shortage(&paths, store)).await {
             Ok(Ok(None)) | Err(_) => return,
@@ -58,7 +61,6 @@ pub(super) async fn free_space_for_rebuild(directory: &DataDirectory, dialer: Di
             // A deletion may be in progress.
             Ok(_) => {}
         }
-        tokio::time::sleep(SERVERS.housekeeping_interval).await;
     }
 }
 

@@ -65,6 +65,8 @@ pub(super) struct ServerView {
     pub failed_shards: Vec<ShardId>,
     /// The shards whose replica on this server stays behind its leader.
     pub lagging_shards: Vec<ShardId>,
+    /// The shards whose unfinished move has had a learner on this server that stayed behind.
+    pub slow_target_shards: Vec<ShardId>,
 }
 
 /// A shard, as its replicas have reported it.

@@ -29,14 +29,19 @@ impl Plan<'_> {
         }
     }
 
-    /// A copy to a server that is slower than the writes of its shard would never end.
+    /// A copy to a server that is slower than the writes of its shard would never end. It never returns to
+    /// a server that it has left, so among equally slow servers it stays on the last.
     fn redirect_lagging_replacements(&mut self, shard_index: usize) {
         for member in self.shards[shard_index].lagging_replacements.clone() {
             if self.shards[shard_index].members.contains(&member) {
                 // The new target may need its share of a rack.
                 self.remove_member(shard_index, member);
-                let is_allowed =
-                    |server: usize| server != member && !self.servers[server].view.is_evicted;
+                let is_allowed = |server: usize| {
+                    let view = self.servers[server].view;
+                    server != member
+                        && !view.is_evicted
+                        && !view.slow_target_shards.contains(&self.shards[shard_index].id)
+                };
                 let target = self.choose_repair_target(&self.shards[shard_index], is_allowed);
                 self.add_member(shard_index, target.unwrap_or(member));
             }
@@ -141,7 +146,9 @@ impl Plan<'_> {
         }
         let is_copy_missing = working.len() < shard.target_count;
         let max_fill = match is_copy_missing {
+            // A fill above 1 is that of a member whose logs have not all reported their capacity.
             true => (working.iter().map(|&member| self.predict_drive_fill(shard, member)))
+                .filter(|fill| *fill <= 1.0)
                 .fold(self.config.max_fill, f64::max),
             false => self.config.high_fill,
         };

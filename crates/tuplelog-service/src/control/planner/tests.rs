@@ -80,6 +80,7 @@ impl Model {
             is_leaving: false,
             failed_shards: Vec::new(),
             lagging_shards: Vec::new(),
+            slow_target_shards: Vec::new(),
         });
     }
 
@@ -943,6 +944,58 @@ fn replacement_that_stays_behind_yields_only_to_a_server_that_is_not_evicted() {
         assert_eq!(store != slow_store, has_other_target, "{rack_count} racks, {health:?}");
         assert!(model.cluster.placements()[&shard].stores().any(|store| store == old_store));
         assert_eq!(model.plan_changes(), []);
+    }
+}
+
+#[test]
+fn replacement_that_stays_behind_does_not_return_to_a_slow_target() {
+    let mut model = Model::new(0..5);
+    let shard = ShardId::tuple(0);
+    let old_store = model.voters[&shard][0];
+    model.servers[old_store.0 as usize].health = Health::Dead;
+    model.start_changes();
+    let mut targets = Vec::new();
+    for _ in 0..4 {
+        let mut stores = model.cluster.placements()[&shard].stores();
+        let target = stores.find(|store| !model.voters[&shard].contains(store)).unwrap();
+        drop(stores);
+        targets.push(target);
+        // The eviction of the previous target has ended.
+        for server in &mut model.servers {
+            server.is_evicted = server.descriptor.store == target;
+            server.lagging_shards = Vec::from_iter(server.is_evicted.then_some(shard));
+        }
+        model.servers[target.0 as usize].slow_target_shards = vec![shard];
+        model.start_changes();
+    }
+    targets.dedup();
+    assert_eq!(targets.len(), 2, "{targets:?}");
+}
+
+#[test]
+fn member_without_a_reported_capacity_does_not_raise_the_limit_of_a_repair() {
+    for (has_drives, is_reported) in [(false, true), (false, false), (true, true), (true, false)] {
+        let mut model = Model::new(0..5);
+        let shard = ShardId::chunk(0);
+        model.shard_bytes = [(shard, CAPACITY_BYTES / 2)].into();
+        let voters = model.voters[&shard].clone();
+        for server in &mut model.servers {
+            let store = server.descriptor.store;
+            if !voters.contains(&store) {
+                server.capacity_bytes = CAPACITY_BYTES * 5 / 9;
+            } else if store == voters[1] && !is_reported {
+                server.capacity_bytes = 0;
+            }
+            if has_drives {
+                let capacities = vec![CAPACITY_BYTES, server.capacity_bytes];
+                server.capacity_bytes += CAPACITY_BYTES;
+                server.drives =
+                    DriveReport { capacities, drive_indexes: vec![vec![1]; ShardKind::ALL.len()] };
+            }
+        }
+        model.servers[voters[0].0 as usize].health = Health::Dead;
+
+        assert!(model.plan_changes().iter().all(|change| change.shard != shard));
     }
 }
 
