@@ -19,7 +19,11 @@ pub(super) fn find_interpreted_script(command: &[OsString]) -> Option<PathBuf> {
     let name = Path::new(&command[0]).file_name()?.to_str()?;
     let name =
         name.trim_end_matches(|character: char| character.is_ascii_digit() || character == '.');
-    let code_flags: &[char] = if name == "perl" { &['e', 'E'] } else { &['c', 'm', 's'] };
+    let code_flags: &[char] = match name {
+        "perl" => &['e', 'E'],
+        "python" => &['c', 'm'],
+        _ => &['c', 's'],
+    };
     // The rest of an argument after one of these is its value.
     let value_flags: &[char] = match name {
         "perl" => &['I', 'M', 'm'],
@@ -53,7 +57,7 @@ pub(super) fn find_interpreted_script(command: &[OsString]) -> Option<PathBuf> {
 /// Returns whether the argument after `option` is its value.
 fn has_value(interpreter: &str, option: &str) -> bool {
     match interpreter {
-        "perl" => option == "-I",
+        "perl" => option.ends_with('I') && option.find(['I', 'M', 'm']) == Some(option.len() - 1),
         _ if option.starts_with("--") => {
             ["--check-hash-based-pycs", "--init-file", "--rcfile"].contains(&option)
         }
@@ -77,6 +81,10 @@ mod tests {
             ("python3 -uX dev -BW ignore -Xdev", true),
             ("python3 -Wignore::UserWarning", true),
             ("perl -Ilib/site -Mfeature=say", true),
+            ("python3 -Es", true),
+            ("bash -em", true),
+            ("perl -wI lib", true),
+            ("bash -s", false),
             ("python3 -Wignore -ucpass", false),
             ("bash missing-script", false),
             ("sh -ec true name", false),
