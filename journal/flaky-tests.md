@@ -20,7 +20,7 @@ Each of these failed a full run, or a run of the fault harness, and passed when 
 | `test_closed_restart_file_is_accepted_beside_a_forked_pool`, once | The test. Its program exited while a daemon thread used a pool. A faster form of it hung in 54 of 158 workers, and in 42 with 0.9.0; the stacks that I read were in the exit handler of `multiprocessing`. | The program joins that thread after its checkpoints. |
 | `command_that_fails_on_every_agent_fails_the_job_and_quarantines_none`, once at a load of 300 | From its log and by reading: the leader decided ten times to move the worker, and placed it on the same agent again, because the links of the only untried one were suspected. | A mere suspicion ranks below a failure; `failing_process_tries_an_agent_whose_links_are_only_suspected`. |
 | `standby_does_not_wait_on_an_idle_machine_that_misses_most_servers`, once, and in 0 of 72 repetitions | From its log, and reproduced in a test of the router: the agent [reported one of its three bad links for 3 s](bugs/server-evicted-for-the-links-of-one-machine.md), so that server was evicted. | An unanswered probe makes the agent probe the other servers; `agent_reports_a_second_bad_link_within_a_window_of_the_first`. |
-| `calls_use_tcp_while_udp_is_blocked_and_datagrams_afterwards`, once at a load of 300, and once beside thousands of jobs that synced the disk | By reading: a call that takes over 200 ms is answered by TCP before any datagram is lost, so the path rightly stays in use, and a second call exceeds the bound of the test. | **Open**: the bound holds only if the first call after the filter commits within 200 ms. Not tried: its data on a tmpfs. |
+| `calls_use_tcp_while_udp_is_blocked_and_datagrams_afterwards`, once at a load of 300, and once beside thousands of jobs that synced the disk | By reading: a call that takes over 200 ms is answered by TCP before any datagram is lost, so the path rightly stays in use, and a second call exceeds the bound of the test. | The test waits for the call that loses its datagram, and then allows none. A second reader found that a first version did not count lost replies. Another finds this one as strict, except that the effect of that one call is not checked. |
 | `failures_of_servers_start_no_standby_and_hide_no_silent_machine`, once beside hundreds of other jobs | Reproduced with other pauses: a [former home reported a silence](bugs/former-home-reports-silence.md) while the current ones were paused. | It is told to forget the sender. |
 
 A test that fails with a temporary cluster now prints the end of each node's log.

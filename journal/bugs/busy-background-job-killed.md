@@ -25,3 +25,6 @@ A further tester found that a monitor whose TCP peer had stopped reading then fa
 
 **Tests.** `test_worker_does_not_finish_before_a_busy_background_job`, `test_worker_waits_for_a_background_upload_unless_its_receiver_has_stopped` and
 `test_script_that_leaves_a_monitor_in_the_background_finishes`.
+
+**Open, for slow uploads.** Another tester found that a blocked sender refills its queue between two scans, so an upload to a slow reader is killed after about 25 s. Counting acknowledged bytes
+is untried. The expected failure is `test_slow_background_upload_is_not_killed`.

@@ -12,4 +12,6 @@ its own entries arrived, but the responses waited behind the entries that its pe
 **Open, for outgoing packets.** The stall is 6.5 to 6.9 s, against 1.5 to 4.6 s in 0.9.0. Failing a connection after two or three retransmissions would shorten it, but a congested link has those too, and the leader
 would repeat its windows or step down there. That was not tried.
 
+Since an [evicted leader steps down](slow-leader-keeps-its-shards.md), the expected failure has passed in two runs. The stall was not measured again.
+
 **Tests.** `test_leader_that_receives_no_large_packets_keeps_committing`, and the expected failure `test_leader_that_sends_no_large_packets_is_replaced_promptly`.

@@ -2,7 +2,7 @@
 
 **Found by** a model that reviewed the design of 0.9.0 by reading, and did not write it.
 
-**How it showed.** After a checkpoint storm, 6,400 workers recovered in 21.9 s instead of 12.5 s, and the fences took nearly all of the excess. That run was not repeated with this fix.
+**How it showed.** After a checkpoint storm, 6,400 workers recovered in 21.9 s instead of 12.5 s, and the fences took nearly all of the excess. With this fix, [two such runs](../overload-on-separate-machines.md) ended their fences after 11.7 and 15.3 s.
 
 **Cause.** A recovery fenced every shard, and waited for all. The checkpoint shards are the saturated ones in a storm.
 
