@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::datagram::{PacketNumber, PathId, PathOffer};
 
-use crate::packet::{MAX_DATAGRAM_BYTES, Packet};
+use crate::packet::{Packet, SizeClass};
 use crate::replay_window::ReplayWindow;
 
 const HEADER_BYTES: usize = 16;
@@ -56,7 +56,7 @@ impl Cipher {
             peer_path_id,
             sealed_count: 0,
             window: ReplayWindow::default(),
-            max_datagram_bytes: offer.max_datagram_bytes.min(MAX_DATAGRAM_BYTES),
+            max_datagram_bytes: offer.max_datagram_bytes,
         }
     }
 
@@ -64,10 +64,19 @@ impl Cipher {
         PacketNumber(self.sealed_count)
     }
 
-    /// Returns the datagram for `packet`, unless it would exceed the limit of the path.
-    pub fn seal_packet<T: Serialize>(&mut self, packet: &Packet<T>) -> Option<Vec<u8>> {
+    /// Returns the length of the largest datagram of `class` on the path.
+    pub fn get_max_bytes(&self, class: SizeClass) -> usize {
+        self.max_datagram_bytes.min(class.get_max_bytes())
+    }
+
+    /// Returns the datagram for `packet`, unless it would exceed the limit of `class` on the path.
+    pub fn seal_packet<T: Serialize>(
+        &mut self,
+        packet: &Packet<T>,
+        class: SizeClass,
+    ) -> Option<Vec<u8>> {
         let datagram_bytes = packet.measure_datagram();
-        if datagram_bytes > self.max_datagram_bytes {
+        if datagram_bytes > self.get_max_bytes(class) {
             return None;
         }
         let number = self.get_next_number();
@@ -84,8 +93,8 @@ impl Cipher {
         Some(datagram)
     }
 
-    pub fn seal_probe(&mut self) -> Option<Vec<u8>> {
-        self.seal_packet(&Packet::create_probe(self.max_datagram_bytes))
+    pub fn seal_probe(&mut self, class: SizeClass) -> Option<Vec<u8>> {
+        self.seal_packet(&Packet::create_probe(self.get_max_bytes(class)), class)
     }
 
     /// Returns the packet in `datagram` if it is authentic and new. A forgery changes no state.

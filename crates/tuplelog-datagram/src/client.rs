@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use serde::Serialize;
 use smallvec::SmallVec;
 use tuplelog_protocol::call::Call;
 use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathRequest, PathSample};
@@ -14,7 +15,7 @@ use tuplelog_protocol::timing::SUPERVISION;
 
 use crate::cipher::Cipher;
 use crate::config::PathConfig;
-use crate::packet::{Packet, TimedReply, WINDOW_CALL_COUNT};
+use crate::packet::{Packet, SizeClass, TimedReply, WINDOW_CALL_COUNT};
 use crate::timeout::{PeakDelay, TimeoutEstimator};
 
 /// Something to send to the server.
@@ -51,6 +52,15 @@ enum Validation {
     Valid,
 }
 
+/// The validation of jumbo datagrams, which only a path with such calls or replies starts.
+struct JumboValidation {
+    /// The last echo was of a jumbo probe. Each loss is followed by a standard one.
+    is_valid: bool,
+    probe_at: Instant,
+    /// It is never reset, so a path that keeps losing jumbo datagrams rarely has any.
+    probe_interval: Duration,
+}
+
 struct SentCall {
     message: Arc<ClientMessage>,
     number: PacketNumber,
@@ -68,6 +78,7 @@ pub struct ClientPath {
     id: PathId,
     keys: Keys,
     validation: Validation,
+    jumbo: JumboValidation,
     /// The arrival of the last authentic datagram.
     received_at: Instant,
     estimator: TimeoutEstimator,
@@ -87,6 +98,11 @@ impl ClientPath {
             id,
             keys: Keys::Absent,
             validation: Validation::Probing { probe_at: now, interval: config.min_probe_interval },
+            jumbo: JumboValidation {
+                is_valid: false,
+                probe_at: now,
+                probe_interval: config.min_probe_interval,
+            },
             received_at: now,
             estimator: TimeoutEstimator::default(),
             calls: SentCalls::new(),
@@ -101,6 +117,7 @@ impl ClientPath {
         if get_call(&message).is_some() {
             self.request_keys_if_needed();
             self.send_probe_if_due(now);
+            self.probe_jumbo_if_needed(now, &*message);
         } else if let ClientMessageBody::Server(ServerRequest::Heartbeat(_)) = message.body
             && let Some(datagram) = self.seal_heartbeat(now, &message)
         {
@@ -118,9 +135,14 @@ impl ClientPath {
         if !matches!(self.validation, Validation::Valid) || self.calls.len() == WINDOW_CALL_COUNT {
             return None;
         }
+        // The buffer of the server has capacity for one jumbo datagram from each path.
+        let class = match self.jumbo.is_valid && self.calls.is_empty() {
+            true => SizeClass::Jumbo,
+            false => SizeClass::Standard,
+        };
         let cipher = self.get_sealing_cipher()?;
         let number = cipher.get_next_number();
-        let datagram = cipher.seal_packet(&Packet::Message(&**message))?;
+        let datagram = cipher.seal_packet(&Packet::Message(&**message), class)?;
         let overdue_at = now + self.estimator.get_timeout(&self.config, now);
         self.calls.push(SentCall {
             message: Arc::clone(message),
@@ -142,7 +164,12 @@ impl ClientPath {
                 self.handle_notice(now, notice);
                 return None;
             }
-            ServerMessage::Reply { id, .. } => drop(self.complete_call(now, id)),
+            ServerMessage::Reply { id, .. } => {
+                if self.calls.iter().any(|call| call.message.id == id) {
+                    self.probe_jumbo_if_needed(now, &message);
+                }
+                self.complete_call(now, id);
+            }
             ServerMessage::LeadersChanged(_) => {}
         }
         Some(message)
@@ -155,6 +182,7 @@ impl ClientPath {
         self.received_at = now;
         let Packet::Message(TimedReply { message, load }) = packet else {
             self.validation = Validation::Valid;
+            self.jumbo.is_valid = SizeClass::from_length(datagram.len()) == SizeClass::Jumbo;
             return None;
         };
         let ServerMessage::Reply { id, .. } = message else { return None };
@@ -186,6 +214,11 @@ impl ClientPath {
         self.calls.first().map(|call| call.overdue_at)
     }
 
+    /// Returns whether [`Self::poll_output`] has anything to send.
+    pub fn has_output(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
     /// Returns the next thing to send.
     pub fn poll_output(&mut self) -> Option<ClientOutput> {
         self.outputs.pop_front()
@@ -211,6 +244,24 @@ impl ClientPath {
         self.send_probe_if_due(now);
     }
 
+    /// Sends a jumbo probe if one is due, and if only its echo keeps `message` from using a datagram.
+    fn probe_jumbo_if_needed(&mut self, now: Instant, message: &impl Serialize) {
+        let JumboValidation { is_valid, probe_at, probe_interval } = self.jumbo;
+        if is_valid || now < probe_at || !matches!(self.validation, Validation::Valid) {
+            return;
+        }
+        let Some(cipher) = self.get_sealing_cipher() else { return };
+        let datagram_bytes = Packet::Message(message).measure_datagram();
+        if SizeClass::from_length(datagram_bytes) == SizeClass::Jumbo
+            && datagram_bytes <= cipher.get_max_bytes(SizeClass::Jumbo)
+            && let Some(probe) = cipher.seal_probe(SizeClass::Jumbo)
+        {
+            self.outputs.push_back(ClientOutput::Datagram(probe));
+            self.jumbo.probe_at = now + probe_interval;
+            self.jumbo.probe_interval = (2 * probe_interval).min(self.config.max_probe_interval);
+        }
+    }
+
     /// Returns the cipher, unless its key has reached the limit.
     fn get_sealing_cipher(&mut self) -> Option<&mut Cipher> {
         let Keys::Present(cipher) = &mut self.keys else { return None };
@@ -230,7 +281,8 @@ impl ClientPath {
     fn send_probe_if_due(&mut self, now: Instant) {
         if let Validation::Probing { probe_at, interval } = self.validation
             && probe_at <= now
-            && let Some(datagram) = self.get_sealing_cipher().and_then(Cipher::seal_probe)
+            && let Some(datagram) =
+                self.get_sealing_cipher().and_then(|cipher| cipher.seal_probe(SizeClass::Standard))
         {
             self.outputs.push_back(ClientOutput::Datagram(datagram));
             self.validation = Validation::Probing {
@@ -251,7 +303,7 @@ impl ClientPath {
         self.request_keys_if_needed();
         self.send_probe_if_due(now);
         matches!(self.validation, Validation::Valid).then_some(())?;
-        self.get_sealing_cipher()?.seal_packet(&Packet::Message(message))
+        self.get_sealing_cipher()?.seal_packet(&Packet::Message(message), SizeClass::Standard)
     }
 
     /// Returns the latency of the call `id`, if it was sent in a datagram and not repeated.

@@ -5,8 +5,9 @@
 //! also does everything that must be reliable, so no datagram is ever acknowledged or repeated:
 //!
 //! 1. With its first call, a [`ClientPath`] asks for keys. Calls use the connection until the
-//!    [`ServerPath`] has echoed a probe of the largest size.
-//! 2. A call that fits is then sent as a datagram, and so is its reply if that fits.
+//!    [`ServerPath`] has echoed a probe of the largest standard size.
+//! 2. A call that fits is then sent as a datagram, and so is its reply if that fits. If the MTU allows
+//!    jumbo datagrams, the first call or reply that needs one causes a second probe, of that size.
 //! 3. The client reports an overdue call on the connection. If the server is still working on it,
 //!    as on a take that blocks, it will reply there. Otherwise a datagram was lost: the client
 //!    repeats the call on the connection, and probes the path again.
@@ -26,6 +27,6 @@ mod timeout;
 pub use cipher::read_path_id;
 pub use client::{ClientOutput, ClientPath, DatagramReply};
 pub use config::PathConfig;
-pub use packet::MAX_DATAGRAM_BYTES;
+pub use packet::{MAX_DATAGRAM_BYTES, MAX_JUMBO_DATAGRAM_BYTES};
 pub use server::{ServerInput, ServerPath};
 pub use timeout::PeakDelay;

@@ -5,15 +5,37 @@ use tuplelog_protocol::codec::{self, Payload};
 
 use crate::cipher::OVERHEAD_BYTES;
 
-/// The largest UDP payload: what an MTU of 1,500 bytes leaves after the IPv6 and UDP headers.
+/// The largest standard UDP payload: what an MTU of 1,500 bytes leaves after the IPv6 and UDP headers.
 pub const MAX_DATAGRAM_BYTES: usize = 1452;
+/// The same for the MTU of 9,000 bytes of jumbo frames.
+pub const MAX_JUMBO_DATAGRAM_BYTES: usize = 8952;
 /// The most calls of a path that await a datagram. Further ones use the connection, and so its
 /// congestion control.
 pub(crate) const WINDOW_CALL_COUNT: usize = 8;
 
+/// Each class has its own probe. Releases up to 0.11.0 truncate a jumbo datagram, and so echo no such probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SizeClass {
+    Standard,
+    Jumbo,
+}
+
+impl SizeClass {
+    pub fn from_length(datagram_bytes: usize) -> Self {
+        if datagram_bytes <= MAX_DATAGRAM_BYTES { Self::Standard } else { Self::Jumbo }
+    }
+
+    pub fn get_max_bytes(self) -> usize {
+        match self {
+            Self::Standard => MAX_DATAGRAM_BYTES,
+            Self::Jumbo => MAX_JUMBO_DATAGRAM_BYTES,
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Packet<T> {
-    /// Padding up to the largest datagram of the path. The server echoes it.
+    /// Padding up to the largest datagram of a [`SizeClass`] on the path. The server echoes it.
     Probe(Payload),
     Message(T),
 }

@@ -8,7 +8,7 @@ use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathOffer};
 use tuplelog_protocol::message::{ClientMessage, RequestId, ServerMessage};
 
 use crate::cipher::Cipher;
-use crate::packet::{Packet, ServerLoad, TimedReply, WINDOW_CALL_COUNT};
+use crate::packet::{Packet, ServerLoad, SizeClass, TimedReply, WINDOW_CALL_COUNT};
 
 /// What an authentic datagram asks of the server.
 #[derive(Debug)]
@@ -25,12 +25,15 @@ pub struct ServerPath {
     /// The requests whose replies go into datagrams, and when each arrived. A reply to any other
     /// request uses the connection, so forgetting one is harmless.
     pending: SmallVec<[(RequestId, Instant); 1]>,
+    /// The class of the last probe, which limits the replies. The client follows each loss with a standard one.
+    size_class: SizeClass,
 }
 
 impl ServerPath {
     /// Creates the path that `offer` describes, to the client that asked with `client_path_id`.
     pub fn new(offer: &PathOffer, client_path_id: PathId) -> Self {
-        Self { cipher: Cipher::for_server(offer, client_path_id), pending: SmallVec::new() }
+        let cipher = Cipher::for_server(offer, client_path_id);
+        Self { cipher, pending: SmallVec::new(), size_class: SizeClass::Standard }
     }
 
     /// Opens a `datagram` that reached the machine no earlier than `arrived_at`. Returns `None` if
@@ -41,7 +44,10 @@ impl ServerPath {
         datagram: &mut [u8],
     ) -> Option<ServerInput> {
         match self.cipher.open_packet::<ClientMessage>(datagram)? {
-            probe @ Packet::Probe(_) => self.cipher.seal_packet(&probe).map(ServerInput::Echo),
+            probe @ Packet::Probe(_) => {
+                self.size_class = SizeClass::from_length(datagram.len());
+                self.cipher.seal_packet(&probe, self.size_class).map(ServerInput::Echo)
+            }
             Packet::Message(message) => {
                 if self.pending.len() == WINDOW_CALL_COUNT {
                     self.pending.remove(0);
@@ -75,7 +81,9 @@ impl ServerPath {
         let arrived_at = self.remove_pending(*id)?;
         let service_micros = (now - arrived_at).as_micros() as u64;
         let load = call_rate.map(|call_rate| ServerLoad { service_micros, call_rate });
-        self.cipher.seal_packet(&Packet::Message(TimedReply { message, load }))
+        // The buffer of the client has capacity for one jumbo datagram from each path.
+        let class = if self.pending.is_empty() { self.size_class } else { SizeClass::Standard };
+        self.cipher.seal_packet(&Packet::Message(TimedReply { message, load }), class)
     }
 
     /// Treats the request `id`, which the server has dropped, as lost.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_datagram::{
-    ClientOutput, ClientPath, MAX_DATAGRAM_BYTES, PathConfig, PeakDelay, ServerInput, ServerPath,
+    ClientOutput, ClientPath, MAX_DATAGRAM_BYTES, MAX_JUMBO_DATAGRAM_BYTES, PathConfig, PeakDelay,
+    ServerInput, ServerPath,
 };
 use tuplelog_protocol::call::{Call, CallHeader, Operation};
 use tuplelog_protocol::cluster::LeaseHolder;
@@ -18,6 +19,7 @@ use tuplelog_protocol::message::{
 use tuplelog_protocol::timing::SUPERVISION;
 
 const CLIENT_PATH_ID: PathId = PathId(3);
+const JUMBO_PAYLOAD_BYTES: usize = 8 << 10;
 
 fn create_offer(key_byte: u8, max_datagram_bytes: usize) -> PathOffer {
     let keys = PathKeys { client_key: [key_byte; 16], server_key: [!key_byte; 16] };
@@ -59,6 +61,22 @@ impl TestPath {
         let mut path = Self::exchange_keys(PathConfig::default(), 65_000);
         assert_eq!(path.echo_probe(), MAX_DATAGRAM_BYTES);
         path
+    }
+
+    /// Returns a path whose first call of `JUMBO_PAYLOAD_BYTES` has validated jumbo datagrams.
+    fn open_jumbo() -> Self {
+        let mut path = Self::open();
+        path.client.send_message(path.now, create_call(0, JUMBO_PAYLOAD_BYTES));
+        assert_eq!(path.echo_probe(), MAX_JUMBO_DATAGRAM_BYTES);
+        assert_eq!(path.expect_message(), create_call(0, JUMBO_PAYLOAD_BYTES));
+        path
+    }
+
+    /// Sends a small call, and returns the datagram of its reply of `JUMBO_PAYLOAD_BYTES`, if it gets one.
+    fn seal_jumbo_reply(&mut self, number: u64) -> Option<Vec<u8>> {
+        let request = self.send_call(number);
+        assert!(self.is_accepted_by_server(&request));
+        self.server.seal_reply(self.now, None, &create_reply(number, JUMBO_PAYLOAD_BYTES))
     }
 
     fn expect_key_exchange(&mut self, offer: PathOffer) {
@@ -170,6 +188,66 @@ fn messages_above_the_limit_of_the_path_and_other_requests_use_the_connection() 
     assert_eq!(path.server.seal_reply(path.now, None, &create_reply(2, 1170)), None);
     assert!(path.client.handle_message(path.now, create_reply(2, 1170)).is_some());
     path.assert_idle();
+}
+
+#[test]
+fn path_has_one_jumbo_call_and_one_jumbo_reply_at_a_time() {
+    let mut path = TestPath::open_jumbo();
+    path.client.send_message(path.now, create_call(1, JUMBO_PAYLOAD_BYTES));
+    let request = path.expect_datagram();
+    assert!(path.is_accepted_by_server(&request));
+    path.client.send_message(path.now, create_call(2, JUMBO_PAYLOAD_BYTES));
+    assert_eq!(path.expect_message(), create_call(2, JUMBO_PAYLOAD_BYTES));
+    assert_eq!(path.seal_jumbo_reply(3), None);
+
+    let reply = create_reply(1, JUMBO_PAYLOAD_BYTES);
+    let mut datagram = path.server.seal_reply(path.now, None, &reply).unwrap();
+    assert_eq!(path.client.handle_datagram(path.now, &mut datagram).unwrap().message, reply);
+}
+
+#[test]
+fn reply_that_needs_a_jumbo_datagram_causes_the_probe_that_allows_the_next() {
+    let mut path = TestPath::open();
+    assert_eq!(path.seal_jumbo_reply(1), None);
+    path.client.handle_message(path.now, create_reply(1, JUMBO_PAYLOAD_BYTES));
+    assert_eq!(path.echo_probe(), MAX_JUMBO_DATAGRAM_BYTES);
+    assert!(path.seal_jumbo_reply(2).is_some());
+}
+
+#[test]
+fn call_above_the_jumbo_limit_causes_no_probe() {
+    let mut path = TestPath::open();
+    path.client.send_message(path.now, create_call(1, MAX_JUMBO_DATAGRAM_BYTES));
+    path.expect_message();
+    path.assert_idle();
+}
+
+#[test]
+fn loss_ends_jumbo_datagrams_in_both_directions() {
+    let mut path = TestPath::open_jumbo();
+    path.seal_jumbo_reply(1).unwrap();
+    path.recover_call();
+    path.expect_message();
+    assert_eq!(path.echo_probe(), MAX_DATAGRAM_BYTES);
+
+    path.client.send_message(path.now, create_call(2, JUMBO_PAYLOAD_BYTES));
+    assert_eq!(path.expect_datagram().len(), MAX_JUMBO_DATAGRAM_BYTES);
+    assert_eq!(path.expect_message(), create_call(2, JUMBO_PAYLOAD_BYTES));
+    assert_eq!(path.seal_jumbo_reply(3), None);
+}
+
+#[test]
+fn unanswered_jumbo_probes_become_rare_and_leave_standard_datagrams_in_use() {
+    let (mut path, mut probe_count) = (TestPath::open(), 0);
+    for number in 1..=6000 {
+        path.now += Duration::from_millis(10);
+        path.client.send_message(path.now, create_call(0, JUMBO_PAYLOAD_BYTES));
+        let outputs: Vec<_> = std::iter::from_fn(|| path.client.poll_output()).collect();
+        assert!(matches!(outputs.last(), Some(ClientOutput::Message(_))));
+        probe_count += outputs.len() - 1;
+        path.complete_call(number, Duration::ZERO);
+    }
+    assert!((10..20).contains(&probe_count), "{probe_count}");
 }
 
 #[test]

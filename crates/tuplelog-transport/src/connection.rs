@@ -21,13 +21,16 @@ use crate::error::ConnectionError;
 use crate::frame::{FrameDecoder, FrameQueue};
 use crate::tls::{Tls, TlsBuffers};
 
-const READ_BUFFER_BYTES: usize = 256 << 10;
+/// The most bytes that a connection reads at a time.
+const MAX_READ_BYTES: usize = 256 << 10;
+/// It also holds a batch of datagrams.
+const READ_BUFFER_BYTES: usize = 288 << 10;
 /// The limit on input that TLS cannot consume yet. A record is at most 17 KiB, so only a handshake
 /// message that a peer fragments without end can reach it.
 const MAX_UNPROCESSED_BYTES: usize = 64 << 10;
 
 thread_local! {
-    /// Shared by the connections of a thread. Its pages are touched only as far as reads reach.
+    /// Shared by the sockets of a thread. Its pages are touched only as far as reads reach.
     static READ_BUFFER: RefCell<Box<[MaybeUninit<u8>]>> =
         RefCell::new(Box::new_uninit_slice(READ_BUFFER_BYTES));
 }
@@ -35,6 +38,11 @@ thread_local! {
 /// Creates the read buffer of this thread now, and so registers its destructor.
 pub fn initialize_read_buffer() {
     READ_BUFFER.with(|_| ());
+}
+
+/// Runs `read` with the read buffer of this thread.
+pub(crate) fn with_read_buffer<T>(read: impl FnOnce(&mut [MaybeUninit<u8>]) -> T) -> T {
+    READ_BUFFER.with_borrow_mut(|storage| read(storage))
 }
 
 /// A mutually authenticated connection that carries frames in both directions.
@@ -253,8 +261,8 @@ impl Connection {
     /// spent on learning that the socket is empty.
     fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionError>> {
         ready!(self.socket.poll_read_ready(context))?;
-        READ_BUFFER.with_borrow_mut(|storage| {
-            let mut input = ReadBuf::uninit(storage);
+        with_read_buffer(|storage| {
+            let mut input = ReadBuf::uninit(&mut storage[..MAX_READ_BYTES]);
             input.put_slice(&self.unprocessed);
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut input))?;
             if input.filled().len() == self.unprocessed.len() {

@@ -62,6 +62,17 @@ fn tuples_of_1_kib_fit_the_datagrams_of_a_small_mtu_and_larger_ones_use_tcp() {
 }
 
 #[test]
+fn tuples_of_8_kib_fit_the_datagrams_of_jumbo_frames_unless_the_network_drops_those() {
+    run_in_private_network(|network| {
+        let mut client = Client::start(network, 9000, &[]);
+        client.wait_for_datagram_calls(8 << 10, 2 * PAIR_COUNT);
+        network.drop_packets("udp length > 1500");
+        client.wait_for_datagram_calls(8 << 10, PAIR_COUNT);
+        client.wait_for_datagram_calls(1024, 2 * PAIR_COUNT);
+    });
+}
+
+#[test]
 fn calls_use_tcp_while_udp_is_blocked_and_datagrams_afterwards() {
     run_in_private_network(|network| {
         network.drop_packets("ip protocol udp");

@@ -6,4 +6,4 @@ mod socket;
 
 pub(crate) use receive::ReceivedDatagram;
 pub use server::{DatagramRequest, DatagramServer};
-pub(crate) use socket::{DatagramSocket, get_connection_ips};
+pub(crate) use socket::{DatagramSocket, get_buffer_bytes, get_connection_ips};

@@ -1,7 +1,7 @@
 //! Reads a batch of datagrams, with their sources and times of arrival.
 //!
 //! The `recvmmsg` of `nix` allocates four buffers and needs initialized memory, and `rustix` has none.
-//! This one touches only the stack, and of that only what the kernel fills.
+//! This one touches only the stack and the read buffer of the thread, and of that only what the kernel fills.
 
 use std::mem::{self, MaybeUninit};
 use std::net::{SocketAddr, UdpSocket};
@@ -10,7 +10,9 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{io, ptr};
 
 use rustix::net::SocketAddrAny;
-use tuplelog_datagram::MAX_DATAGRAM_BYTES;
+use tuplelog_datagram::MAX_JUMBO_DATAGRAM_BYTES;
+
+use crate::connection::with_read_buffer;
 
 pub(crate) struct ReceivedDatagram<'a> {
     pub bytes: &'a mut [u8],
@@ -36,16 +38,27 @@ struct Metadata {
 }
 
 /// Passes up to `MAX_COUNT` datagrams to `handle_datagram`, and returns their number. One that exceeds
-/// `MAX_DATAGRAM_BYTES` is truncated, and then fails its authentication.
+/// `MAX_JUMBO_DATAGRAM_BYTES` is truncated, and then fails its authentication. `handle_datagram` must not
+/// read from a socket.
 pub(super) fn receive_batch<const MAX_COUNT: usize>(
     socket: &UdpSocket,
+    handle_datagram: impl FnMut(ReceivedDatagram<'_>),
+) -> usize {
+    with_read_buffer(|storage| {
+        let buffers = storage.as_chunks_mut().0.first_chunk_mut::<MAX_COUNT>();
+        receive_into(socket, buffers.expect("the read buffer holds a batch"), handle_datagram)
+    })
+}
+
+fn receive_into<const MAX_COUNT: usize>(
+    socket: &UdpSocket,
+    buffers: &mut [[MaybeUninit<u8>; MAX_JUMBO_DATAGRAM_BYTES]; MAX_COUNT],
     mut handle_datagram: impl FnMut(ReceivedDatagram<'_>),
 ) -> usize {
-    let mut buffers = [[MaybeUninit::<u8>::uninit(); MAX_DATAGRAM_BYTES]; MAX_COUNT];
     // SAFETY: both types consist of integers and raw pointers.
     let (mut metadata, mut headers): ([Metadata; MAX_COUNT], [libc::mmsghdr; MAX_COUNT]) =
         unsafe { mem::zeroed() };
-    for ((header, metadata), buffer) in headers.iter_mut().zip(&mut metadata).zip(&mut buffers) {
+    for ((header, metadata), buffer) in headers.iter_mut().zip(&mut metadata).zip(&mut *buffers) {
         metadata.vector =
             libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
         let header = &mut header.msg_hdr;
@@ -55,7 +68,7 @@ pub(super) fn receive_batch<const MAX_COUNT: usize>(
         header.msg_control = (&raw mut metadata.timestamp).cast();
         header.msg_controllen = size_of::<Timestamp>() as _;
     }
-    // SAFETY: each pointer in `headers` refers to a local array, with the length beside it.
+    // SAFETY: each pointer in `headers` refers to a local array or to `buffers`, with the length beside it.
     let result = unsafe {
         libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), MAX_COUNT as _, 0, ptr::null_mut())
     };
@@ -67,7 +80,7 @@ pub(super) fn receive_batch<const MAX_COUNT: usize>(
         return 0;
     };
     let (now, wall_time) = (Instant::now(), SystemTime::now());
-    for ((header, metadata), buffer) in headers[..count].iter().zip(&metadata).zip(&mut buffers) {
+    for ((header, metadata), buffer) in headers[..count].iter().zip(&metadata).zip(buffers) {
         // SAFETY: the kernel has written that many bytes, and an IP address of that length.
         let (bytes, source) = unsafe {
             let source = (&raw const metadata.source).cast();
@@ -103,7 +116,7 @@ mod tests {
         let [sender, receiver] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         setsockopt(&receiver, sockopt::ReceiveTimestampns, &true).unwrap();
         let sent_at = Instant::now();
-        for length in [3, 2 * MAX_DATAGRAM_BYTES] {
+        for length in [3, 2 * MAX_JUMBO_DATAGRAM_BYTES] {
             sender.send_to(&vec![7; length], receiver.local_addr().unwrap()).unwrap();
         }
         let mut datagrams = Vec::new();
@@ -112,7 +125,10 @@ mod tests {
             datagrams.push((datagram.bytes.to_vec(), datagram.arrived_at));
         });
         assert_eq!(count, 2);
-        assert_eq!([&datagrams[0].0[..], &datagrams[1].0], [&[7; 3][..], &[7; MAX_DATAGRAM_BYTES]]);
+        assert_eq!(
+            [&datagrams[0].0[..], &datagrams[1].0],
+            [&[7; 3][..], &[7; MAX_JUMBO_DATAGRAM_BYTES]]
+        );
         // Without the time of the kernel, both would have the time of the read.
         assert!(datagrams[0].1 < datagrams[1].1);
         assert!(datagrams[0].1 + Duration::from_secs(1) > sent_at);

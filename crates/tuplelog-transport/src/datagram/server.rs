@@ -13,14 +13,9 @@ use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathR
 use tuplelog_protocol::message::{ClientMessage, RequestId, ServerMessage};
 
 use super::receive::ReceivedDatagram;
-use super::socket::{DatagramSocket, MAX_BATCH_LENGTH, get_connection_ips};
+use super::socket::{DatagramSocket, MAX_BATCH_LENGTH, get_buffer_bytes, get_connection_ips};
 use crate::connection::Connection;
 use crate::driver::ReadyList;
-
-/// The kernel lowers this to `net.core.rmem_max` and `net.core.wmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// What one datagram occupies in a socket buffer, if the network driver gives each a page.
-const BUFFER_BYTES_PER_PATH: usize = 4 << 10;
 
 /// An authentic request that arrived in a datagram.
 #[derive(Debug)]
@@ -36,6 +31,8 @@ pub struct DatagramRequest {
 struct Path {
     state: ServerPath,
     socket_index: usize,
+    /// Its part of the buffer of that socket.
+    buffer_bytes: usize,
     /// The IP address is that of the connection, so no datagram can be directed at a third party.
     /// The port is that of the last authentic datagram.
     client_address: SocketAddr,
@@ -43,8 +40,8 @@ struct Path {
 
 struct SharedSocket {
     socket: DatagramSocket,
-    /// The paths that it can still take, so that its buffer holds one datagram from each.
-    free_path_count: usize,
+    /// The sum over its paths. It takes further ones while its buffer holds one datagram from each.
+    reserved_bytes: usize,
     replies: Vec<(Vec<u8>, SocketAddr)>,
 }
 
@@ -89,7 +86,7 @@ impl DatagramServer {
     /// Drops the keys of path `id`, so that no request can follow the end of its connection.
     pub fn close_path(&mut self, id: PathId) {
         if let Some(path) = self.paths.remove(&id) {
-            self.sockets[path.socket_index].free_path_count += 1;
+            self.sockets[path.socket_index].reserved_bytes -= path.buffer_bytes;
         }
     }
 
@@ -160,33 +157,38 @@ impl DatagramServer {
     ) -> io::Result<PathOffer> {
         self.close_path(id);
         let [local_address, client_address] = get_connection_ips(connection)?;
-        let socket_index = self.find_or_bind_socket(local_address)?;
+        // It reflects the MTU of both ends and of the route, and UDP has the smaller header.
+        let max_datagram_bytes = SockRef::from(connection.socket()).tcp_mss()? as usize;
+        let buffer_bytes = get_buffer_bytes(max_datagram_bytes);
+        let socket_index = self.find_or_bind_socket(local_address, buffer_bytes)?;
         let shared = &mut self.sockets[socket_index];
         let offer = PathOffer {
             port: shared.socket.local_address.port(),
             path_id: id,
-            // It reflects the MTU of both ends and of the route, and UDP has the smaller header.
-            max_datagram_bytes: SockRef::from(connection.socket()).tcp_mss()? as usize,
+            max_datagram_bytes,
             keys: PathKeys { client_key: generate_key()?, server_key: generate_key()? },
         };
-        shared.free_path_count -= 1;
+        shared.reserved_bytes += buffer_bytes;
         let state = ServerPath::new(&offer, client_path_id);
-        self.paths.insert(id, Box::new(Path { state, socket_index, client_address }));
+        self.paths.insert(id, Box::new(Path { state, socket_index, buffer_bytes, client_address }));
         Ok(offer)
     }
 
     /// Without privileges a buffer may hold only a hundred datagrams, so there can be many sockets.
-    fn find_or_bind_socket(&mut self, local_address: SocketAddr) -> io::Result<usize> {
+    fn find_or_bind_socket(
+        &mut self,
+        local_address: SocketAddr,
+        buffer_bytes: usize,
+    ) -> io::Result<usize> {
         if let Some(index) = self.sockets.iter().position(|shared| {
-            shared.free_path_count > 0 && shared.socket.local_address.ip() == local_address.ip()
+            shared.reserved_bytes + buffer_bytes <= shared.socket.buffer_bytes
+                && shared.socket.local_address.ip() == local_address.ip()
         }) {
             return Ok(index);
         }
         let index = self.sockets.len();
         let socket = DatagramSocket::bind(local_address, self.ready_list.create_waker(index))?;
-        let buffer_bytes = socket.enlarge_buffers(SOCKET_BUFFER_BYTES)?;
-        let free_path_count = buffer_bytes.div_ceil(BUFFER_BYTES_PER_PATH);
-        self.sockets.push(SharedSocket { socket, free_path_count, replies: Vec::new() });
+        self.sockets.push(SharedSocket { socket, reserved_bytes: 0, replies: Vec::new() });
         self.ready_indexes.push_back(index);
         Ok(index)
     }

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tuplelog_datagram::MAX_JUMBO_DATAGRAM_BYTES;
 
 use super::receive::{ReceivedDatagram, receive_batch};
 use crate::connection::Connection;
@@ -18,10 +19,23 @@ use crate::connection::Connection;
 /// The most datagrams in one system call.
 pub(super) const MAX_BATCH_LENGTH: usize = 32;
 
+/// The kernel lowers this to `net.core.rmem_max` and `net.core.wmem_max`. Only queued datagrams use memory.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+/// Returns what a datagram of a path with the limit `max_datagram_bytes` may occupy in a socket buffer. The
+/// kernel rounds its allocation up to a power of two, and a network driver to a page.
+pub(crate) fn get_buffer_bytes(max_datagram_bytes: usize) -> usize {
+    const METADATA_BYTES: usize = 512;
+    let length = max_datagram_bytes.min(MAX_JUMBO_DATAGRAM_BYTES) + METADATA_BYTES;
+    length.next_power_of_two().max(4 << 10)
+}
+
 pub(crate) struct DatagramSocket {
     /// Registered for reads only. With write interest, every send would wake the reactor.
     socket: AsyncFd<UdpSocket>,
     pub local_address: SocketAddr,
+    /// The size that the kernel has granted to the smaller of its two buffers.
+    pub buffer_bytes: usize,
     waker: Waker,
 }
 
@@ -43,20 +57,16 @@ impl DatagramSocket {
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         #[cfg(target_os = "linux")]
         forbid_fragmentation(&socket, address)?;
+        let options = SockRef::from(&socket);
+        options.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        options.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         Ok(Self {
             local_address: socket.local_addr()?,
+            buffer_bytes: options.recv_buffer_size()?.min(options.send_buffer_size()?),
             // SAFETY: the socket owns its descriptor, and is never replaced inside the `AsyncFd`.
             socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
             waker,
         })
-    }
-
-    /// Asks for kernel buffers of `buffer_bytes`, and returns the size granted for receiving.
-    pub fn enlarge_buffers(&self, buffer_bytes: usize) -> io::Result<usize> {
-        let options = SockRef::from(self.socket.get_ref());
-        options.set_send_buffer_size(buffer_bytes)?;
-        options.set_recv_buffer_size(buffer_bytes)?;
-        options.recv_buffer_size()
     }
 
     /// A failure, such as a full buffer, a lower MTU or a packet filter, is a lost datagram.

@@ -274,17 +274,19 @@ impl Link {
         }
         link.send_outputs(context, now, sockets)?;
         while let Poll::Ready(frame) = link.connection.poll_receive(context)? {
-            let message = codec::decode(&frame).map_err(ConnectionError::from)?;
-            if let ServerMessage::Path(PathNotice::Offer(offer)) = &message {
-                link.route = (sockets.open_route(&link.connection, offer.port))
+            let mut message = codec::decode(&frame).map_err(ConnectionError::from)?;
+            if let ServerMessage::Path(PathNotice::Offer(offer)) = &mut message {
+                link.route = (sockets.open_route(&link.connection, self.path_id, offer))
                     .inspect_err(|cause| tracing::debug!(%cause, "cannot open a UDP socket"))
                     .ok();
             }
             activity.has_back_pressure |=
                 matches!(message, ServerMessage::Path(PathNotice::BackPressure));
-            match link.path.handle_message(now, message) {
-                Some(message) => handle_message(message),
-                None => link.send_outputs(context, now, sockets)?,
+            if let Some(message) = link.path.handle_message(now, message) {
+                handle_message(message);
+            }
+            if link.path.has_output() {
+                link.send_outputs(context, now, sockets)?;
             }
             link.silence.record_answer();
             link.outage = OutageMonitor::Idle;
