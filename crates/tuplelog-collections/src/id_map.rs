@@ -14,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub use self::changes::{DecodedIdMapChanges, IdMapChanges};
 use self::directory::Directory;
 use crate::encoding::{deserialize_entries, serialize_entries};
+use crate::prefetch::{prefetch_address, prefetch_value};
 
 /// One less than a power of two, so that the slots and the two counts of their `Arc` fit a size class
 /// of the allocator. With 64 slots, a page of tuple records would occupy an eighth more.
@@ -29,7 +30,8 @@ struct Page<V> {
     slot_mask: u64,
     /// A removal only empties its slot, until enough are empty to pay for a compaction.
     slots: Arc<[Option<V>]>,
-    value_count: usize,
+    /// One bit for each id that has a value.
+    value_mask: u64,
     /// One bit for each id that was written or removed since [`IdMap::take_changes`].
     changed_mask: u64,
 }
@@ -39,17 +41,16 @@ impl<V: Clone> Page<V> {
         Self {
             slot_mask: (1 << PAGE_LENGTH) - 1,
             slots: (0..PAGE_LENGTH).map(|_| None).collect(),
-            value_count: 0,
+            value_mask: 0,
             changed_mask: 0,
         }
     }
 
     /// Moves `values`, one for each bit of `slot_mask`, into a page without empty slots.
     fn from_values(slot_mask: u64, values: &mut Vec<V>) -> Self {
-        let value_count = values.len();
         Self {
             slot_mask,
-            value_count,
+            value_mask: slot_mask,
             slots: values.drain(..).map(Some).collect(),
             changed_mask: 0,
         }
@@ -59,15 +60,14 @@ impl<V: Clone> Page<V> {
         self.slots[self.find_slot(offset)?].as_ref()
     }
 
-    /// Returns one bit for each id that has a value.
-    fn compute_value_mask(&self) -> u64 {
-        self.iter().fold(0, |mask, (offset, _)| mask | 1 << offset)
+    fn count_values(&self) -> usize {
+        self.value_mask.count_ones() as usize
     }
 
     /// Must precede each change of `offset`. `page_number` is the key of this page.
     fn record_change(&mut self, page_number: u64, offset: u64, changed_pages: &mut ChangedPages) {
         if self.changed_mask == 0 {
-            changed_pages.entry(page_number).or_insert_with(|| self.compute_value_mask());
+            changed_pages.entry(page_number).or_insert(self.value_mask);
         }
         self.changed_mask |= 1 << offset;
     }
@@ -83,7 +83,7 @@ impl<V: Clone> Page<V> {
         offset: u64,
         changed_pages: &mut ChangedPages,
     ) -> Option<&mut Option<V>> {
-        let index = self.find_slot(offset).filter(|&index| self.slots[index].is_some())?;
+        let index = self.find_slot(offset).filter(|_| self.value_mask & 1 << offset != 0)?;
         self.record_change(page_number, offset, changed_pages);
         Some(&mut Arc::make_mut(&mut self.slots)[index])
     }
@@ -104,8 +104,8 @@ impl<V: Clone> Page<V> {
     }
 
     fn compact_if_sparse(&mut self) {
-        if self.value_count * 3 <= self.slots.len() * 2 {
-            self.reallocate(self.compute_value_mask());
+        if self.count_values() * 3 <= self.slots.len() * 2 {
+            self.reallocate(self.value_mask);
         }
     }
 }
@@ -193,6 +193,19 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
         })
     }
 
+    /// Starts to load what a change of each of `ids` touches: first all pages, and then all slots.
+    pub fn prefetch_each(&self, ids: impl Iterator<Item = K>) {
+        let find_page = |(number, offset)| Some((self.pages.get(number)?, offset));
+        let pages: Vec<_> = (ids.map(split_id).filter_map(find_page))
+            .inspect(|(page, _)| prefetch_value(*page))
+            .collect();
+        for (page, offset) in pages {
+            // The reference counts precede the first slot.
+            prefetch_address(page.slots.as_ptr().cast::<usize>().wrapping_sub(1));
+            page.find_slot(offset).inspect(|&index| prefetch_value(&page.slots[index]));
+        }
+    }
+
     /// Calls `update` for the value of each of `ids` that has one, with the searches of
     /// [`Self::get_each`].
     pub fn update_each(&mut self, ids: &[K], mut update: impl FnMut(K, &mut V))
@@ -239,7 +252,7 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
             page.find_slot(offset).expect("the slot was just added")
         });
         let previous = Arc::make_mut(&mut page.slots)[index].replace(value);
-        page.value_count += usize::from(previous.is_none());
+        page.value_mask |= 1 << offset;
         self.length += usize::from(previous.is_none());
         previous
     }
@@ -250,9 +263,9 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
         let is_last_page = self.pages.get_last_number()? == page_number;
         let page = self.pages.get_mut(page_number)?;
         let value = page.get_occupied_slot(page_number, offset, &mut self.changed_pages)?.take();
-        page.value_count -= 1;
+        page.value_mask &= !(1 << offset);
         self.length -= 1;
-        if page.value_count == 0 {
+        if page.value_mask == 0 {
             self.pages.remove(page_number);
             if self.changed_pages[&page_number] == 0 {
                 self.changed_pages.remove(&page_number);
@@ -318,7 +331,7 @@ where
             return Err(D::Error::custom("the ids of a map are not in increasing order"));
         }
         last_id.into_iter().for_each(|id| finish_page(id, &mut slot_mask, &mut values));
-        let length = pages.iter().map(|(_, page)| page.value_count).sum();
+        let length = pages.iter().map(|(_, page)| page.count_values()).sum();
         let mut map = Self { length, ..Self::default() };
         pages.into_iter().for_each(|(number, page)| _ = map.pages.insert(number, page));
         Ok(map)

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use smallvec::SmallVec;
+use tuplelog_collections::prefetch_value;
 use tuplelog_protocol::call::Call;
 use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathRequest, PathSample};
 use tuplelog_protocol::message::{
@@ -217,6 +218,11 @@ impl ClientPath {
     /// Returns whether [`Self::poll_output`] has anything to send.
     pub fn has_output(&self) -> bool {
         !self.outputs.is_empty()
+    }
+
+    /// Starts to load the oldest call that awaits a datagram into the cache of the processor.
+    pub fn prefetch_call(&self) {
+        self.calls.first().inspect(|call| prefetch_value(&*call.message));
     }
 
     /// Returns the next thing to send.

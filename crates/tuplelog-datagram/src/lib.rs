@@ -14,7 +14,7 @@
 //!
 //! The heartbeats of agents use a path too, and are never repeated.
 //!
-//! This crate does no I/O, and depends only on `tuplelog-protocol`.
+//! This crate does no I/O, and depends only on `tuplelog-protocol` and `tuplelog-collections`.
 
 mod cipher;
 mod client;

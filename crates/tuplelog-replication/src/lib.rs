@@ -2,7 +2,7 @@
 //!
 //! [`ReplicaHost`] does no I/O and reads no clock. `docs/internals/replication.md` gives the
 //! safety argument.
-//! This crate depends on `tuplelog-protocol`, `tuplelog-state` and `tuplelog-storage`.
+//! This crate depends on the protocol, collections, state and storage crates.
 
 mod append_window;
 mod config;

@@ -50,6 +50,9 @@ pub trait Endpoint {
         false
     }
 
+    /// Starts to load what a reply of `store` and the next request will touch into the cache of the processor.
+    fn prefetch_state(&mut self, _store: StoreId) {}
+
     /// Does the work that is due. Calling it early is harmless.
     fn handle_timeout(&mut self, now: Instant);
 

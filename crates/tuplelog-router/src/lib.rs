@@ -1,7 +1,7 @@
 //! Delivers requests to the leaders of shards, and hides every transient fault from the caller.
 //!
 //! Clients, agents and servers all use it. It does no I/O: a transport or the simulator drives it
-//! through [`Endpoint`]. It depends only on `tuplelog-protocol`.
+//! through [`Endpoint`]. It depends only on `tuplelog-protocol` and `tuplelog-collections`.
 
 mod config;
 mod delivery_rates;

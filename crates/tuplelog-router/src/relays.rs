@@ -10,6 +10,7 @@ use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use tuplelog_collections::prefetch_value;
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::StoreId;
 
@@ -66,6 +67,11 @@ pub(crate) struct Relays(FxHashMap<StoreId, Server>);
 impl Relays {
     fn get_latency(&self, store: StoreId) -> Duration {
         self.0.get(&store).map_or(Duration::ZERO, |server| server.latencies.get_minimum())
+    }
+
+    #[inline]
+    pub fn prefetch_server(&self, store: StoreId) {
+        self.0.get(&store).inspect(|server| prefetch_value(*server));
     }
 
     pub fn get_forward_timeout(&self, config: &RouterConfig, leader: StoreId) -> Duration {

@@ -122,7 +122,6 @@ pub fn set_reservation(message: &mut ServerMessage, server_reservation: Reservat
 }
 
 /// What the coordinator has for another part of the server. Deliveries must keep their order.
-#[expect(clippy::large_enum_variant, reason = "most deliveries are inputs of engines")]
 pub enum Delivery {
     /// An input for the engine with this index.
     Engine(usize, EngineInput),

@@ -3,7 +3,7 @@
 //! [`engine`], [`coordinator`] and [`dispatch`] hold its logic and do no I/O, so the simulator runs
 //! them as they are. [`run_server`] runs them on threads, sockets and disks.
 //!
-//! This crate depends on the service, replication, router and transport crates.
+//! This crate depends on the collections, service, replication, router and transport crates.
 
 pub mod coordinator;
 pub mod dispatch;

@@ -231,7 +231,7 @@ impl TestServer {
                 }
                 EngineOutput::Reply(connection, message) => self.handle_reply(connection, message),
                 EngineOutput::Report(report) => {
-                    self.dispatcher.handle_report(self.now, &mut self.coordinator, report)
+                    self.dispatcher.handle_report(self.now, &mut self.coordinator, *report)
                 }
                 EngineOutput::Failed(failure) => panic!("the store failed: {failure}"),
                 EngineOutput::Peer(..) => panic!("the store has no peers"),

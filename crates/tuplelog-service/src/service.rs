@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use crate::control::ControlConfig;
 use bytes::Bytes;
 use tuplelog_protocol::admission::{Available, Budgets, CapacityPlan};
+use tuplelog_protocol::call::Call;
 use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::ids::{FeedVersion, LogIndex, PayloadId, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
@@ -134,6 +135,9 @@ pub trait Service: Send + Sized + 'static {
 
     /// Replaces the default tuning, before any other call.
     fn set_config(&mut self, _config: &ControlConfig) {}
+
+    /// Starts to load what a request with `call` will touch into the cache of the processor.
+    fn prefetch_call(_state: &Self::Machine, _call: &Call) {}
 
     /// Handles a request that the role of its sender allows. Nothing else about it is checked.
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request);

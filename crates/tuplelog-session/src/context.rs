@@ -1,18 +1,20 @@
 //! What every part of a session shares: the time, the identity, the requests and the events.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
-use rustc_hash::FxHashMap;
+use tuplelog_collections::{prefetch_queue, prefetch_value};
 use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::health::Reporter;
-use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, ShardKind, SpaceId};
+use tuplelog_protocol::ids::{
+    Incarnation, ProcessId, Sequence, ShardId, ShardKind, SpaceId, StoreId,
+};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{
     ForwardableRequest, Refusal, Request, RequestId, Response, ServerRequest,
 };
-use tuplelog_router::{Router, Stall};
+use tuplelog_router::{Endpoint, Router, Stall};
 
 use crate::agent::AgentRequest;
 use crate::error::{DivergenceCause, Error};
@@ -150,7 +152,7 @@ pub(crate) struct Context {
     pub agent_requests: VecDeque<AgentRequest>,
     /// A message for the user.
     pub warning: Option<String>,
-    pending: FxHashMap<RequestId, PendingRequest>,
+    pending: BTreeMap<RequestId, PendingRequest>,
     /// When a shard last answered a part of a transfer, behind which other requests may be queued.
     last_progress_at: Instant,
 }
@@ -205,7 +207,7 @@ impl Context {
             events: VecDeque::new(),
             agent_requests: VecDeque::new(),
             warning: None,
-            pending: FxHashMap::default(),
+            pending: BTreeMap::new(),
             last_progress_at: now,
         }
     }
@@ -359,7 +361,7 @@ impl Context {
     }
 
     fn cancel_requests(&mut self, is_selected: impl Fn(&PendingRequest) -> bool) {
-        for (id, _) in self.pending.extract_if(|_, request| is_selected(request)) {
+        for (id, _) in self.pending.extract_if(.., |_, request| is_selected(request)) {
             self.router.cancel(id);
         }
     }
@@ -377,6 +379,18 @@ impl Context {
             Revocation { space: self.space, incarnations: vec![(self.process, self.incarnation)] };
         for shard in shards {
             self.send(shard, Request::Revoke(revocation.clone()), Purpose::Revoke);
+        }
+    }
+
+    pub fn prefetch_state(&mut self, store: StoreId) {
+        prefetch_queue(&mut self.events);
+        let newest = self.pending.last_key_value();
+        self.router.prefetch_state(store);
+        self.rollback_detector.prefetch_state();
+        if let Some((id, request)) = newest {
+            prefetch_value(id);
+            prefetch_value(request);
+            self.router.get_route(request.shard).inspect(|route| prefetch_value(*route));
         }
     }
 

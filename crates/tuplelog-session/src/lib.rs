@@ -4,7 +4,7 @@
 //! through [`Endpoint`], starts one [`Call`] at a time, and collects the results as [`Event`]s.
 //! `docs/internals/recovery-rules.md` explains the protocol and numbers its rules.
 //!
-//! This crate depends on `tuplelog-protocol` and `tuplelog-router`.
+//! This crate depends on `tuplelog-protocol`, `tuplelog-collections` and `tuplelog-router`.
 
 mod agent;
 mod call;

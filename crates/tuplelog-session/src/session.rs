@@ -557,6 +557,11 @@ impl Endpoint for Session {
         is_released
     }
 
+    fn prefetch_state(&mut self, store: StoreId) {
+        self.process.iter_mut().for_each(|process| process.executor.prefetch_buffers());
+        self.context.prefetch_state(store);
+    }
+
     fn handle_timeout(&mut self, now: Instant) {
         self.advance(now, |context| context.router.handle_timeout(now));
         if self.is_withdrawing() {

@@ -32,6 +32,9 @@ pub trait StateMachine: Default + Send + 'static {
         payload_changes: &mut Vec<PayloadChange>,
     ) -> Self::Output;
 
+    /// Starts to load what applying `commands` will touch into the cache of the processor.
+    fn prefetch_commands(&self, _commands: &[Self::Command]) {}
+
     /// Returns the number of rows that apply has visited since the previous call, apart from those
     /// that the commands contain. A short command can visit many, so the length of a log does not
     /// bound the time of its replay.

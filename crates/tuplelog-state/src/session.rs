@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rangemap::{RangeInclusiveSet, RangeSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, Serializer};
+use tuplelog_collections::prefetch_value;
 use tuplelog_protocol::call::{CallHeader, CheckpointMark, Gathered, LastCall};
 use tuplelog_protocol::control::FeedUpdate;
 use tuplelog_protocol::ids::{FeedVersion, Incarnation, ProcessId, SpaceId};
@@ -166,6 +167,12 @@ impl<T: Clone + Default> SessionTable<T> {
     /// Decides whether a request of the call `header` may be applied.
     pub fn check_call(&self, header: &CallHeader) -> Result<Delivery, Refusal> {
         self.check_incarnation(header.space, header.process, header.incarnation)?.check_call(header)
+    }
+
+    /// Starts to load the session of `process` into the cache of the processor.
+    #[inline]
+    pub fn prefetch_session(&self, process: ProcessId) {
+        self.get(process).inspect(|session| prefetch_value(*session));
     }
 
     pub(crate) fn len(&self) -> usize {

@@ -148,6 +148,10 @@ impl PayloadTable {
         self.slots.get(id).map(|&fields| PayloadSlot::new(id, fields))
     }
 
+    pub(crate) fn prefetch_rows(&self, ids: impl Iterator<Item = PayloadId>) {
+        self.slots.prefetch_each(ids);
+    }
+
     pub(crate) fn iterate_from(&self, start: PayloadId) -> impl Iterator<Item = PayloadSlot> {
         self.slots.iter_from(start).map(|(id, &fields)| PayloadSlot::new(id, fields))
     }

@@ -8,7 +8,7 @@
 //! - A [`LocalSocket`] passes the [`SharedBytes`] of a [`BufferPool`] between a worker and its agent.
 //! - A [`DatagramServer`] receives the small calls that a driver sends by UDP.
 //!
-//! This crate depends on `tuplelog-protocol`, `tuplelog-datagram` and `tuplelog-router`, and needs a
+//! This crate depends on the protocol, collections, datagram and router crates, and needs a
 //! tokio runtime with I/O and timers.
 
 mod address_book;

@@ -10,6 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tokio::task::JoinHandle;
 use tracing::subscriber::NoSubscriber;
+use tuplelog_collections::prefetch_value;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::timing::CALLS;
@@ -282,6 +283,7 @@ impl SessionDriver {
         start: impl FnOnce(&mut Session) -> Result<S>,
         mut get_result: impl FnMut(&S, &mut Progress) -> Option<T>,
     ) -> Result<T> {
+        prefetch_value(&*self.state);
         let started = {
             let mut state = self.lock();
             state.check_incarnation();
@@ -293,7 +295,15 @@ impl SessionDriver {
         let mut poll_count = 0_u64;
         let result = poll_fn(|context| {
             poll_count += 1;
+            // While the call has waited, its state may have left the cache.
+            let has_waited = poll_count > 1;
+            if has_waited {
+                prefetch_value(&*self.state);
+            }
             let mut state = self.lock();
+            if has_waited {
+                state.driver.prefetch_state();
+            }
             state.poll(context);
             let result = get_result(&started, &mut state.progress);
             // The calling thread has installed no handler since the first poll.

@@ -369,7 +369,7 @@ impl Server {
                 self.deliver_input(
                     environment,
                     self.layout.get_index(message.get_shard()),
-                    EngineInput::Peer(from, message),
+                    EngineInput::Peer(from, Box::new(message)),
                 );
             }
             ServerEvent::Peer { from, to, .. }
@@ -567,6 +567,7 @@ impl Server {
                 );
             }
             EngineOutput::Report(report) => {
+                let report = *report;
                 for _ in 0..self.disk.check_report(environment.now, engine_index, &report)? {
                     environment.increment_count("replica retired");
                 }

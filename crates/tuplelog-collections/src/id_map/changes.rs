@@ -56,7 +56,7 @@ impl<K: From<u64>, V: Clone> IdMapChanges<K, V> {
     /// Iterates over the ids that had a value before the changes and have none after, in order.
     pub fn iter_removed(&self) -> impl Iterator<Item = K> {
         self.pages.iter().flat_map(|changed| {
-            let value_mask = changed.page.as_ref().map_or(0, Page::compute_value_mask);
+            let value_mask = changed.page.as_ref().map_or(0, |page| page.value_mask);
             let offsets = iterate_bits(changed.previous_mask & !value_mask);
             offsets.map(|offset| K::from(changed.first_id + offset))
         })

@@ -1,5 +1,6 @@
 //! Applies committed entries to the state machine and the payload table.
 
+use tuplelog_collections::prefetch_value;
 use tuplelog_protocol::ids::{LogIndex, Term};
 use tuplelog_state::{PayloadChange, StateMachine};
 use tuplelog_storage::{Entry, ReadError, ReadId};
@@ -100,6 +101,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             && let Some(entry) = entries.next()
         {
             assert_eq!(entry.index.0, self.applied_index + 1, "shard {shard} skipped an entry");
+            prefetch_value(&*entry.data);
             match decode_entry(&entry.data)? {
                 EntryBody::Commands(commands) => {
                     catch_panic(|| {
@@ -108,6 +110,11 @@ impl<M: StateMachine, T> Replica<M, T> {
                 }
                 EntryBody::Membership(membership) => self.apply_membership(context, membership)?,
             }
+            let released = payload_changes.iter().filter_map(|change| match change {
+                PayloadChange::Retain(..) => None,
+                PayloadChange::Release(id) => Some(*id),
+            });
+            context.resources.store.prefetch_releases(shard, released);
             for change in payload_changes.drain(..) {
                 let store = &mut context.resources.store;
                 // These change only the payload table of this replica, which a reopening reads again.
@@ -153,6 +160,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let (shard, index) = (self.address.shard, entry.index);
         // The entries of the term of a leader are exactly its own proposals, in order.
         let mut leadership = self.leadership.as_mut().filter(|own| own.term == entry.term.0);
+        self.state.prefetch_commands(&commands);
         for command in commands {
             let output = self.state.apply(command, payload_changes);
             if let Some((token, length)) =

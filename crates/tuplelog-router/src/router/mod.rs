@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
+use tuplelog_collections::{prefetch_queue, prefetch_value};
 use tuplelog_protocol::admission::{Claim, Reservation, Shortfall};
 use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::datagram::PathSample;
@@ -575,6 +576,17 @@ impl Endpoint for Router {
     fn handle_connection_refusal(&mut self, now: Instant, store: StoreId, _cause: String) {
         self.ignore_link(now, store);
         self.excuse_stall(now);
+    }
+
+    #[inline]
+    fn prefetch_state(&mut self, store: StoreId) {
+        prefetch_queue(&mut self.transmits);
+        prefetch_queue(&mut self.completions);
+        if let Some((number, request)) = self.pending.last_key_value() {
+            prefetch_value(number);
+            prefetch_value(request);
+        }
+        self.relays.prefetch_server(store);
     }
 
     fn handle_timeout(&mut self, now: Instant) {

@@ -46,7 +46,7 @@ pub enum EngineInput {
     /// A client connection closed.
     Disconnected(ConnectionId),
     /// A message from a replica on another store.
-    Peer(StoreId, PeerMessage),
+    Peer(StoreId, Box<PeerMessage>),
     /// Messages to a store were lost.
     PeerUnreachable(StoreId),
     /// Why the server should lead no shard, or `None` if it may again.
@@ -84,11 +84,11 @@ pub enum EngineOutput {
     /// Send a message on a client connection.
     Reply(ConnectionId, ServerMessage),
     /// Send a message to the engine that hosts its shard on another store.
-    Peer(StoreId, PeerMessage),
+    Peer(StoreId, Box<PeerMessage>),
     /// Run a job, and return its completion.
     Disk(DiskJob),
     /// Give a report to the coordinator.
-    Report(EngineReport),
+    Report(Box<EngineReport>),
     /// Stop the server.
     Failed(StoreFailure),
 }
@@ -159,6 +159,9 @@ pub trait Engine: Send {
     /// Takes one input. Its effects appear at the next [`Self::process`], so that a batch of inputs
     /// shares log entries, messages and syncs.
     fn handle_input(&mut self, now: Instant, input: EngineInput);
+
+    /// Starts to load what `inputs` will touch into the cache of the processor.
+    fn prefetch_inputs(&self, inputs: &[EngineInput]);
 
     /// Does the work that inputs and timers have made due, and appends the results to `outputs`.
     fn process(&mut self, now: Instant, outputs: &mut Vec<EngineOutput>);

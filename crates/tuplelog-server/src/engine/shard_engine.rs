@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use tuplelog_collections::prefetch_value;
+use tuplelog_protocol::call::TupleBody;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ShardId, ShardKind};
@@ -340,7 +342,7 @@ impl<S: Service> Engine for ShardEngine<S> {
                 }
             }
             EngineInput::Peer(from, message) => {
-                self.replicas.host.handle_peer_message(from, message)
+                self.replicas.host.handle_peer_message(from, *message)
             }
             EngineInput::Eviction(cause) => {
                 self.is_evicted = cause.is_some();
@@ -357,6 +359,22 @@ impl<S: Service> Engine for ShardEngine<S> {
                 self.replicas.host.set_checkpoint_reserve_bytes(plan.checkpoint_reserve_bytes)
             }
             EngineInput::OtherLogs(other_logs) => self.replicas.host.set_other_logs(other_logs),
+        }
+    }
+
+    fn prefetch_inputs(&self, inputs: &[EngineInput]) {
+        prefetch_value(inputs);
+        for input in inputs {
+            if let EngineInput::Request(_, shard, Request::Call(call)) = input
+                && let Some(state) = self.replicas.host.get_unverified_state(*shard)
+            {
+                S::prefetch_call(state, call);
+                if let [tuple] = call.operation.get_new_tuples()
+                    && let TupleBody::Inline(payload) = &tuple.body
+                {
+                    prefetch_value(&*payload.0);
+                }
+            }
         }
     }
 
@@ -381,7 +399,7 @@ impl<S: Service> Engine for ShardEngine<S> {
         outputs.extend(std::iter::from_fn(|| host.poll_disk_job()).map(EngineOutput::Disk));
         outputs.extend(
             std::iter::from_fn(|| host.poll_transmit())
-                .map(|(store, message)| EngineOutput::Peer(store, message)),
+                .map(|(store, message)| EngineOutput::Peer(store, Box::new(message))),
         );
         for (timer, progress) in self.disk_timers.iter_mut().zip(host.get_disk_progress()) {
             timer.record_progress(progress, elapsed);
@@ -393,7 +411,7 @@ impl<S: Service> Engine for ShardEngine<S> {
         if self.next_report_at <= now || disk_bytes > self.reported_disk_bytes {
             self.reported_disk_bytes = disk_bytes;
             self.next_report_at = now + SERVERS.tick_interval;
-            outputs.push(EngineOutput::Report(self.create_report()));
+            outputs.push(EngineOutput::Report(Box::new(self.create_report())));
         }
     }
 

@@ -16,9 +16,11 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tuplelog_collections::prefetch_value;
 use tuplelog_protocol::admission::Reservation;
+use tuplelog_protocol::call::MatchBody;
 use tuplelog_protocol::datagram::{PathId, PathNotice};
-use tuplelog_protocol::message::{Channel, Role, ServerMessage};
+use tuplelog_protocol::message::{Channel, Response, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
 use tuplelog_transport::{
     ClusterClient, Connection, ConnectionError, DatagramRequest, DatagramServer, Dialer, ReadyList,
@@ -88,6 +90,10 @@ impl Client {
         let context = &mut Context::from_waker(&self.waker);
         self.back_pressure.poll_notice(context, &self.connection, is_unread)
     }
+}
+
+fn prefetch_client(clients: &FxHashMap<ConnectionId, Client>, id: ConnectionId) {
+    clients.get(&id).inspect(|client| prefetch_value(*client));
 }
 
 pub(super) struct Clients {
@@ -176,6 +182,7 @@ impl Clients {
         let mut replies = std::mem::take(&mut self.replies);
         let has_worked = self.intake.take_has_submitted() || !replies.is_empty();
         let call_rate = self.call_rate_meter.as_ref().map(CallRateMeter::get_rate);
+        self.prefetch_replies(&replies);
         for (id, message) in &mut replies {
             set_reservation(message, self.reservation);
             let Some(client) = self.clients.get_mut(id) else { continue };
@@ -226,6 +233,23 @@ impl Clients {
             }
         }
         if self.ready_ids.is_empty() { Progress::Idle { has_worked } } else { Progress::Busy }
+    }
+
+    /// Each loop is short and has independent iterations, so the processor overlaps their misses.
+    fn prefetch_replies(&self, replies: &Replies) {
+        replies.iter().for_each(|(id, _)| prefetch_client(&self.clients, *id));
+        if let Some(datagrams) = &self.datagrams {
+            replies.iter().for_each(|(id, _)| datagrams.prefetch_path(PathId(id.0)));
+        }
+        for (_, message) in replies {
+            if let ServerMessage::Reply { result: Ok(Response::Determinants(all)), .. } = message
+                && let [determinant] = &all[..]
+                && let [matched] = &determinant.matches[..]
+                && let MatchBody::Inline(payload) = &matched.body
+            {
+                prefetch_value(&*payload.0);
+            }
+        }
     }
 
     fn receive_mail(&mut self, context: &mut Context<'_>) {
@@ -312,6 +336,9 @@ impl Clients {
         let Some(datagrams) = &mut self.datagrams else { return };
         let requests = datagrams.receive_requests(PASS_DATAGRAM_COUNT);
         self.metrics.datagram_call_count.inc_by(requests.len() as u64);
+        for request in &requests {
+            prefetch_client(&self.clients, ConnectionId(request.path_id.0));
+        }
         for DatagramRequest { path_id, message, datagram_bytes } in requests {
             let id = ConnectionId(path_id.0);
             let client = self.clients.get_mut(&id).expect("a path ends with its connection");

@@ -114,7 +114,7 @@ impl EngineDriver {
     fn receive_peer_messages(&mut self, context: &mut Context<'_>, now: Instant) -> bool {
         self.peers.receive(context, |from, message| {
             let engine_index = self.mailboxes.layout.get_index(message.get_shard());
-            let input = EngineInput::Peer(from, message);
+            let input = EngineInput::Peer(from, Box::new(message));
             if engine_index == self.inbox.index {
                 self.engine.handle_input(now, input);
             } else {
@@ -135,6 +135,7 @@ impl EngineDriver {
         while may_have_more && budget_bytes < REQUEST_BATCH_BYTES && !self.engine.is_saturated() {
             if let Poll::Ready(Some(batch)) = self.inbox.requests.poll_recv(context) {
                 budget_bytes += batch.budget_bytes;
+                self.engine.prefetch_inputs(&batch.inputs);
                 pacer.record_requests(now, &batch.inputs);
                 batch.inputs.into_iter().for_each(|input| self.engine.handle_input(now, input));
             } else {
@@ -151,10 +152,12 @@ impl EngineDriver {
                 EngineOutput::Reply(connection, message) => self.replies
                     [self.mailboxes.get_network_index(connection)]
                 .push((connection, message)),
-                EngineOutput::Peer(store, message) => self.peers.queue_message(now, store, message),
+                EngineOutput::Peer(store, message) => {
+                    self.peers.queue_message(now, store, *message)
+                }
                 EngineOutput::Disk(job) => self.disk.submit(job),
                 EngineOutput::Report(report) => {
-                    self.mailboxes.send_to_coordinator(CoordinatorMessage::Report(report))
+                    self.mailboxes.send_to_coordinator(CoordinatorMessage::Report(*report))
                 }
                 EngineOutput::Failed(cause) => {
                     return Err(ServerError::Store { engine: self.id, cause });

@@ -284,6 +284,11 @@ impl Service for TupleService {
         }
     }
 
+    #[inline]
+    fn prefetch_call(state: &TupleState, call: &Call) {
+        state.sessions().prefetch_session(call.header.process);
+    }
+
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {
         self.withdrawals.propose_due(leader);
         if let Err(refusal) = self.dispatch_request(leader, origin, request) {

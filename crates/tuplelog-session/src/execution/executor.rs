@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
+use tuplelog_collections::{prefetch_address, prefetch_queue};
 use tuplelog_protocol::call::{Determinant, LastCall, TupleBody};
 use tuplelog_protocol::chunk::ChunkOwner;
 use tuplelog_protocol::codec::Payload;
@@ -145,6 +146,14 @@ impl CallExecutor {
         self.groups.may_be_stale = context.is_read_only();
         self.statistics.frontier = self.log.frontier();
         self.fetcher.fill_window(context);
+    }
+
+    pub fn prefetch_buffers(&mut self) {
+        prefetch_queue(&mut self.later_steps);
+        prefetch_queue(&mut self.unfetched_steps);
+        prefetch_address(self.tuples.as_ptr());
+        prefetch_address(self.hash_buffer.as_ptr().cast::<[u8; 64]>());
+        self.fetcher.prefetch_buffers();
     }
 
     pub fn last_call(&self) -> LastCall {

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
+use tuplelog_collections::prefetch_queue;
 use tuplelog_protocol::call::{Determinant, DeterminantPosition, Match, MatchBody, TupleBody};
 use tuplelog_protocol::chunk::{ChunkId, ChunkedValue};
 use tuplelog_protocol::codec::Payload;
@@ -334,6 +335,11 @@ impl Default for Fetcher {
 }
 
 impl Fetcher {
+    pub fn prefetch_buffers(&mut self) {
+        prefetch_queue(&mut self.log.backlog);
+        prefetch_queue(&mut self.log.window);
+    }
+
     pub fn push_determinants(
         &mut self,
         determinants: impl IntoIterator<Item = (ShardId, Determinant)>,

@@ -15,6 +15,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
+use tuplelog_collections::{prefetch_address, prefetch_value};
 use tuplelog_protocol::call::DeterminantPosition;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, RecoveryProgress};
 use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, ShardKind, StoreId};
@@ -110,6 +111,14 @@ pub(crate) struct RollbackDetector {
 impl RollbackDetector {
     pub fn record_disconnect(&mut self, store: StoreId, channel: Channel) {
         self.connections.remove(&(store, channel));
+    }
+
+    pub fn prefetch_state(&self) {
+        prefetch_address(self.last_call.determinant_counts.as_ptr());
+        if let Some((connection, is_verified)) = self.connections.first_key_value() {
+            prefetch_value(connection);
+            prefetch_value(is_verified);
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

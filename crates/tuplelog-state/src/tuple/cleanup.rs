@@ -81,6 +81,20 @@ impl TupleState {
         self.trim_logs(TRIMMED_ROWS_PER_NEW_ROW * new_row_count as usize, effects.payload_changes);
     }
 
+    /// Starts to load the records that `call_count` takes or reads will trim, and one `CollectGarbage` if
+    /// `has_collection`. The tuples of one process are far apart, so each is in a page of its own.
+    pub(super) fn prefetch_garbage(&self, call_count: usize, has_collection: bool) {
+        let row_count = TRIMMED_ROWS_PER_NEW_ROW * call_count
+            + if has_collection { self.limits.collection_budget } else { 0 };
+        let finished_logs = self.garbage.finished_logs.iter().map(|log| (log, Sequence(u64::MAX)));
+        let untrimmed_logs = (self.garbage.untrimmed_processes.iter())
+            .filter_map(|&process| self.sessions.get(process))
+            .map(|session| (&session.data.determinants, session.row.checkpoint.sequence));
+        let logs = finished_logs.chain(untrimmed_logs).take(row_count);
+        let tuples = logs.flat_map(|(log, sequence)| log.iter_row_tuples(sequence));
+        self.store.prefetch_records(tuples.take(row_count));
+    }
+
     /// Returns the rest of `budget`. A log that leaves some of it has nothing more to trim.
     fn trim_logs(&mut self, mut budget: usize, payload_changes: &mut Vec<PayloadChange>) -> usize {
         let (store, totals) = (&mut self.store, &mut self.determinant_totals);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tuplelog_collections::PagedMap;
+use tuplelog_collections::{PagedMap, prefetch_address};
 use tuplelog_protocol::call::{DeterminantPosition, LastCall};
 use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{CallHash, Sequence, TupleId};
@@ -136,6 +136,20 @@ impl DeterminantLog {
     /// Returns whether the log has a determinant of call `sequence` or of an earlier one.
     pub fn has_calls_through(&self, sequence: Sequence) -> bool {
         self.rows.get_first().is_some_and(|(key, _)| key.sequence <= sequence)
+    }
+
+    /// Starts to load the last row, and the position of the next.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        if let Some(last) = self.rows.get_last() {
+            prefetch_address(std::ptr::from_ref(last).cast::<[(RowKey, Row); 2]>());
+        }
+    }
+
+    /// Iterates over the tuples in the rows of the calls up to `sequence`, without those in blocks.
+    pub fn iter_row_tuples(&self, sequence: Sequence) -> impl Iterator<Item = TupleId> {
+        let rows = self.rows.iter().take_while(move |(key, _)| key.sequence <= sequence);
+        rows.map(|(_, row)| row.tuple)
     }
 
     /// Describes the determinant at `position`.

@@ -208,6 +208,22 @@ impl StateMachine for TupleState {
         TupleOutput { result, unblocked: effects.unblocked }
     }
 
+    /// Each loop is short and has independent iterations, so the processor overlaps their misses.
+    fn prefetch_commands(&self, commands: &[TupleCommand]) {
+        let calls = commands.iter().filter_map(|command| match command {
+            TupleCommand::Call(call) | TupleCommand::ScanCall(call) => Some(call),
+            _ => None,
+        });
+        calls.clone().for_each(|call| self.sessions.prefetch_session(call.header.process));
+        let selecting_calls = calls.filter(|call| !call.operation.get_selectors().is_empty());
+        let sessions = selecting_calls.filter_map(|call| self.sessions.get(call.header.process));
+        let logs: SmallVec<[_; 64]> = sessions.map(|session| &session.data.determinants).collect();
+        logs.iter().for_each(|log| log.prefetch_end());
+        if self.has_garbage() {
+            self.prefetch_garbage(logs.len(), commands.contains(&TupleCommand::CollectGarbage));
+        }
+    }
+
     fn take_visited_row_count(&mut self) -> u64 {
         std::mem::take(&mut self.visited_row_count)
     }

@@ -223,6 +223,10 @@ impl TupleStore {
         self.records.get(id)
     }
 
+    pub fn prefetch_records(&self, ids: impl Iterator<Item = TupleId>) {
+        self.records.prefetch_each(ids);
+    }
+
     pub fn iter_from(&self, start: TupleId) -> impl Iterator<Item = (TupleId, &TupleRecord)> {
         self.records.iter_from(start)
     }

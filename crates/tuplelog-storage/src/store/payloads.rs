@@ -55,6 +55,11 @@ impl LogStore {
         self.get_replica_mut(shard).table.remove(payload);
     }
 
+    /// Starts to load what releasing `payloads` will touch into the cache of the processor.
+    pub fn prefetch_releases(&self, shard: ShardId, payloads: impl Iterator<Item = PayloadId>) {
+        self.get_replica(shard).table.prefetch_rows(payloads);
+    }
+
     /// Returns the total length of the retained payloads of `shard`.
     pub fn get_payload_bytes(&self, shard: ShardId) -> u64 {
         self.get_replica(shard).table.get_payload_bytes()

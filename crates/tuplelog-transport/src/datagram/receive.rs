@@ -10,7 +10,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{io, ptr};
 
 use rustix::net::SocketAddrAny;
-use tuplelog_datagram::MAX_JUMBO_DATAGRAM_BYTES;
+use tuplelog_datagram::{MAX_JUMBO_DATAGRAM_BYTES, read_path_id};
+use tuplelog_protocol::datagram::PathId;
 
 use crate::connection::with_read_buffer;
 
@@ -20,6 +21,8 @@ pub(crate) struct ReceivedDatagram<'a> {
     /// When the kernel received it. A step of the wall clock falsifies this, which costs no more
     /// than one latency sample.
     pub arrived_at: Instant,
+    /// The path that the next datagram of the batch claims to belong to.
+    pub next_path_id: Option<PathId>,
 }
 
 /// The only control message that the socket has enabled.
@@ -80,7 +83,8 @@ fn receive_into<const MAX_COUNT: usize>(
         return 0;
     };
     let (now, wall_time) = (Instant::now(), SystemTime::now());
-    for ((header, metadata), buffer) in headers[..count].iter().zip(&metadata).zip(buffers) {
+    let datagrams = headers[..count].iter().zip(&metadata).zip(buffers);
+    let datagrams = datagrams.map(|((header, metadata), buffer)| {
         // SAFETY: the kernel has written that many bytes, and an IP address of that length.
         let (bytes, source) = unsafe {
             let source = (&raw const metadata.source).cast();
@@ -88,11 +92,17 @@ fn receive_into<const MAX_COUNT: usize>(
             (bytes, SocketAddrAny::read(source, header.msg_hdr.msg_namelen))
         };
         let age = metadata.timestamp.measure_age(wall_time).unwrap_or_default();
-        handle_datagram(ReceivedDatagram {
+        ReceivedDatagram {
             bytes,
             source: source.try_into().expect("an IP socket receives from IP addresses"),
             arrived_at: now.checked_sub(age).unwrap_or(now),
-        });
+            next_path_id: None,
+        }
+    });
+    let mut datagrams = datagrams.peekable();
+    while let Some(datagram) = datagrams.next() {
+        let next_path_id = datagrams.peek().and_then(|next| read_path_id(next.bytes));
+        handle_datagram(ReceivedDatagram { next_path_id, ..datagram });
     }
     count
 }

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
+use tuplelog_collections::prefetch_value;
 use tuplelog_datagram::{ServerInput, ServerPath, read_path_id};
 use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathRequest};
 use tuplelog_protocol::message::{ClientMessage, RequestId, ServerMessage};
@@ -106,6 +107,12 @@ impl DatagramServer {
         requests
     }
 
+    /// Starts to load path `id` into the cache of the processor.
+    #[inline]
+    pub fn prefetch_path(&self, id: PathId) {
+        prefetch_path(&self.paths, id);
+    }
+
     /// Queues `message` on path `id` and returns `true`, unless it must use the connection.
     /// [`Self::flush_replies`] must follow. See [`ServerPath::seal_reply`] for `call_rate`.
     pub fn queue_reply(
@@ -194,11 +201,17 @@ impl DatagramServer {
     }
 }
 
+#[inline]
+fn prefetch_path(paths: &FxHashMap<PathId, Box<Path>>, id: PathId) {
+    paths.get(&id).inspect(|path| prefetch_value::<Path>(path));
+}
+
 fn open_datagram(
     paths: &mut FxHashMap<PathId, Box<Path>>,
     sockets: &[SharedSocket],
     datagram: ReceivedDatagram<'_>,
 ) -> Option<DatagramRequest> {
+    datagram.next_path_id.inspect(|&id| prefetch_path(paths, id));
     let path_id = read_path_id(datagram.bytes)?;
     let path =
         paths.get_mut(&path_id).filter(|path| path.client_address.ip() == datagram.source.ip())?;

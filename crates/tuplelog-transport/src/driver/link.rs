@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use tuplelog_collections::prefetch_value;
 use tuplelog_datagram::{ClientOutput, ClientPath, DatagramReply, PathConfig};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::datagram::{PathId, PathNotice};
@@ -134,6 +135,13 @@ impl Link {
         }
         self.messages.push_back(message);
         Delivery::Queued
+    }
+
+    /// Starts to load the state of the connection and its path, and returns the path.
+    pub fn prefetch_path(&self) -> Option<&ClientPath> {
+        let State::Open(link) = &self.state else { return None };
+        prefetch_value(&**link);
+        Some(&link.path)
     }
 
     pub fn is_open(&self) -> bool {

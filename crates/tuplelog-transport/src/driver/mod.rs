@@ -18,7 +18,8 @@ use futures_util::future::BoxFuture;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::{Sleep, sleep, sleep_until};
-use tuplelog_datagram::read_path_id;
+use tuplelog_collections::prefetch_value;
+use tuplelog_datagram::{ClientPath, read_path_id};
 use tuplelog_protocol::datagram::PathId;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::Channel;
@@ -174,6 +175,21 @@ impl<E: Endpoint> Driver<E> {
         self.arm_timer();
         self.ready_list.register_task(context.waker());
         self.permanent_error.take().map_or(Ok(()), Err)
+    }
+
+    /// Starts to load what the reply to a pending call will touch into the cache of the processor. Each
+    /// step follows the pointers that the previous one has loaded.
+    pub fn prefetch_state(&mut self) {
+        self.ready_list.prefetch_state();
+        prefetch_value(&*self.timer);
+        let Some(link) = self.timed_link_indexes.last().map(|&index| &self.links[index]) else {
+            return;
+        };
+        prefetch_value(link);
+        self.endpoint.prefetch_state(link.store);
+        let path = link.prefetch_path();
+        self.link_indexes.get(&(link.store, link.channel)).inspect(|index| prefetch_value(*index));
+        path.into_iter().for_each(ClientPath::prefetch_call);
     }
 
     /// Wakes the task that the next event of the driver would, whichever that is by then.

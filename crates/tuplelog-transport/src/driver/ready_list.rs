@@ -41,6 +41,10 @@ impl<S: Copy + Send + Sync + 'static> ReadyList<S> {
         self.0.lock().expect("nothing panics while it holds the state")
     }
 
+    pub(super) fn prefetch_state(&self) {
+        tuplelog_collections::prefetch_value(&*self.0);
+    }
+
     /// Returns a waker that adds `source` to the list.
     pub fn create_waker(&self, source: S) -> Waker {
         Arc::new(SourceWaker { list: self.clone(), source }).into()

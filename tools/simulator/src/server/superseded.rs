@@ -62,7 +62,9 @@ impl Server {
                     let message: PeerMessage =
                         codec::decode(frame).expect("peers send valid frames");
                     let engine_index = self.layout.get_index(message.get_shard());
-                    superseded.inputs.push((engine_index, EngineInput::Peer(*from, message)));
+                    superseded
+                        .inputs
+                        .push((engine_index, EngineInput::Peer(*from, Box::new(message))));
                 }
                 return Ok(Some(event));
             }

@@ -102,7 +102,7 @@ impl TestStore {
                         self.reply = Some(result)
                     }
                     EngineOutput::Report(report) => {
-                        drop(self.reports.insert(report.engine, report))
+                        drop(self.reports.insert(report.engine, *report))
                     }
                     EngineOutput::Failed(failure) => panic!("the store failed: {failure}"),
                     EngineOutput::Reply(..) | EngineOutput::Peer(..) => {

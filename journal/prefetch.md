@@ -1,0 +1,50 @@
+# Overlapping the cache misses of a call
+
+## Where the time goes
+
+`put-take --processes 2000` on 10 cores of a 32-core VM (AMD EPYC, Zen 4) at 81579a27: five generators of 400 processes, and three servers with one tuple engine and two socket threads each.
+Builds ran beside it at idle priority. One run of 20 s, built without LTO, gave 108,000 calls/s, a median of 16 ms and a p99 of 50 ms. Valkey with 5 shards gave 74,000.
+
+| Processor µs for each call | Kernel | User | The least that it could be |
+|---|---|---|---|
+| Generator, with the client and the verification | 12.0 | 22.0 | 12 for `sendto`, `recvmmsg` and `epoll_wait`; 1 for AES-GCM and the hashes |
+| Socket threads | 9.2 | 6.0 | 9 for `recvmmsg` and `sendmmsg`; 0.7 for AES-GCM |
+| Three engines | 1.8 | 14.7 | 1.5 for TCP; 0.8 for AES-GCM and CRC; 3 for the state machine in a warm cache |
+| Three writers | 1.5 | 0.9 | 1.5 for the disk |
+| Snapshots, checkpoints and the control shard | 0.6 | 1.4 | |
+| Sum | 25 | 45 | 30, which is 330,000 calls/s on these cores |
+
+The cores were idle for another 18 µs. The last column takes the measured time of the system calls as given, since each process has a socket of its own.
+
+The VM has no counters, so the samples were grouped by instruction. In the generator, 100 instructions had 13.4 of 25.9 µs in the program, and nearly all follow the first load from an object. The engines had 5.0
+of 14.0 µs in 45 instructions, and the socket threads 2.6 of 5.5 in 25. One such load costs 150 to 300 ns.
+
+## Why it failed before
+
+[cold-state.md](cold-state.md) and [small-operations.md](small-operations.md) prefetched the handle, and gained 4% and nothing. Our first version did the same, and its profile still had misses *inside* the prefetched 9,464 bytes.
+A C program touches a third of the lines of a cold object, each after the other:
+
+| ns for an object of; two runs | 8 lines | 24 lines | 48 lines | 96 lines |
+|---|---|---|---|---|
+| No prefetch | 214, 167 | 824, 742 | 992, 887 | 3,574, 3,017 |
+| `prefetcht0` of each line first | 262, 299 | 429, 382 | 1,255, 1,095 | 2,481, 2,173 |
+| `prefetcht1` | 294, 162 | 905, 811 | 570, 509 | 800, 749 |
+| A load of each line | 284, 235 | 373, 325 | 717, 586 | 944, 885 |
+
+So this processor seems to drop `prefetcht0` beyond about 24 outstanding lines. Long values are now read, and only short ones get the instruction.
+
+## Method
+
+Rates on this machine varied by a factor of two. So two builds ran *at the same time* on the same cores, each with 2,000 processes, in one profile. A part that neither build changes differs by about 3%. Each row is one such pair.
+
+| Change | User µs for each call, without and with it | Kept |
+|---|---|---|
+| Engines prefetch the sessions of a batch, the ends of their determinant logs, and the entry | engines: 15.3, 14.1 | yes |
+| The client prefetches its handle with `prefetcht0`, and then its queues, its pending request and its path | generator: 29.1, 25.5 | yes |
+| Socket threads prefetch the paths, the clients and the payloads of a batch | socket threads: 8.3, 7.3 | yes |
+| `prefetcht1` for all values | generator: 22.5, 23.3 | no |
+| `prefetcht1` for values above 8 lines | generator: 18.0, 17.6 | no |
+| Loads for values above 10 lines | generator: 21.2, 19.3 | yes |
+| A LIFO cache for each thread in front of mimalloc, whose free list is the top miss | all, with the kernel: 84.2, 82.1 | no: it is an allocator of our own, and no Python or C worker would gain |
+| The system allocator | all, with the kernel: 80.4, 92.8 | no |
+| All kept rows, with inputs and outputs of engines that are half and a quarter as large | generator: 25.8, 18.7; engines: 16.7, 15.0; socket threads: 6.3, 6.1; all, with the kernel: 79.4, 68.9 | |
