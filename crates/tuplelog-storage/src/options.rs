@@ -20,8 +20,8 @@ pub struct Options {
     /// pressure, a replica with a large snapshot keeps up to four times the length of that.
     pub tail_bytes: u64,
     /// The most free segments that a busy log keeps besides those 8, and the most garbage that it
-    /// leaves uncleaned besides the usual share. Each is also limited to what the log wrote in the
-    /// last few seconds, and to 1/16 of the capacity.
+    /// leaves uncleaned besides the usual share. Each is also limited by the current rate of
+    /// writes, and to 1/16 of the capacity.
     pub turnover_bytes: u64,
     /// The limit on the files of this log and the other logs of its server, besides the free space of the file system.
     pub quota_bytes: Option<u64>,

@@ -24,6 +24,9 @@ const MAX_VICTIM_COUNT: usize = 256;
 const MAX_PASS_COUNT: u64 = 3;
 /// About the segments that one pass empties if an eighth of each is live.
 const EMPTIED_SEGMENTS_PER_PASS: u64 = 8;
+/// A taken tuple waits up to about a minute for the checkpoint of its taker. Processes save theirs at different
+/// times, so the files of that minute hold the writes of this many seconds as garbage, and empty without a copy.
+const GARBAGE_SECOND_COUNT: u64 = 30;
 /// From [`Pressure::Full`] on, the cleaner allows one byte of garbage for this many live bytes.
 pub(super) const FULL_LIVE_PER_GARBAGE: u64 = 20;
 
@@ -79,7 +82,9 @@ impl LogStore {
         let live_per_garbage =
             if self.get_pressure() >= Pressure::Full { FULL_LIVE_PER_GARBAGE } else { 8 };
         // Recent payloads are likely to be released soon, which frees their files without a copy.
-        let optional_bytes = live_bytes / 8 * 5 + segment_bytes / 2 * 3 + self.get_turnover_bytes();
+        let recent_bytes = (self.estimate_recent_bytes(GARBAGE_SECOND_COUNT).min(2 * live_bytes))
+            .max(self.get_turnover_bytes());
+        let optional_bytes = live_bytes / 8 * 5 + segment_bytes / 2 * 3 + recent_bytes;
         let allowed_bytes = live_bytes / live_per_garbage
             + segment_bytes / 2
             + self.scale_by_put_capacity(optional_bytes);

@@ -10,6 +10,9 @@ use crate::files::FileState;
 use crate::format::FileId;
 use crate::types::WriteTicket;
 
+/// At a constant rate, `Reclaim::recent_written_bytes` is what the log writes in this many seconds.
+const RECENT_SECOND_COUNT: u64 = 4;
+
 #[derive(Default)]
 pub(super) struct Reclaim {
     pub is_due: bool,
@@ -24,7 +27,7 @@ pub(super) struct Reclaim {
 impl Reclaim {
     pub(super) fn resume(&mut self) {
         (self.is_due, self.is_paused) = (true, false);
-        self.recent_written_bytes -= self.recent_written_bytes / 4;
+        self.recent_written_bytes -= self.recent_written_bytes / RECENT_SECOND_COUNT;
     }
 
     pub(super) fn handle_durable_ticket(&mut self, ticket: WriteTicket) {
@@ -95,11 +98,16 @@ impl LogStore {
 
     /// Returns about what the log writes in four seconds, if it can spare that much space.
     pub(super) fn get_turnover_bytes(&self) -> u64 {
+        self.estimate_recent_bytes(RECENT_SECOND_COUNT)
+    }
+
+    /// Returns what the log writes in `second_count` at its current rate, if it can spare that much space.
+    pub(super) fn estimate_recent_bytes(&self, second_count: u64) -> u64 {
         if self.get_pressure() > Pressure::High {
             return 0;
         }
         let limit_bytes = self.options.turnover_bytes.min(self.get_capacity_bytes() / 16);
-        self.reclaim.recent_written_bytes.min(limit_bytes)
+        (self.reclaim.recent_written_bytes * second_count / RECENT_SECOND_COUNT).min(limit_bytes)
     }
 
     /// Returns the newest sealed segment with entries that is not within `recent_bytes` of them.

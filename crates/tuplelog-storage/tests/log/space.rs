@@ -136,6 +136,33 @@ fn recent_garbage_is_cleaned_only_once_the_log_is_idle() {
 }
 
 #[test]
+fn busy_log_waits_for_the_checkpoints_that_release_its_payloads() {
+    const PROCESS_COUNT: usize = 500;
+    let options =
+        Options { segment_bytes: SEGMENT_BYTES, turnover_bytes: 1 << 30, ..Options::tiny() };
+    let mut driver = Driver::create_with(MemoryFileSystem::new(1), options);
+    let mut rng = fastrand::Rng::with_seed(1);
+    // Each process has its own period, and releases what it has taken. Some payloads are never taken.
+    let mut processes = Vec::from_iter((0..PROCESS_COUNT).map(|_| (rng.u32(30..60), Vec::new())));
+    for second in 1..=300 {
+        for _ in 0..64 {
+            let id = driver.put_payload(SHARD, PAYLOAD_BYTES);
+            if rng.f64() > 0.01 {
+                processes[rng.usize(..PROCESS_COUNT)].1.push(id);
+            }
+        }
+        for (_, taken) in processes.iter_mut().filter(|(period, _)| second % *period == 0) {
+            taken.drain(..).for_each(|id| driver.store.release_payload(SHARD, id));
+        }
+        advance_seconds(&mut driver, 1);
+        let usage = driver.store.get_usage();
+        assert!(usage.used_bytes <= 4 * usage.live_bytes + RESERVE_BYTES, "{usage:?}");
+    }
+    let usage = driver.store.get_usage();
+    assert!(usage.cleaned_bytes < usage.written_bytes / 30, "{usage:?}");
+}
+
+#[test]
 fn removed_replica_frees_its_space() {
     let (mut driver, mut live) = (create_driver(None), VecDeque::new());
     (0..500).for_each(|_| put_batch(&mut driver, &mut live));
