@@ -44,6 +44,8 @@ define_timing! {
         disk_sample_interval = heartbeat_interval * 9 / 10;
         /// The least time over which the rate of calls is measured.
         call_rate_window = heartbeat_interval / 2;
+        /// For this long after it has proposed a chunk, a leader keeps releases for the entry of the next.
+        chunk_release_delay = heartbeat_interval / 2;
         /// The time scale of the averages of a server's usual load and of the throughput of
         /// flushes.
         load_average_window = 30 * SECOND;

@@ -1,16 +1,19 @@
 //! The leader of a chunk shard.
 
 mod staging;
+#[cfg(test)]
+mod tests;
 
 use std::time::Instant;
 
 use tuplelog_protocol::admission::Claim;
 use tuplelog_protocol::call::Fence;
-use tuplelog_protocol::chunk::StoreChunk;
+use tuplelog_protocol::chunk::{ChunkId, StoreChunk};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH};
 use tuplelog_protocol::message::{Refusal, Request, Response};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
 use self::staging::StagedSlices;
@@ -32,6 +35,10 @@ pub struct ChunkService {
     /// fences that arrive meanwhile wait, and share the next entry.
     fence_origin: Option<Origin>,
     waiting_fences: Vec<(Origin, Fence)>,
+    /// Until then releases wait for the entry of the next chunk. In a large cluster each has about one chunk, so
+    /// entries of their own would double the messages and syncs of the shard.
+    release_deadline: Instant,
+    waiting_releases: Vec<(Origin, Vec<ChunkId>)>,
 }
 
 impl ChunkService {
@@ -79,6 +86,10 @@ impl ChunkService {
             Request::ApplyFeed(update) => {
                 ChunkCommand::ApplyFeed(leader.state().sessions().filter_feed(update))
             }
+            Request::ReleaseChunks(chunks) if leader.now() < self.release_deadline => {
+                self.waiting_releases.push((origin, chunks));
+                return Ok(());
+            }
             Request::ReleaseChunks(chunks) => ChunkCommand::Release(chunks),
             // An empty list is proposed too, because a deposed leader may lack the chunks.
             Request::ReleaseValue(value) => {
@@ -118,6 +129,12 @@ impl ChunkService {
         }
     }
 
+    fn propose_releases(&mut self, leader: &mut impl Leader<Self>) {
+        for (origin, chunks) in self.waiting_releases.drain(..) {
+            leader.propose(ChunkCommand::Release(chunks), Some(origin));
+        }
+    }
+
     fn store_chunk(
         &mut self,
         leader: &mut impl Leader<Self>,
@@ -131,6 +148,9 @@ impl ChunkService {
             return Ok(());
         }
         self.admission.admit_chunk(leader, origin, &store, claim)?;
+        // A large chunk ends its entry, so the releases come first.
+        self.propose_releases(leader);
+        self.release_deadline = leader.now() + SERVERS.chunk_release_delay;
         leader.propose(ChunkCommand::Store(store), Some(origin));
         Ok(())
     }
@@ -147,6 +167,8 @@ impl Service for ChunkService {
             startup_time: Some(now),
             fence_origin: None,
             waiting_fences: Vec::new(),
+            release_deadline: now,
+            waiting_releases: Vec::new(),
         }
     }
 
@@ -222,11 +244,18 @@ impl Service for ChunkService {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.startup_time.or(self.admission.queue.poll_timeout())
+        let release_timeout = (!self.waiting_releases.is_empty()).then_some(self.release_deadline);
+        [self.startup_time, self.admission.queue.poll_timeout(), release_timeout]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
         self.startup_time = None;
+        if self.release_deadline <= leader.now() {
+            self.propose_releases(leader);
+        }
         self.admission.handle_timeout(leader);
         self.collect_garbage(leader);
     }

@@ -8,6 +8,7 @@ use tuplelog_protocol::admission::Available;
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, StoreId, Term};
 use tuplelog_protocol::message::{Refusal, Request, Response};
+use tuplelog_protocol::timing::SERVERS;
 use tuplelog_service::{Backlog, ConnectionId, Leader, Origin, Service};
 use tuplelog_state::{PayloadChange, StateMachine};
 
@@ -158,7 +159,12 @@ impl<S: Service> AnyShard for Shard<S> {
             let payloads = ids.map(|id| Some(Payload(self.replica.payloads[&id?].clone())));
             return vec![(origin, Ok(Response::Payloads(payloads.collect())))];
         }
+        let is_release = matches!(request, Request::ReleaseChunks(_));
         self.service.handle_request(&mut self.replica, origin, request);
+        // The coordinator of a scenario delivers releases while no time passes.
+        if is_release {
+            return self.handle_timeout(now + SERVERS.chunk_release_delay);
+        }
         self.drain_replies()
     }
 
