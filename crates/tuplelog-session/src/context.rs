@@ -4,12 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use tuplelog_collections::{prefetch_queue, prefetch_value};
-use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
+use tuplelog_protocol::call::{CallHeader, Fence, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::health::Reporter;
-use tuplelog_protocol::ids::{
-    Incarnation, ProcessId, Sequence, ShardId, ShardKind, SpaceId, StoreId,
-};
+use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId, StoreId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{
     ForwardableRequest, Refusal, Request, RequestId, Response, ServerRequest,
@@ -31,6 +29,8 @@ pub(crate) enum Purpose {
     Open,
     Promote,
     Gather,
+    /// A fence of a chunk or checkpoint shard that nothing awaits. Its answer is dropped.
+    BackgroundFence,
     Step(StepRequest),
     Watch {
         slot: usize,
@@ -86,6 +86,8 @@ pub(crate) enum StepRequest {
     Chunk {
         length: usize,
     },
+    /// A background fence that the chunks of the step wait for (R46).
+    Fence,
     /// Waits until a tuple shard gives the chunks a higher priority.
     Demand,
     /// Waits until the capacity for all chunks is reserved.
@@ -167,10 +169,8 @@ struct PendingRequest {
 }
 
 impl PendingRequest {
-    /// Nothing waits for the fence of a checkpoint shard, and its answer is dropped. Its row has no call (R4),
-    /// and it only frees chunks of earlier incarnations (R5), whenever it arrives.
     fn is_background_fence(&self) -> bool {
-        matches!(self.purpose, Purpose::Gather) && self.shard.kind == ShardKind::Checkpoint
+        matches!(self.purpose, Purpose::BackgroundFence)
     }
 }
 
@@ -290,11 +290,38 @@ impl Context {
             }
             return;
         }
+        self.send_to_shards(shards, request, || Purpose::Gather);
+    }
+
+    pub fn send_background_fences(&mut self, shards: &[ShardId], fence: Fence) {
+        self.send_to_shards(shards, &ForwardableRequest::Fence(fence), || Purpose::BackgroundFence);
+    }
+
+    fn send_to_shards(
+        &mut self,
+        shards: &[ShardId],
+        request: &ForwardableRequest,
+        create_purpose: fn() -> Purpose,
+    ) {
         let ids = self.router.send_to_shards(self.now, shards, request);
         let (unanswered_since, sequence) = (Some(self.now), None);
         self.pending.extend(ids.into_iter().zip(shards).map(|(id, &shard)| {
-            (id, PendingRequest { shard, purpose: Purpose::Gather, unanswered_since, sequence })
+            (id, PendingRequest { shard, purpose: create_purpose(), unanswered_since, sequence })
         }));
+    }
+
+    /// Makes the unanswered background fences of the selected shards requests of the current step, and returns
+    /// their number.
+    pub fn adopt_background_fences(&mut self, is_selected: impl Fn(ShardId) -> bool) -> usize {
+        let mut count = 0;
+        for request in self.pending.values_mut() {
+            if request.is_background_fence() && is_selected(request.shard) {
+                request.purpose = Purpose::Step(StepRequest::Fence);
+                request.unanswered_since = Some(self.now);
+                count += 1;
+            }
+        }
+        count
     }
 
     pub fn send_control(&mut self, request: ControlRequest, purpose: Purpose) {

@@ -428,6 +428,7 @@ impl Process {
         match purpose {
             Purpose::Open => unreachable!("the open has completed"),
             Purpose::Revoke => unreachable!("only a failed session revokes its incarnation"),
+            Purpose::BackgroundFence => unreachable!("the context drops that answer"),
             Purpose::Promote => {
                 let promotion = self.promotion.as_mut().expect("a promotion outlasts its commit");
                 let opened = promotion.handle_commit(context, response)?;

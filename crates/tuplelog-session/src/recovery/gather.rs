@@ -1,4 +1,7 @@
 //! The second step of recovery: fencing every shard, and collecting the log of the process.
+//!
+//! Only the fences of the tuple shards are awaited. A commit on a chunk shard waits behind large values, so its row
+//! is read, and its fence follows in the background (R46).
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -52,7 +55,7 @@ impl GatheredLog {
 #[derive(Clone, Copy)]
 enum Round {
     /// The fences stop the log from growing, so one round gives the rows and the determinants.
-    Fence,
+    Fence(Fence),
     /// Without fences the shards answer at different points of a growing log. So a read-only
     /// replay first reads the rows, which fix a frontier.
     ReadRows,
@@ -67,6 +70,8 @@ pub(crate) struct Gather {
     round: Round,
     /// The shards that the second round of a read-only replay reads.
     tuple_shards: Vec<ShardId>,
+    /// The shards that are fenced once the log is complete.
+    background_shards: Vec<ShardId>,
     pending_count: usize,
     kept_payload_bytes: usize,
     /// What the log has of the call at the restore point.
@@ -76,6 +81,8 @@ pub(crate) struct Gather {
 impl Gather {
     pub fn start(context: &mut Context, opened: &Opened, restore_point: LastCall) -> Self {
         let trim_point = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
+        let Context { space, process, incarnation, .. } = *context;
+        let fence = Fence { space, process, incarnation, checkpoint: trim_point };
         let mut gather = Self {
             log: GatheredLog {
                 restore_point,
@@ -87,34 +94,47 @@ impl Gather {
                 accepts_divergence: opened.accepts_divergence,
             },
             trim_point,
-            round: if context.is_read_only() { Round::ReadRows } else { Round::Fence },
+            round: if context.is_read_only() { Round::ReadRows } else { Round::Fence(fence) },
             tuple_shards: Vec::new(),
+            background_shards: Vec::new(),
             pending_count: 0,
             kept_payload_bytes: 0,
             part_counts: CallPartCounts::default(),
         };
-        let Context { space, process, incarnation, .. } = *context;
-        let request = match gather.round {
-            Round::Fence if incarnation == Incarnation(1) => return gather,
-            _ if context.options.mode == OpenMode::ReadOnly => return gather,
-            Round::Fence => ForwardableRequest::Fence(Fence {
-                space,
-                process,
-                incarnation,
-                checkpoint: trim_point,
-            }),
-            _ => ForwardableRequest::Gather { process, start: END_OF_LOG },
-        };
-        let has_needed_row = |shard: &ShardId| match (gather.round, shard.kind) {
-            (Round::Fence, _) | (_, ShardKind::Tuple) => true,
-            // Such a row shows only a put that no tuple shard has. That promotes a standby, which then fences (R23).
-            (_, ShardKind::Chunk) => !context.is_standby(),
-            // The rows of a checkpoint shard have no call (R4).
-            (_, ShardKind::Checkpoint | ShardKind::Control) => false,
-        };
-        let shards = Vec::from_iter(opened.space.shards().filter(has_needed_row));
-        gather.request_pages(context, &shards, &request);
+        match gather.round {
+            Round::Fence(_) if incarnation == Incarnation(1) => {}
+            Round::Fence(_) => gather.send_fences(context, opened, fence),
+            _ if context.options.mode == OpenMode::ReadOnly => {}
+            _ => {
+                let has_needed_row = |shard: &ShardId| match shard.kind {
+                    ShardKind::Tuple => true,
+                    // Such a row shows only a put that no tuple shard has. That promotes a standby, which then fences (R23).
+                    ShardKind::Chunk => !context.is_standby(),
+                    // The rows of a checkpoint shard have no call (R4).
+                    ShardKind::Checkpoint | ShardKind::Control => false,
+                };
+                let shards = Vec::from_iter(opened.space.shards().filter(has_needed_row));
+                gather.request_rows(context, &shards);
+            }
+        }
         gather
+    }
+
+    /// An earlier incarnation can still store the chunks of its last put after a row was read. That is harmless
+    /// if this one repeats the put, so the fences are awaited wherever the program may have changed (R25, R26).
+    fn send_fences(&mut self, context: &mut Context, opened: &Opened, fence: Fence) {
+        let awaits_chunk_fences = opened.accepts_divergence || opened.is_barrier_closed;
+        let (awaited_shards, background_shards): (Vec<_>, Vec<_>) =
+            opened.space.shards().partition(|shard| match shard.kind {
+                ShardKind::Tuple | ShardKind::Control => true,
+                ShardKind::Chunk => awaits_chunk_fences,
+                // Its row has no call (R4), and its fence frees only chunks of earlier incarnations (R5).
+                ShardKind::Checkpoint => false,
+            });
+        self.request_pages(context, &awaited_shards, &ForwardableRequest::Fence(fence));
+        let chunk_shards = background_shards.iter().filter(|shard| shard.kind == ShardKind::Chunk);
+        self.request_rows(context, &Vec::from_iter(chunk_shards.copied()));
+        self.background_shards = background_shards;
     }
 
     pub fn is_complete(&self) -> bool {
@@ -158,11 +178,14 @@ impl Gather {
             return Err(reject_response(shard, "a session row"));
         };
         self.pending_count -= 1;
-        self.check_untrimmed(context, &page)?;
+        self.check_untrimmed(context, shard, &page)?;
         match self.round {
-            Round::Fence => {
+            Round::Fence(fence) => {
                 self.log.rows.insert(shard, page.last_call);
                 self.add_page(context, shard, page, END_OF_LOG.sequence);
+                if self.is_complete() {
+                    context.send_background_fences(&self.background_shards, fence);
+                }
             }
             Round::ReadRows => self.add_row(context, shard, page.last_call),
             Round::ReadDeterminants { frontier } => self.add_page(context, shard, page, frontier),
@@ -172,13 +195,13 @@ impl Gather {
 
     /// Only a fence is refused for an old incarnation. A later page is answered whatever has
     /// happened since, and its row tells whether determinants may be missing from it.
-    fn check_untrimmed(&self, context: &Context, page: &Gathered) -> Result<(), Error> {
+    fn check_untrimmed(&self, context: &Context, shard: ShardId, page: &Gathered) -> Result<(), Error> {
         match self.round {
-            Round::Fence if page.incarnation > context.incarnation => {
+            Round::Fence(_) if page.incarnation > context.incarnation => {
                 Err(context.convert_refusal(Refusal::Fenced { current: page.incarnation }))
             }
             // The fence created a row, and only the end of the process removes it.
-            Round::Fence if page.incarnation < context.incarnation => {
+            Round::Fence(_) if page.incarnation < context.incarnation && !self.background_shards.contains(&shard) => {
                 Err(context.convert_refusal(Refusal::Finished))
             }
             _ if page.checkpoint.sequence > self.log.restore_point.sequence => {
@@ -232,15 +255,18 @@ impl Gather {
         }
     }
 
+    fn request_rows(&mut self, context: &mut Context, shards: &[ShardId]) {
+        let request = ForwardableRequest::Gather { process: context.process, start: END_OF_LOG };
+        self.request_pages(context, shards, &request);
+    }
+
     fn request_pages(
         &mut self,
         context: &mut Context,
         shards: &[ShardId],
         request: &ForwardableRequest,
     ) {
-        // The context drops the answers of checkpoint shards.
-        self.pending_count +=
-            shards.iter().filter(|shard| shard.kind != ShardKind::Checkpoint).count();
+        self.pending_count += shards.len();
         context.send_gathers(shards, request);
     }
 

@@ -232,7 +232,7 @@ fn deadline_applies_to_a_flush_only_while_the_program_waits_for_it() {
 }
 
 #[test]
-fn recovery_does_not_wait_for_the_fences_of_checkpoint_shards() {
+fn recovery_does_not_wait_for_the_fences_of_chunk_and_checkpoint_shards() {
     let mut opened = create_opened(2);
     opened.space.checkpoint_shard_count = 2;
     let checkpoint_shards = [0, 1].map(|number| ShardId { kind: ShardKind::Checkpoint, number });
@@ -245,12 +245,12 @@ fn recovery_does_not_wait_for_the_fences_of_checkpoint_shards() {
     });
     script.session.handle_message(script.now, SERVER, ServerMessage::LeadersChanged(routes.into()));
     script.advance_time(Duration::from_millis(10));
-    let fences = script.take_matching(|request| matches!(request, Request::Fence(_)));
-    let (unanswered, others): (Vec<_>, Vec<_>) =
-        fences.into_iter().partition(|fence| fence.shard.kind == ShardKind::Checkpoint);
-    assert_eq!(unanswered.len(), 2);
     let page = Gathered { incarnation: script.session.incarnation(), ..Gathered::default() };
-    others.iter().for_each(|fence| script.reply(fence, Response::Gathered(page.clone())));
+    let awaited = script.take_requests();
+    awaited.iter().for_each(|request| script.reply(request, Response::Gathered(page.clone())));
+    let unanswered = script.take_matching(|request| matches!(request, Request::Fence(_)));
+    let kinds = Vec::from_iter(unanswered.iter().map(|fence| fence.shard.kind));
+    assert_eq!(kinds, [[ShardKind::Chunk; 2], [ShardKind::Checkpoint; 2]].concat());
     script.answer_fences(|_| unreachable!());
     assert!(matches!(script.take_events()[..], [Event::Opened { .. }]));
 

@@ -6,7 +6,7 @@ use tuplelog_protocol::call::{Determinant, Gathered, LastCall};
 use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::group::GroupSpec;
-use tuplelog_protocol::ids::{Incarnation, StoreId, Term};
+use tuplelog_protocol::ids::{Incarnation, ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
     Channel, ClientMessageBody, Refusal, Request, Response, ServerMessage,
 };
@@ -16,7 +16,7 @@ use tuplelog_session::{Call, Durability, Endpoint, Error, Event};
 
 use crate::payloads::accept_chunks;
 use crate::script::{
-    SERVER, Script, Sent, create_opened, create_options, create_take, inline, is_report,
+    SERVER, Script, Sent, create_opened, create_options, create_take, inline, is_fence_or_row_read, is_report,
 };
 
 pub fn create_lock_take() -> Call {
@@ -192,6 +192,29 @@ fn backup_that_lacks_a_replayed_call_or_the_open_is_detected() {
 }
 
 #[test]
+fn r46_row_of_a_chunk_shard_without_its_fence_shows_no_restore() {
+    let (_, page) = run_take(&mut Script::open());
+    let row = Gathered { determinants: Vec::new(), ..page };
+    let mut script = Script::start(create_options(), create_opened(2));
+    for request in script.take_requests() {
+        let page = match request.shard == ShardId::chunk(0) {
+            true => row.clone(),
+            false => Gathered { incarnation: Incarnation(2), ..Gathered::default() },
+        };
+        script.reply(&request, Response::Gathered(page));
+    }
+    script.take_requests();
+    script.break_connection();
+    script.advance_time(Duration::from_millis(100));
+    let check = script.take_request();
+    assert_eq!(check.shard, ShardId::chunk(0));
+
+    script.reply(&check, Response::Gathered(row));
+
+    assert_eq!(script.session.failure(), None);
+}
+
+#[test]
 fn restore_is_detected_although_no_connection_has_reported_its_end() {
     let mut script = Script::open();
     let (take, _) = run_take(&mut script);
@@ -336,9 +359,10 @@ fn take_is_revoked_on_a_new_leader_although_the_old_one_is_silent() {
 #[test]
 fn fences_of_a_successor_are_repeated_only_if_the_servers_still_have_its_open() {
     let is_fence = |request: &Request| matches!(request, Request::Fence(_));
-    for (stored_incarnation, expected_count) in [(2, 5), (1, 0)] {
+    for (stored_incarnation, expected_count) in [(2, 3), (1, 0)] {
         let mut script = Script::start(create_options(), create_opened(2));
-        assert_eq!(script.take_matching(is_fence).len(), 5);
+        assert_eq!(script.take_matching(is_fence).len(), 3);
+        script.take_matching(is_fence_or_row_read);
         script.break_connection();
         script.advance_time(Duration::from_millis(100));
         let check = script.take_request();
@@ -413,7 +437,9 @@ fn fences_go_to_a_new_relay_only_if_the_servers_still_have_the_open() {
         let announcement = ServerMessage::LeadersChanged(routes.collect());
         script.session.handle_message(script.now, SERVER, announcement);
         script.break_connection();
-        script.reply(&open, ControlResponse::Opened(create_opened(2)).into());
+        // An accepted divergence fences the chunk shards together with the tuple shards.
+        let opened = Opened { accepts_divergence: true, ..create_opened(2) };
+        script.reply(&open, ControlResponse::Opened(opened).into());
         let check = script.take_request();
 
         script.reply(&check, ControlResponse::Opened(create_opened(stored_incarnation)).into());

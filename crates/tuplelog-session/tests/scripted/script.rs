@@ -180,12 +180,15 @@ impl Script {
         Self::open_with(create_options(), create_opened(1))
     }
 
-    /// Answers each fence with the page that `get_page` returns, and then the frontier report.
+    /// Answers each fence and each read of a row with the page that `get_page` returns, then the background
+    /// fences likewise, and then the frontier report.
     pub fn answer_fences(&mut self, get_page: impl Fn(ShardId) -> Gathered) {
         let incarnation = self.session.incarnation();
-        for fence in self.take_matching(|request| matches!(request, Request::Fence(_))) {
-            let page = Gathered { incarnation, ..get_page(fence.shard) };
-            self.reply(&fence, Response::Gathered(page));
+        for _ in 0..2 {
+            for fence in self.take_matching(is_fence_or_row_read) {
+                let page = Gathered { incarnation, ..get_page(fence.shard) };
+                self.reply(&fence, Response::Gathered(page));
+            }
         }
         if let Some(report) = self.take_matching(is_report).pop() {
             self.reply(&report, Response::Done);
@@ -309,6 +312,13 @@ impl Script {
             Some(Event::Failed(error)) => error,
             event => panic!("expected a failure, found {event:?}"),
         }
+    }
+}
+
+pub fn is_fence_or_row_read(request: &Request) -> bool {
+    match request {
+        Request::Gather { start, .. } => start.sequence.0 == u64::MAX,
+        request => matches!(request, Request::Fence(_)),
     }
 }
 

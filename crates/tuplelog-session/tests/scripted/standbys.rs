@@ -103,7 +103,8 @@ fn r23_call_during_such_a_promotion_waits_for_the_fences() {
         script.assert_no_request();
         let page = Gathered { incarnation: script.session.incarnation(), ..Gathered::default() };
         fences.iter().for_each(|fence| script.reply(fence, Response::Gathered(page.clone())));
-        script.assert_no_request();
+        let requests = script.take_requests();
+        assert!(requests.iter().all(|sent| matches!(sent.request, Request::Fence(_))));
         script.answer_fences(|_| Gathered::default());
         if call == Call::Finish {
             commit_flush(&mut script);
