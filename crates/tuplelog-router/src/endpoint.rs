@@ -61,4 +61,10 @@ pub trait Endpoint {
 
     /// Returns the next message to send.
     fn poll_transmit(&mut self) -> Option<Transmit>;
+
+    /// Returns a connection that a later message will probably need, so that its handshake overlaps the
+    /// wait for that message. The driver may ignore it.
+    fn poll_expected_connection(&mut self) -> Option<(StoreId, Channel)> {
+        None
+    }
 }

@@ -15,6 +15,7 @@ use tuplelog_protocol::message::{
 
 use crate::config::RouterConfig;
 use crate::endpoint::{Endpoint, Transmit};
+use crate::router::fan_out::{count_groups, get_group};
 
 /// The answer of a leader to a forwarded call.
 #[derive(Debug)]
@@ -56,6 +57,8 @@ pub struct Forwarder<T> {
     batch: VecDeque<Transmit>,
     next_batch_at: Instant,
     next_expiry_check_at: Instant,
+    next_connection_check_at: Instant,
+    expected_stores: Vec<StoreId>,
     transmits: VecDeque<Transmit>,
     replies: VecDeque<ForwardedReply<T>>,
 }
@@ -71,6 +74,8 @@ impl<T> Forwarder<T> {
             batch: VecDeque::new(),
             next_batch_at: now,
             next_expiry_check_at: now,
+            next_connection_check_at: now,
+            expected_stores: Vec::new(),
             transmits: VecDeque::new(),
             replies: VecDeque::new(),
         }
@@ -87,6 +92,26 @@ impl<T> Forwarder<T> {
         let entry = Entry { token, created_at: now, message: Arc::downgrade(&message), waiter };
         self.entries.push_back(Some(entry));
         self.batch.push_back(Transmit { store: leader, channel: Channel::Interactive, message });
+    }
+
+    /// Connects to the servers whose fences `own_store` would relay, so that a recovery waits for no handshake
+    /// between servers. It does nothing within `suspicion_duration` of the last time.
+    pub fn connect_group(
+        &mut self,
+        now: Instant,
+        own_store: StoreId,
+        list_stores: impl FnOnce() -> Vec<StoreId>,
+    ) {
+        if now < self.next_connection_check_at {
+            return;
+        }
+        self.next_connection_check_at = now + self.config.suspicion_duration;
+        let mut stores = list_stores();
+        // Clients count only the leaders, so their groups may be twice as large.
+        let group_count = count_groups(&self.config, stores.len() / 2);
+        let own_group = get_group(own_store, group_count);
+        stores.retain(|&store| store != own_store && get_group(store, group_count) == own_group);
+        self.expected_stores = stores;
     }
 
     /// Withdraws the unanswered calls that may block and whose token `is_selected`.
@@ -149,5 +174,9 @@ impl<T> Endpoint for Forwarder<T> {
 
     fn poll_transmit(&mut self) -> Option<Transmit> {
         self.transmits.pop_front()
+    }
+
+    fn poll_expected_connection(&mut self) -> Option<(StoreId, Channel)> {
+        Some((self.expected_stores.pop()?, Channel::Interactive))
     }
 }

@@ -246,6 +246,23 @@ fn forwarder_batches_calls_and_returns_each_reply_once_to_its_sender() {
 }
 
 #[test]
+fn forwarder_connects_to_the_servers_of_its_group_and_not_for_each_request() {
+    let now = Instant::now();
+    for (store_count, expected_counts) in [(60, 59..=59), (1000, 32..=96)] {
+        let mut forwarder = Forwarder::<char>::new(now, 0);
+        let stores = Vec::from_iter(
+            (0..store_count).map(|seed| StoreId(fastrand::Rng::with_seed(seed).u64(..))),
+        );
+        let mut count_connections = || {
+            forwarder.connect_group(now, stores[0], || stores.clone());
+            std::iter::from_fn(|| forwarder.poll_expected_connection()).count()
+        };
+        assert!(expected_counts.contains(&count_connections()));
+        assert_eq!(count_connections(), 0);
+    }
+}
+
+#[test]
 fn forwarder_forgets_an_unanswered_call_once_its_message_has_left() {
     let now = Instant::now();
     let mut forwarder = Forwarder::new(now, 0);

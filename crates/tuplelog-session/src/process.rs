@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, RecoveryProgress};
-use tuplelog_protocol::ids::{CheckpointId, Digest, DigestBuilder, Incarnation, Sequence, ShardId};
+use tuplelog_protocol::ids::{
+    CheckpointId, Digest, DigestBuilder, Incarnation, Sequence, ShardId, ShardKind,
+};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::peer::CheckpointLabel;
 use tuplelog_protocol::tuple::ArgumentError;
@@ -746,6 +748,14 @@ impl Process {
 
     fn report_frontier(&self, context: &mut Context, log: &GatheredLog) {
         context.record_gathered_log(log);
+        // The frontier call may be sent again, and the next call often has the same key.
+        let tuple_rows = log.rows.iter().filter(|(shard, _)| shard.kind == ShardKind::Tuple);
+        if let Some((&shard, row)) = tuple_rows.max_by_key(|(_, row)| row.sequence)
+            && row.sequence > Sequence(0)
+            && !context.is_read_only()
+        {
+            context.expect_request(shard);
+        }
         let progress = RecoveryProgress::Replaying {
             frontier: log.get_frontier(),
             replay_bytes: log.measure_match_bytes(),

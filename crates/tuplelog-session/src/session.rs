@@ -604,6 +604,10 @@ impl Endpoint for Session {
         }
         self.context.poll_transmit()
     }
+
+    fn poll_expected_connection(&mut self) -> Option<(StoreId, Channel)> {
+        self.context.rollback_detector.expected_connections.pop_first()
+    }
 }
 
 impl fmt::Debug for Session {

@@ -17,8 +17,18 @@ use tuplelog_protocol::message::{
 };
 
 use super::Router;
+use crate::config::RouterConfig;
 use crate::endpoint::Transmit;
 use crate::pending::PendingRequest;
+
+/// With a power of two, clients that know slightly different leaders form the same groups.
+pub(crate) fn count_groups(config: &RouterConfig, leader_count: usize) -> u64 {
+    leader_count.div_ceil(config.fan_out_group_size).next_power_of_two() as u64
+}
+
+pub(crate) fn get_group(store: StoreId, group_count: u64) -> u64 {
+    FxBuildHasher.hash_one(store) % group_count
+}
 
 impl Router {
     /// Like [`Self::send`] for each of `shards`. Returns the ids in that order.
@@ -77,12 +87,10 @@ impl Router {
         if leaders.len() < self.config.min_fan_out_leader_count {
             return BTreeMap::new();
         }
-        // With a power of two, clients that know slightly different leaders form the same groups.
-        let group_count =
-            leaders.len().div_ceil(self.config.fan_out_group_size).next_power_of_two() as u64;
+        let group_count = count_groups(&self.config, leaders.len());
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for leader in leaders {
-            groups.entry(FxBuildHasher.hash_one(leader) % group_count).or_default().push(leader);
+            groups.entry(get_group(leader, group_count)).or_default().push(leader);
         }
         let mut relays = BTreeMap::new();
         for group in groups.into_values() {

@@ -6,7 +6,7 @@
 //! The request is sent again when the term changes or the connection breaks.
 
 mod failures;
-mod fan_out;
+pub(crate) mod fan_out;
 mod forwarding;
 mod heartbeats;
 mod links;

@@ -7,7 +7,8 @@ use std::task::Poll;
 use std::time::Instant;
 
 use tokio::sync::mpsc::UnboundedReceiver;
-use tuplelog_protocol::message::ServerMessage;
+use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::message::{ForwardableRequest, ServerMessage};
 use tuplelog_router::{ForwardedReply, Forwarder};
 use tuplelog_transport::{Dialer, Driver};
 
@@ -16,6 +17,7 @@ use super::mailboxes::{ForwardOrigin, ForwarderMessage, Mailboxes, NetworkMessag
 
 pub(super) async fn forward_calls(
     mut inbox: UnboundedReceiver<ForwarderMessage>,
+    store: StoreId,
     dialer: Dialer,
     mailboxes: Arc<Mailboxes>,
 ) -> Result<(), ServerError> {
@@ -28,6 +30,11 @@ pub(super) async fn forward_calls(
                 // The driver keeps a link for each store, so a client may not invent one.
                 ForwarderMessage::Call(call, _) if dialer.get_address(call.leader).is_none() => {}
                 ForwarderMessage::Call(call, sender) => {
+                    // Every worker sends such a request at its start, long before a recovery.
+                    if matches!(call.request, ForwardableRequest::Control(_)) {
+                        forwarder
+                            .connect_group(Instant::now(), store, || dialer.list_known_stores());
+                    }
                     forwarder.forward_request(Instant::now(), call, sender)
                 }
                 ForwarderMessage::Disconnected(connection) => {

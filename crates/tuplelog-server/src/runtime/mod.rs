@@ -271,7 +271,12 @@ fn run_store(
         }
         let (forwarder_dialer, forwarder_mailboxes) = (dialer.clone(), Arc::clone(&mailboxes));
         spawn_async_thread(scope, &mailboxes, "forwarder".into(), move || {
-            forwarding::forward_calls(inboxes.forwarder, forwarder_dialer, forwarder_mailboxes)
+            forwarding::forward_calls(
+                inboxes.forwarder,
+                store,
+                forwarder_dialer,
+                forwarder_mailboxes,
+            )
         });
         if let Some(listener) = metrics_listener {
             let metrics = Arc::clone(&metrics);

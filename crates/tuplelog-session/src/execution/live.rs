@@ -165,6 +165,10 @@ impl LiveStep {
                 let discard_shards = self.unsent_discards.iter().map(|(shard, _)| *shard);
                 upload.list_shards().chain(discard_shards).any(|other| other == shard)
             });
+            let waiting_shards = upload.list_shards().filter(|_| self.pending_fence_count > 0);
+            for shard in tuples.iter().map(|(shard, _)| *shard).chain(waiting_shards) {
+                context.expect_request(shard);
+            }
             upload.set_priorities(priorities);
             self.phase = Some(Box::new(StepPhase::Upload { upload, tuples, selectors }));
         }

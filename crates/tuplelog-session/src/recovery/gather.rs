@@ -195,13 +195,21 @@ impl Gather {
 
     /// Only a fence is refused for an old incarnation. A later page is answered whatever has
     /// happened since, and its row tells whether determinants may be missing from it.
-    fn check_untrimmed(&self, context: &Context, shard: ShardId, page: &Gathered) -> Result<(), Error> {
+    fn check_untrimmed(
+        &self,
+        context: &Context,
+        shard: ShardId,
+        page: &Gathered,
+    ) -> Result<(), Error> {
         match self.round {
             Round::Fence(_) if page.incarnation > context.incarnation => {
                 Err(context.convert_refusal(Refusal::Fenced { current: page.incarnation }))
             }
             // The fence created a row, and only the end of the process removes it.
-            Round::Fence(_) if page.incarnation < context.incarnation && !self.background_shards.contains(&shard) => {
+            Round::Fence(_)
+                if page.incarnation < context.incarnation
+                    && !self.background_shards.contains(&shard) =>
+            {
                 Err(context.convert_refusal(Refusal::Finished))
             }
             _ if page.checkpoint.sequence > self.log.restore_point.sequence => {

@@ -12,7 +12,7 @@
 //! The second way says nothing about the chunks of a flush in progress, so that flush starts again.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use tuplelog_collections::{prefetch_address, prefetch_value};
@@ -95,6 +95,8 @@ pub(crate) struct RollbackDetector {
     last_call: AcknowledgedCall,
     /// Whether each connection is verified that has been used since its last disconnect.
     connections: BTreeMap<(StoreId, Channel), bool>,
+    /// Those that the driver may open before their first message. That verifies none.
+    pub expected_connections: BTreeSet<(StoreId, Channel)>,
     last_sender: Option<StoreId>,
     check: Option<Check>,
     repetition_count: u32,
@@ -162,6 +164,15 @@ impl Context {
             Some((_, known_count)) => *known_count = count.max(*known_count),
             None => call.determinant_counts.push((shard, count)),
         }
+    }
+
+    /// Connects to the leader of `shard` ahead of a request.
+    pub fn expect_request(&mut self, shard: ShardId) {
+        let leader = self.router.get_route(shard).and_then(|route| route.leader);
+        let RollbackDetector { connections, expected_connections, .. } =
+            &mut self.rollback_detector;
+        let connection = leader.map(|leader| (leader, shard.kind.into()));
+        expected_connections.extend(connection.filter(|key| !connections.contains_key(key)));
     }
 
     /// Sends a read to a tuple shard of the last call, which refuses it if the process has been finished.
@@ -279,8 +290,12 @@ impl Context {
         let detector = &mut self.rollback_detector;
         let is_continuous = detector.last_sender.is_some_and(|store| detector.is_verified(store));
         let check = detector.check.as_mut().expect("a check outlasts its requests");
-        let AcknowledgedCall { sequence, incarnation, ref mut determinant_counts, ref unfenced_shards } =
-            check.unconfirmed;
+        let AcknowledgedCall {
+            sequence,
+            incarnation,
+            ref mut determinant_counts,
+            ref unfenced_shards,
+        } = check.unconfirmed;
         let index = determinant_counts.iter().position(|(other, _)| *other == shard);
         let index = index.expect("a shard has one request until it has confirmed its part");
         let has_call = match response {
@@ -400,6 +415,7 @@ impl Context {
                 return Some(transmit);
             }
             detector.max_deferred_id = detector.max_deferred_id.max(transmit.message.id);
+            detector.expected_connections.insert(connection);
             detector.deferred_writes.push_back(transmit);
             detector.deferred_since.get_or_insert(self.now);
             if detector.check.is_none() {

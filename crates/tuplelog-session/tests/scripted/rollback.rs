@@ -16,7 +16,8 @@ use tuplelog_session::{Call, Durability, Endpoint, Error, Event};
 
 use crate::payloads::accept_chunks;
 use crate::script::{
-    SERVER, Script, Sent, create_opened, create_options, create_take, inline, is_fence_or_row_read, is_report,
+    SERVER, Script, Sent, create_opened, create_options, create_take, inline, is_fence_or_row_read,
+    is_report,
 };
 
 pub fn create_lock_take() -> Call {
@@ -448,6 +449,29 @@ fn fences_go_to_a_new_relay_only_if_the_servers_still_have_the_open() {
             .filter(|sent| matches!(sent.message.body, ClientMessageBody::Forward(_)));
         assert_eq!(relayed.count(), expected_count);
     }
+}
+
+#[test]
+fn connection_opens_during_its_check_and_during_the_report_of_the_frontier() {
+    let mut script = Script::open();
+    let (take, page) = run_take(&mut script);
+    script.break_connection();
+    script.start_call(create_lock_take());
+    script.assert_no_call();
+    assert_eq!(script.session.poll_expected_connection(), Some((SERVER, Channel::Interactive)));
+
+    let mut script = Script::start(create_options(), create_opened(2));
+    let requests = script.take_requests();
+    let (frontier_requests, others): (Vec<_>, Vec<_>) =
+        requests.into_iter().partition(|request| request.shard == take.shard);
+    let incarnation = Incarnation(2);
+    script.reply(&frontier_requests[0], Response::Gathered(Gathered { incarnation, ..page }));
+    script.move_leader(&take);
+    for request in others {
+        script.reply(&request, Response::Gathered(Gathered { incarnation, ..Gathered::default() }));
+    }
+    let leader = script.session.poll_expected_connection().map(|(store, _)| store);
+    assert!(leader.is_some_and(|leader| leader != SERVER));
 }
 
 #[test]

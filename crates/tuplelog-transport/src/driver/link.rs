@@ -194,6 +194,22 @@ impl Link {
         matches!(&self.state, State::Open(link) if dialer.get_address(self.store) != Some(link.address))
     }
 
+    /// Starts an attempt to connect, unless the link has one, is open or waits for its backoff. Returns whether it
+    /// has started one, which [`Self::poll`] continues.
+    pub fn connect_if_closed(&mut self, now: Instant, dialer: &Dialer) -> bool {
+        let State::Closed { retry_at } = self.state else { return false };
+        if retry_at.is_some_and(|retry_at| now < retry_at) {
+            return false;
+        }
+        let (dialer, store) = (dialer.clone(), self.store);
+        let (purpose, repetition) = (Purpose::Requests(self.channel), self.syn_repetition);
+        let attempt =
+            async move { dialer.connect_with_repetition(store, purpose, repetition).await };
+        (self.attempted_at, self.used_at) = (now, now);
+        self.state = State::Connecting(attempt.boxed(), SilenceTimer::start(now));
+        true
+    }
+
     /// Connects if needed, writes the queued messages, and passes on those that have arrived.
     /// `received_at` is the time of the last message on any link.
     pub fn poll(
@@ -204,19 +220,12 @@ impl Link {
         sockets: &mut DatagramSockets,
         handle_message: impl FnMut(ServerMessage),
     ) -> Result<Activity, Disconnect> {
-        if let State::Closed { retry_at } = self.state
+        if matches!(self.state, State::Closed { .. })
             && !self.messages.is_empty()
+            && !self.connect_if_closed(now, dialer)
         {
-            if retry_at.is_some_and(|retry_at| now < retry_at) {
-                self.messages.clear();
-                return Err(Disconnect::Backoff);
-            }
-            let (dialer, store) = (dialer.clone(), self.store);
-            let (purpose, repetition) = (Purpose::Requests(self.channel), self.syn_repetition);
-            let attempt =
-                async move { dialer.connect_with_repetition(store, purpose, repetition).await };
-            self.attempted_at = now;
-            self.state = State::Connecting(attempt.boxed(), SilenceTimer::start(now));
+            self.messages.clear();
+            return Err(Disconnect::Backoff);
         }
         self.poll_connection(now, sockets, handle_message).map_err(|cause| {
             self.messages.clear();

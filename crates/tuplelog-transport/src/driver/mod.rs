@@ -206,18 +206,29 @@ impl<E: Endpoint> Driver<E> {
     /// in `sources`, so that each writes all of its messages at once. Returns whether it listed any.
     fn queue_transmits(&mut self, now: Instant, sources: &mut Sources) -> bool {
         while let Some(Transmit { store, channel, message }) = self.endpoint.poll_transmit() {
-            let index = *self.link_indexes.entry((store, channel)).or_insert(self.links.len());
-            if index == self.links.len() {
-                let waker = self.ready_list.create_waker(Source::Link(index));
-                self.links.push(Link::new(now, store, channel, PathId(index as u64), waker));
-            }
+            let index = self.find_or_create_link(now, store, channel);
             match self.links[index].send_message(now, message, &self.datagrams) {
                 Delivery::Sent => self.track_timeout(index),
                 Delivery::Queued if sources.contains(&Source::Link(index)) => {}
                 Delivery::Queued => sources.push(Source::Link(index)),
             }
         }
+        while let Some((store, channel)) = self.endpoint.poll_expected_connection() {
+            let index = self.find_or_create_link(now, store, channel);
+            if self.links[index].connect_if_closed(now, &self.dialer) {
+                sources.push(Source::Link(index));
+            }
+        }
         !sources.is_empty()
+    }
+
+    fn find_or_create_link(&mut self, now: Instant, store: StoreId, channel: Channel) -> usize {
+        let index = *self.link_indexes.entry((store, channel)).or_insert(self.links.len());
+        if index == self.links.len() {
+            let waker = self.ready_list.create_waker(Source::Link(index));
+            self.links.push(Link::new(now, store, channel, PathId(index as u64), waker));
+        }
+        index
     }
 
     /// `arm_timer` removes the link again if it has no timeout.
@@ -324,6 +335,10 @@ impl<E: Endpoint> Driver<E> {
         let Some(discovery) = &mut self.discovery else { return };
         let waker = self.ready_list.create_waker(Source::Discovery);
         match discovery.poll_unpin(&mut Context::from_waker(&waker)) {
+            // A worker has the addresses of its agent, so it need not wait for the handshake with a seed.
+            Poll::Pending if self.servers.is_empty() && self.dialer.has_found_store() => {
+                self.report_servers(now)
+            }
             Poll::Pending => {}
             Poll::Ready(Ok(())) => {
                 self.discovery = None;

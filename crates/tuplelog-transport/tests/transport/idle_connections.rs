@@ -20,10 +20,14 @@ struct Client {
     transmits: Vec<Transmit>,
     unanswered_stores: BTreeSet<StoreId>,
     connected_stores: BTreeSet<StoreId>,
+    expected_store: Option<StoreId>,
+    has_servers: bool,
 }
 
 impl Endpoint for Client {
-    fn handle_servers(&mut self, _: Instant, _: Vec<StoreId>) {}
+    fn handle_servers(&mut self, _: Instant, _: Vec<StoreId>) {
+        self.has_servers = true;
+    }
 
     fn handle_message(&mut self, _: Instant, from: StoreId, _: ServerMessage) {
         self.unanswered_stores.remove(&from);
@@ -46,6 +50,10 @@ impl Endpoint for Client {
     fn poll_transmit(&mut self) -> Option<Transmit> {
         self.transmits.pop()
     }
+
+    fn poll_expected_connection(&mut self) -> Option<(StoreId, Channel)> {
+        Some((self.expected_store.take()?, Channel::Interactive))
+    }
 }
 
 fn send_request(client: &mut Client, store: StoreId, body: ClientMessageBody) {
@@ -63,6 +71,40 @@ async fn complete_request(driver: &mut Driver<Client>, store: StoreId) {
         if is_unanswered { Poll::Pending } else { Poll::Ready(()) }
     }))
     .await;
+}
+
+#[tokio::test]
+async fn expected_connection_opens_without_a_message() {
+    let cluster = Cluster::create();
+    let (listener, _publication) = cluster.listen(StoreId(1));
+    let client = Client { expected_store: Some(StoreId(1)), ..Client::default() };
+    let mut driver = Driver::new(cluster.create_dialer("client"), client);
+    let drive = poll_fn(|context| {
+        driver.poll(context).unwrap();
+        Poll::<()>::Pending
+    });
+    let accept = async { listener.accept().await.handshake().await.unwrap() };
+
+    tokio::select! {
+        () = drive => unreachable!(),
+        accepted = await_bounded(accept) => assert!(accepted.is_some()),
+    }
+}
+
+#[tokio::test]
+async fn inherited_addresses_are_used_before_a_seed_answers() {
+    let cluster = Cluster::create();
+    let silent_seed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent_seed.local_addr().unwrap();
+    cluster.use_only_seeds(&[address]);
+    let dialer = cluster.create_dialer("client");
+    let prefix = dialer.export_addresses().unwrap();
+    dialer.import_addresses(&format!("{prefix} {}={address}", StoreId(1)));
+    let mut driver = Driver::new(dialer, Client::default());
+
+    poll_fn(|context| Poll::Ready(driver.poll(context))).await.unwrap();
+
+    assert!(driver.endpoint().has_servers);
 }
 
 #[tokio::test]
