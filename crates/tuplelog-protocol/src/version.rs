@@ -12,7 +12,7 @@ use crate::message::{
 };
 
 /// The newest version of the wire format. It only adds variants to the earlier ones.
-pub const WIRE_VERSION: u32 = 14;
+pub const WIRE_VERSION: u32 = 15;
 
 /// The oldest version that a peer may have: that of release 0.8.0.
 pub const OLDEST_WIRE_VERSION: u32 = 11;

@@ -378,6 +378,12 @@ fn every_job_of_format_12_runs_to_the_results_of_its_release() {
     run_format_10_jobs("format-12/servers.tar.gz");
 }
 
+/// `format-10/generate.sh` wrote this archive with release 0.11.0.
+#[test]
+fn every_job_of_format_13_runs_to_the_results_of_its_release() {
+    run_format_10_jobs("format-13/servers.tar.gz");
+}
+
 fn run_format_10_jobs(archive: &str) {
     let settings = ClusterSettings {
         tuple_shard_count: 3,

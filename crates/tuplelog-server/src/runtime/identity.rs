@@ -24,7 +24,7 @@ pub(super) const FORMAT_VERSION: u32 = convert_to_format_version(WIRE_VERSION);
 // An earlier release must refuse the directory before it meets an entry that it cannot decode.
 const _: () = assert!(matches!(
     (FORMAT_VERSION, CONTROL_FORMAT_VERSION, TUPLE_FORMAT_VERSION, CHUNK_FORMAT_VERSION),
-    (13, 10, 6, 2)
+    (14, 10, 6, 2)
 ));
 const FIRST_VERSION_WITH_CHECKSUM: u32 = 4;
 pub(super) const IDENTITY_FILE_NAME: &str = "store.json";
