@@ -40,6 +40,9 @@ const MAX_YIELD_PER_HEADROOM: f64 = 0.125;
 /// A process that mostly waits skips a period that is this many times its replay, which includes the
 /// download of its log.
 const MAX_PERIOD_PER_REPLAY: u32 = 8;
+/// It skips none after it has retained this many bytes, and `TRIMMED_BYTES_PER_WRITTEN_BYTE` for each of its checkpoint.
+/// It may be waiting for saturated servers, from which a whole rack downloads far slower than estimated.
+const MAX_SKIPPED_LOG_BYTES: u64 = 512 << 10;
 /// A flush is worth its writes once it trims this many bytes for each.
 const TRIMMED_BYTES_PER_WRITTEN_BYTE: u64 = 4;
 /// A flush for the deadline comes within this many replay budgets, however large the checkpoint is.
@@ -600,8 +603,11 @@ impl CheckpointSchedule {
     pub fn is_due_for_replay(&self, now: Instant) -> bool {
         let is_worthwhile = |period: &CheckpointPeriod| {
             let unsaved = self.get_usage(now) - self.started_usage;
-            unsaved.estimate_replay_time(&self.fetch_rate)
-                >= period.get_duration() / MAX_PERIOD_PER_REPLAY
+            let max_log_bytes =
+                MAX_SKIPPED_LOG_BYTES.max(TRIMMED_BYTES_PER_WRITTEN_BYTE * self.checkpoint_bytes);
+            unsaved.retained_bytes - unsaved.located_bytes >= max_log_bytes
+                || unsaved.estimate_replay_time(&self.fetch_rate)
+                    >= period.get_duration() / MAX_PERIOD_PER_REPLAY
         };
         // A newer checkpoint could not overtake a transfer, and would need another buffer (R27).
         let has_period_ended = (self.period.as_ref()).is_some_and(|period| {

@@ -202,6 +202,20 @@ fn period_is_skipped_while_the_replay_is_trivial_although_the_log_exceeds_the_ch
     assert!(script.is_checkpoint_due());
 }
 
+#[test]
+fn period_is_not_skipped_once_the_log_of_a_waiting_process_is_large() {
+    let mut script = open_with_agent();
+    let (id, _) = lend_checkpoint(&mut script);
+    report_held(&mut script, id, TransferCost::default());
+    let due_answers = [(); 6].map(|()| {
+        start_take(&mut script);
+        script.advance_time(Duration::from_secs(1));
+        complete_take(&mut script, 100 << 10);
+        script.is_checkpoint_due()
+    });
+    assert_eq!(due_answers, [false, false, false, false, false, true]);
+}
+
 /// Returns the greatest age of a held checkpoint, once eight workers have shared a link for a minute.
 /// The link sends one checkpoint at a time, in `transfer_time`.
 fn measure_max_held_age(transfer_time: Duration) -> Duration {
