@@ -95,6 +95,15 @@ impl ClientMessageBody {
             {
                 14
             }
+            Self::Shard(_, Request::FenceFrom(_))
+            | Self::Forward(ForwardedRequest {
+                request: ForwardableRequest::FenceFrom(_), ..
+            }) => 15,
+            Self::Shard(_, Request::Control(request))
+                if matches!(**request, ControlRequest::ServerHeartbeatWithAges(_)) =>
+            {
+                15
+            }
             _ => OLDEST_WIRE_VERSION,
         }
     }

@@ -138,7 +138,10 @@ impl PendingRequest {
     /// would double the handshakes of a recovery.
     pub fn get_channel(&self) -> Channel {
         match &self.message.body {
-            ClientMessageBody::Shard(_, Request::Fence(_) | Request::Gather { .. })
+            ClientMessageBody::Shard(
+                _,
+                Request::Fence(_) | Request::FenceFrom(_) | Request::Gather { .. },
+            )
             | ClientMessageBody::Forward(_)
             | ClientMessageBody::Path(_)
             | ClientMessageBody::Server(_) => Channel::Interactive,

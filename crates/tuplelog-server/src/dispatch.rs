@@ -104,6 +104,7 @@ fn is_urgent(shard: ShardId, request: &Request) -> bool {
             **request,
             ControlRequest::ServerHeartbeat(_)
                 | ControlRequest::ServerHeartbeatWithDrives(_)
+                | ControlRequest::ServerHeartbeatWithAges(_)
                 | ControlRequest::ReportLiveness(_)
         ),
         Request::FetchChunk(..) | Request::FetchChunkOfSpace(..) | Request::CollectSlice(..) => {

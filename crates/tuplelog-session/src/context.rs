@@ -475,6 +475,10 @@ impl Context {
                 self.can_stage_slices = false;
                 Ok(Some(Reply { shard, purpose, response: Response::Done }))
             }
+            // The gather repeats a `FenceFrom` as a `Fence`.
+            (Err(Refusal::Unsupported), purpose @ Purpose::Gather) => {
+                Ok(Some(Reply { shard, purpose, response: Response::Done }))
+            }
             (Err(refusal), _) => Err(self.convert_refusal(refusal)),
         }
     }

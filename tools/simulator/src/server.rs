@@ -284,12 +284,13 @@ impl Server {
         let rack = format!("rack-{}", self.index % environment.scenario.rack_count);
         tracing::debug!(name, %store, "started");
         let settings = environment.scenario.settings.clone();
-        let coordinator = Coordinator::new(
+        let mut coordinator = Coordinator::new(
             now,
             ServerDescriptor { store, name, rack },
             settings,
             environment.random.u64(..),
         );
+        coordinator.active_version = tuplelog_protocol::version::WIRE_VERSION;
         environment.stores.insert(store, self.index);
         self.disk.record_discovery(now, DamageKind::Corruption);
         self.boot_count += 1;

@@ -32,10 +32,10 @@ const RIGHTS: [(&str, &str); 6] = [
     (
         "SACw",
         "Call Watch DeclineHint StoreChunk PutChunk FlushChunk DiscardChunks ReleaseAbandonedChunks \
-         ReleaseAbandonedChunksOfSpace Fence AwaitCapacity Revoke StageSlice CollectSlice Open:Spaces \
+         ReleaseAbandonedChunksOfSpace Fence FenceFrom AwaitCapacity Revoke StageSlice CollectSlice Open:Spaces \
          CreateSpace SetSpaceLimits DeleteSpace DeleteIdleSpace ChangeJob ScaleJob DeleteJob ReportStrings \
          ReportRecovery ReportProgress ReportSlowRecovery ReportStall AdmitFlush CommitCheckpoint JoinGroup \
-         SkipVerification Finish ForceFinish RestartProcess Forward:Call Forward:Fence",
+         SkipVerification Finish ForceFinish RestartProcess Forward:Call Forward:Fence Forward:FenceFrom",
     ),
     (
         "SAC",
@@ -48,7 +48,7 @@ const RIGHTS: [(&str, &str); 6] = [
     (
         "S",
         "ApplyFeed ListReleases ListReleasesFrom ReleaseChunks ReleaseValue AcknowledgeReleases WithdrawCall \
-         InHistory ServerHeartbeat ServerHeartbeatWithDrives ReportLiveness GetFeed",
+         InHistory ServerHeartbeat ServerHeartbeatWithDrives ServerHeartbeatWithAges ReportLiveness GetFeed",
     ),
 ];
 

@@ -91,6 +91,9 @@ impl ClientMessageBody {
             Self::Forward(forwarded) => match &forwarded.request {
                 ForwardableRequest::Call(call) => Write(Target::from_header(&call.header)),
                 ForwardableRequest::Fence(it) => Write(Target::from_session(it.space, it.process)),
+                ForwardableRequest::FenceFrom(it) => {
+                    Write(Target::from_session(it.0.space, it.0.process))
+                }
                 ForwardableRequest::Gather { process, .. } => {
                     Read(Target::from_processes([*process]))
                 }
@@ -179,6 +182,7 @@ impl Request {
             Self::AwaitCapacity(request) => Write(Target::from_header(&request.header)),
             Self::Watch(watch) => Write(Target::from_session(watch.space, watch.process)),
             Self::Fence(fence) => Write(Target::from_session(fence.space, fence.process)),
+            Self::FenceFrom(it) => Write(Target::from_session(it.0.space, it.0.process)),
             Self::DeclineHint { space, .. }
             | Self::ReleaseAbandonedChunksOfSpace(space, _)
             | Self::StageSlice(space, ..)
@@ -300,6 +304,7 @@ impl ControlRequest {
 
             Self::ServerHeartbeat(_)
             | Self::ServerHeartbeatWithDrives(_)
+            | Self::ServerHeartbeatWithAges(_)
             | Self::ReportLiveness(_)
             | Self::GetFeed { .. } => Only(Role::Server),
             Self::PollAssignments { .. }

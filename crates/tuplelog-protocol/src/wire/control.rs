@@ -191,6 +191,8 @@ pub enum ControlRequest {
     GetStatusOfSpace(String),
     /// Like `ServerHeartbeat`, from a server with several drives.
     ServerHeartbeatWithDrives(Box<(ServerHeartbeat, DriveReport)>),
+    /// Like either, with the time for which each of [`ServerHeartbeat::renewals`] has waited at the sender.
+    ServerHeartbeatWithAges(Box<(ServerHeartbeat, Option<DriveReport>, Vec<Duration>)>),
 }
 
 impl ControlRequest {

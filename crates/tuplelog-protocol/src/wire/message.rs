@@ -126,6 +126,7 @@ pub enum ForwardableRequest {
     },
     /// One for which [`ControlRequest::is_forwardable`] holds.
     Control(Box<ControlRequest>),
+    FenceFrom(Box<(Fence, DeterminantPosition)>),
 }
 
 impl ForwardableRequest {
@@ -133,7 +134,7 @@ impl ForwardableRequest {
     pub fn get_call(&self) -> Option<&Call> {
         match self {
             Self::Call(call) => Some(call),
-            Self::Fence(_) | Self::Gather { .. } | Self::Control(_) => None,
+            Self::Fence(_) | Self::FenceFrom(_) | Self::Gather { .. } | Self::Control(_) => None,
         }
     }
 }
@@ -143,6 +144,7 @@ impl From<ForwardableRequest> for Request {
         match request {
             ForwardableRequest::Call(call) => Self::Call(call),
             ForwardableRequest::Fence(fence) => Self::Fence(fence),
+            ForwardableRequest::FenceFrom(contents) => Self::FenceFrom(contents),
             ForwardableRequest::Gather { process, start } => Self::Gather { process, start },
             ForwardableRequest::Control(request) => Self::Control(request),
         }
@@ -257,6 +259,8 @@ pub enum Request {
     FetchChunkOfSpace(SpaceId, ChunkId, FetchMode),
     /// Like `ReleaseAbandonedChunks`, but it keeps the chunks of other spaces.
     ReleaseAbandonedChunksOfSpace(SpaceId, Vec<ChunkId>),
+    /// Tuple shards: like `Fence`, without the determinants before a position.
+    FenceFrom(Box<(Fence, DeterminantPosition)>),
 }
 
 /// The requests with which a server carries data between shards. Each stands for the request of its name.

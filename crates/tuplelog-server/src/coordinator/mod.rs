@@ -50,6 +50,8 @@ use crate::engine::{EngineId, EngineReport};
 const MAX_FAST_HEARTBEAT_RATE: u32 = 2000;
 /// Further renewals are dropped until the next heartbeat; their holders renew again.
 const MAX_RENEWAL_COUNT: usize = 1 << 17;
+/// The wire version that has added `ServerHeartbeatWithAges`.
+const RENEWAL_AGE_VERSION: u32 = 15;
 /// The wire version that has added `ServerHeartbeatWithDrives`.
 const DRIVE_REPORT_VERSION: u32 = 14;
 
@@ -122,7 +124,8 @@ pub struct Coordinator {
     server_list: ServerList,
     reports: BTreeMap<EngineId, EngineReport>,
     directory: RouteDirectory,
-    renewals: BTreeMap<LeaseHolder, Option<WorkerActivity>>,
+    /// Each with the time of its arrival.
+    renewals: BTreeMap<LeaseHolder, (Instant, Option<WorkerActivity>)>,
     is_bootstrapped: bool,
     capacity_plan: CapacityPlan,
     process_count: u64,
@@ -253,7 +256,7 @@ impl Coordinator {
             ServerRequest::RenewLease(holder, job, activity) => {
                 if self.renewals.len() < MAX_RENEWAL_COUNT {
                     let activity = activity.filter(|row| row.location.host.len() <= MAX_NAME_BYTES);
-                    self.renewals.insert(holder, activity);
+                    self.renewals.insert(holder, (now, activity));
                 }
                 if !self.is_forwarding(now) {
                     return Some(Response::Done);
@@ -461,6 +464,10 @@ impl Coordinator {
         let chunk_reports = reports.clone().filter(|report| report.engine.kind.stores_chunks());
         let capacities = chunk_reports.map(|report| report.disk_capacity);
         let tuple_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Tuple);
+        let (renewals, renewal_ages): (Vec<_>, Vec<_>) = (std::mem::take(&mut self.renewals)
+            .into_iter())
+        .map(|(holder, (arrived_at, activity))| ((holder, activity), now - arrived_at))
+        .unzip();
         let heartbeat = ServerHeartbeat {
             server: self.server.clone(),
             settings: self.settings.clone(),
@@ -480,7 +487,7 @@ impl Coordinator {
                 .clone()
                 .flat_map(|report| report.failed_replicas.clone())
                 .collect(),
-            renewals: std::mem::take(&mut self.renewals).into_iter().collect(),
+            renewals,
             copied_bytes: reports.clone().map(|report| report.copied_bytes).sum(),
             disk_used_bytes,
             disk_capacity_bytes: drives.capacities.iter().sum(),
@@ -494,11 +501,16 @@ impl Coordinator {
             health: self.health.take_report(now, &self.router).into(),
             pressure: self.get_pressure(),
         };
-        let request =
-            match drives.capacities.len() > 1 && self.active_version >= DRIVE_REPORT_VERSION {
-                true => ControlRequest::ServerHeartbeatWithDrives(Box::new((heartbeat, drives))),
-                false => ControlRequest::ServerHeartbeat(heartbeat),
-            };
+        let has_drives = drives.capacities.len() > 1 && self.active_version >= DRIVE_REPORT_VERSION;
+        let request = match has_drives.then_some(drives) {
+            drives if !renewal_ages.is_empty() && self.active_version >= RENEWAL_AGE_VERSION => {
+                ControlRequest::ServerHeartbeatWithAges(Box::new((heartbeat, drives, renewal_ages)))
+            }
+            Some(drives) => {
+                ControlRequest::ServerHeartbeatWithDrives(Box::new((heartbeat, drives)))
+            }
+            None => ControlRequest::ServerHeartbeat(heartbeat),
+        };
         let id = self.router.send(now, ShardId::CONTROL, request.into());
         self.pending_heartbeat = Some(id);
         self.update_request.get_or_insert(id);

@@ -146,7 +146,12 @@ impl Intake {
             return Submission::Submitted;
         }
         // The fences of tuple shards share the rounds of the calls, unless they would wait behind data.
-        if let EngineInput::Request(_, _, Request::Fence(_) | Request::Gather { .. }) = input {
+        if let EngineInput::Request(
+            _,
+            _,
+            Request::Fence(_) | Request::FenceFrom(_) | Request::Gather { .. },
+        ) = input
+        {
             return self.submit_to(Destination::Urgent(engine_index, input), 0);
         }
         let mailboxes = Arc::clone(&self.mailboxes);

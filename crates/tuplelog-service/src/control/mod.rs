@@ -43,7 +43,7 @@ mod suspensions;
 mod tests;
 mod validation;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
@@ -196,7 +196,7 @@ impl ControlService {
         {
             self.record_request(leader.state(), opened.process);
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
-            self.health.evidence.record_renewal(leader.state(), holder, now);
+            self.health.evidence.record_renewal(leader.state(), holder, Duration::ZERO, now);
             self.flushes.handle_open(opened.process);
             self.flush_monitor.record_open(opened.process, now);
         }
@@ -300,7 +300,12 @@ impl ControlService {
             return leader.reply(origin, Ok(ControlResponse::AgentFenced.into()));
         }
         let now = self.clock.now();
-        self.health.evidence.record_renewal(leader.state(), LeaseHolder::Agent(agent.id), now);
+        self.health.evidence.record_renewal(
+            leader.state(),
+            LeaseHolder::Agent(agent.id),
+            Duration::ZERO,
+            now,
+        );
         let record = leader.state().agents().get(&agent.id);
         if record.is_none_or(|record| record.is_lost || record.descriptor != agent) {
             tracing::info!(agent = ?agent.name, rack = ?agent.rack, "agent registers");

@@ -8,7 +8,7 @@ use tuplelog_protocol::job::{AssignmentId, ExitCredentials, ExitReport};
 use tuplelog_protocol::message::{BusyCause, Refusal, Response};
 use tuplelog_state::control::{ControlCommand, ControlState};
 
-use super::{ControlService, servers, validation};
+use super::{ControlService, server_heartbeats, servers, validation};
 use crate::{Leader, Origin};
 
 impl ControlService {
@@ -20,9 +20,12 @@ impl ControlService {
     ) {
         use ControlRequest as Request;
         let (state, now) = (leader.state(), self.clock.now());
+        let (request, renewal_ages) = server_heartbeats::extract_renewal_ages(request);
         let request = self.servers.extract_drive_report(request);
         match request {
-            Request::ServerHeartbeatWithDrives(_) => unreachable!("its drives are extracted"),
+            Request::ServerHeartbeatWithDrives(_) | Request::ServerHeartbeatWithAges(_) => {
+                unreachable!("its drives and ages are extracted")
+            }
             Request::Open(..) | Request::SubmitJob { .. } | Request::CreateSpace { .. }
                 if !state.cluster().is_initialized() =>
             {
@@ -59,7 +62,7 @@ impl ControlService {
                 self.change_server(leader, origin, store, change)
             }
             Request::ServerHeartbeat(heartbeat) if !needs_confirmation(state, &heartbeat) => {
-                self.handle_heartbeat(leader, origin, heartbeat);
+                self.handle_heartbeat(leader, origin, heartbeat, &renewal_ages);
             }
             Request::ReportLiveness(_)
             | Request::ReportSlowRecovery(_)
@@ -243,7 +246,7 @@ impl ControlService {
                 self.polls.handle_poll(leader, origin, &agent, None, self.clock.now());
             }
             ControlRequest::ServerHeartbeat(heartbeat) => {
-                self.handle_heartbeat(leader, origin, heartbeat);
+                self.handle_heartbeat(leader, origin, heartbeat, &[]);
             }
             request => {
                 let result = self.read_state(leader.state(), request);

@@ -3,8 +3,10 @@
 //! There are two a second from each, so one may cost only in proportion to its sender and to what has
 //! changed. What depends on all servers is computed once in a tick.
 
+use std::time::Duration;
+
 use tuplelog_protocol::cluster::{HeartbeatReply, ServerHeartbeat};
-use tuplelog_protocol::control::ControlResponse;
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::directory::{
     DirectoryDigests, DirectoryUpdate, ServerContact, SourceMap, SourceTable,
 };
@@ -22,6 +24,19 @@ pub(super) struct Directory {
     contacts: SourceTable<StoreId, ServerContact>,
 }
 
+/// Returns `request` without the ages of its renewals, and those.
+pub(super) fn extract_renewal_ages(request: ControlRequest) -> (ControlRequest, Vec<Duration>) {
+    let ControlRequest::ServerHeartbeatWithAges(contents) = request else {
+        return (request, Vec::new());
+    };
+    match *contents {
+        (heartbeat, Some(drives), ages) => {
+            (ControlRequest::ServerHeartbeatWithDrives(Box::new((heartbeat, drives))), ages)
+        }
+        (heartbeat, None, ages) => (ControlRequest::ServerHeartbeat(heartbeat), ages),
+    }
+}
+
 impl ControlService {
     /// Only the first map needs a confirmation: a later one has a higher version, and routes are hints.
     pub(super) fn handle_heartbeat(
@@ -29,16 +44,18 @@ impl ControlService {
         leader: &mut impl Leader<Self>,
         origin: Origin,
         heartbeat: ServerHeartbeat,
+        renewal_ages: &[Duration],
     ) {
         if let Some(reply) = servers::find_refusal(leader.state().cluster(), &heartbeat) {
             return leader.reply(origin, Ok(ControlResponse::Heartbeat(reply).into()));
         }
         let (store, now) = (heartbeat.server.store, self.clock.now());
-        for &(holder, ref activity) in &heartbeat.renewals {
+        for (index, &(holder, ref activity)) in heartbeat.renewals.iter().enumerate() {
+            let age = renewal_ages.get(index).copied().unwrap_or_default();
             if let Some(activity) = activity {
                 self.progress.record_activity(leader.state(), holder, activity, now);
             }
-            self.health.evidence.record_renewal(leader.state(), holder, now);
+            self.health.evidence.record_renewal(leader.state(), holder, age, now);
         }
         let cluster = leader.state().cluster();
         let was_up = self.health.is_up(store, now);

@@ -85,6 +85,7 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         }
         ControlRequest::ServerHeartbeat(heartbeat) => validate_heartbeat(heartbeat),
         ControlRequest::ServerHeartbeatWithDrives(contents) => validate_heartbeat(&contents.0),
+        ControlRequest::ServerHeartbeatWithAges(contents) => validate_heartbeat(&contents.0),
         ControlRequest::PollAssignments { agent, .. } => {
             validate_name("agent", &agent.name)?;
             validate_name("rack", &agent.rack)

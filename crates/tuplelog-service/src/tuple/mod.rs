@@ -13,6 +13,7 @@ mod waits;
 mod watches;
 mod withdrawals;
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tuplelog_protocol::call::{Call, DeterminantPosition, Operation, ProbeResult, Selector};
@@ -49,6 +50,8 @@ pub struct TupleService {
     sampler: Sampler,
     admission: TupleAdmission,
     indexes: IndexManager,
+    /// Where the answers to the proposed `FenceFrom` requests start.
+    fence_starts: BTreeMap<Origin, DeterminantPosition>,
     /// The call whose commit latency is being measured, and when it was proposed.
     timed_call: Option<(Origin, Instant)>,
     collector: GarbageCollector,
@@ -105,6 +108,11 @@ impl TupleService {
                 self.withdrawals.withdraw_call(process, origin);
             }
             Request::Fence(fence) => leader.propose(TupleCommand::Fence(fence), Some(origin)),
+            Request::FenceFrom(contents) => {
+                let (fence, start) = *contents;
+                self.fence_starts.insert(origin, start);
+                leader.propose(TupleCommand::Fence(fence), Some(origin));
+            }
             Request::Revoke(revocation) => {
                 leader.propose(TupleCommand::Revoke(revocation), Some(origin));
             }
@@ -219,11 +227,12 @@ impl TupleService {
             Ok(TupleCommand::Fence(fence)) => (leader.state().sessions())
                 .check_incarnation(fence.space, fence.process, fence.incarnation)
                 .and_then(|_| {
-                    let start = DeterminantPosition::default();
+                    let start = self.fence_starts.get(&origin).copied().unwrap_or_default();
                     responses::respond_with_gathered(leader, fence.process, start)
                 }),
             other => other.map(|_| Response::Done),
         };
+        self.fence_starts.remove(&origin);
         leader.reply(origin, result);
     }
 
@@ -278,6 +287,7 @@ impl Service for TupleService {
             sampler: Sampler::new(now, random),
             admission: TupleAdmission::default(),
             indexes: IndexManager::new(now),
+            fence_starts: BTreeMap::new(),
             timed_call: None,
             collector: GarbageCollector::default(),
             next_housekeeping: now,

@@ -131,7 +131,13 @@ impl Gather {
                 // Its row has no call (R4), and its fence frees only chunks of earlier incarnations (R5).
                 ShardKind::Checkpoint => false,
             });
-        self.request_pages(context, &awaited_shards, &ForwardableRequest::Fence(fence));
+        // The log before a peer checkpoint can be ten times as long as the replay, and has payloads.
+        let has_unneeded_log = self.log.restore_point.sequence > self.trim_point.sequence;
+        let (shortened_shards, other_shards): (Vec<_>, Vec<_>) = (awaited_shards.into_iter())
+            .partition(|shard| has_unneeded_log && shard.kind == ShardKind::Tuple);
+        let request = ForwardableRequest::FenceFrom(Box::new((fence, self.get_first_position())));
+        self.request_pages(context, &shortened_shards, &request);
+        self.request_pages(context, &other_shards, &ForwardableRequest::Fence(fence));
         let chunk_shards = background_shards.iter().filter(|shard| shard.kind == ShardKind::Chunk);
         self.request_rows(context, &Vec::from_iter(chunk_shards.copied()));
         self.background_shards = background_shards;
@@ -174,6 +180,11 @@ impl Gather {
         shard: ShardId,
         response: Response,
     ) -> Result<(), Error> {
+        // A server has refused `FenceFrom`, because the upgrade of the cluster is not finished.
+        if let (Round::Fence(fence), Response::Done) = (self.round, &response) {
+            context.send(shard, Request::Fence(fence), Purpose::Gather);
+            return Ok(());
+        }
         let Response::Gathered(page) = response else {
             return Err(reject_response(shard, "a session row"));
         };
@@ -258,7 +269,7 @@ impl Gather {
             self.log.determinants.push((shard, determinant));
         }
         if let Some(start) = page.next_page.filter(|start| start.sequence <= last) {
-            // The first page of a fence starts at the trim point, which may be much earlier.
+            // The first page of a `Fence` starts at the trim point, which may be much earlier.
             self.request_page(context, shard, start.max(self.get_first_position()));
         }
     }

@@ -451,13 +451,16 @@ fn is_write(body: &ClientMessageBody) -> bool {
                     | Request::PutChunk(..)
                     | Request::DiscardChunks(_)
                     | Request::Fence(_)
+                    | Request::FenceFrom(_)
                     | Request::Revoke(_)
                     | Request::StoreChunk(_)
                     | Request::FlushChunk(..)
             )
         }
         ClientMessageBody::Forward(forwarded) => match &forwarded.request {
-            ForwardableRequest::Call(_) | ForwardableRequest::Fence(_) => true,
+            ForwardableRequest::Call(_)
+            | ForwardableRequest::Fence(_)
+            | ForwardableRequest::FenceFrom(_) => true,
             ForwardableRequest::Gather { .. } => false,
             ForwardableRequest::Control(request) => is_control_write(request),
         },

@@ -318,7 +318,7 @@ impl Script {
 pub fn is_fence_or_row_read(request: &Request) -> bool {
     match request {
         Request::Gather { start, .. } => start.sequence.0 == u64::MAX,
-        request => matches!(request, Request::Fence(_)),
+        request => matches!(request, Request::Fence(_) | Request::FenceFrom(_)),
     }
 }
 

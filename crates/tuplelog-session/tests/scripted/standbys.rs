@@ -6,7 +6,7 @@ use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{AssignmentEpoch, ShardId};
 use tuplelog_protocol::job::AssignmentId;
-use tuplelog_protocol::message::{Request, Response};
+use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_protocol::tuple;
 use tuplelog_session::{Call, Durability, Event, SessionOptions};
 
@@ -89,6 +89,25 @@ fn retention_limit_spares_a_program_that_could_save_nothing_during_such_a_promot
         let calls = script.take_matching(|request| matches!(request, Request::Call(_)));
         assert_eq!(Vec::from_iter(calls.iter().map(|call| call.shard)), [take.shard]);
     }
+}
+
+#[test]
+fn fence_from_a_position_is_repeated_as_a_plain_one_before_the_end_of_an_upgrade() {
+    let (take, page) = run_take(&mut Script::open());
+    let get_page = |shard| if shard == take.shard { page.clone() } else { Gathered::default() };
+    let mut script = open_standby_with(create_opened(1), get_page);
+    script.start_call(create_lock_take());
+    script.take_output();
+    script.start_call(create_lock_take());
+    let promotion = script.take_request();
+    script.reply(&promotion, ControlResponse::Opened(create_opened(2)).into());
+    let fences = script.take_matching(|request| matches!(request, Request::FenceFrom(_)));
+    assert_eq!(fences.len(), 3);
+
+    fences.iter().for_each(|fence| script.deliver(fence.id, Err(Refusal::Unsupported)));
+
+    script.answer_fences(get_page);
+    script.take_request().get_call();
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub(super) struct ServerReport {
     pub links: Vec<(StoreId, LinkQuality)>,
     /// Until then, the probes that failed during its last restart, silence or refusal are still reported.
     pub distrusted_until: Uptime,
-    usual_load: Load,
+    pub usual_load: Load,
 }
 
 #[derive(Default)]
@@ -37,6 +37,8 @@ pub(in crate::control) struct Evidence {
     holders: BTreeMap<AgentId, (Uptime, Duration)>,
     /// The lease renewals of the current incarnations.
     pub processes: SilenceTable<ProcessId>,
+    /// The same by their arrival at this leader, up to `SERVERS.heartbeat_interval` later.
+    renewal_arrivals: SilenceTable<ProcessId>,
     /// The link reports of the current workers. They keep a lease, but do not show that a call completes.
     pub worker_reports: SilenceTable<ProcessId>,
     /// The heartbeats of shims and the checkpoints of workers, by assigned process.
@@ -168,13 +170,22 @@ impl Evidence {
             }
     }
 
-    pub fn record_renewal(&mut self, state: &ControlState, holder: LeaseHolder, now: Uptime) {
+    /// A lease runs from the renewal, which has waited for `age` at its server. A server that is later than its
+    /// heartbeat interval may have further renewals in its sockets, so that delay is no silence.
+    pub fn record_renewal(
+        &mut self,
+        state: &ControlState,
+        holder: LeaseHolder,
+        age: Duration,
+        now: Uptime,
+    ) {
         self.record_shim(state, holder, Duration::ZERO, now);
         match holder {
             LeaseHolder::Agent(agent) => self.agents.record_message(agent, Duration::ZERO, now),
             LeaseHolder::Process(id, incarnation) => {
                 if let Some(owner) = state.get_lease_owner(id, incarnation) {
-                    self.processes.record_message(owner, Duration::ZERO, now);
+                    self.processes.record_message(owner, age.min(SERVERS.heartbeat_interval), now);
+                    self.renewal_arrivals.record_message(owner, Duration::ZERO, now);
                 }
             }
             LeaseHolder::GangShim(process, epoch, agent) => {
@@ -254,6 +265,7 @@ impl Evidence {
         let observed_at = self.machines_observed_at.unwrap_or(now);
         self.workers.is_heard_within(id, config.heartbeat_timeout, observed_at)
             || self.processes.is_heard_within(id, config.heartbeat_timeout, now)
+            || self.renewal_arrivals.is_heard_within(id, config.heartbeat_timeout, now)
     }
 
     /// Like [`Self::is_worker_heard`], for the machine of `agent`. Only its shim speaks for that of a gang.
@@ -332,7 +344,12 @@ impl Evidence {
     ) {
         let is_registered = |agent| state.agents().contains_key(&agent);
         self.agents.drop_silent_senders(lease, is_registered, now);
-        for table in [&mut self.workers, &mut self.shims, &mut self.assigned_shims] {
+        for table in [
+            &mut self.workers,
+            &mut self.shims,
+            &mut self.assigned_shims,
+            &mut self.renewal_arrivals,
+        ] {
             table.drop_silent_senders(lease, |_| false, now);
         }
         // While servers are silent, a process expires only after a silence of three leases.

@@ -72,6 +72,26 @@ fn process_stays_while_it_or_its_agent_renews() {
 }
 
 #[test]
+fn lease_runs_from_the_renewal_and_not_from_the_heartbeat_that_relays_it() {
+    for (age_ms, lease_seconds) in [(0, 10.0), (400, 9.6), (5000, 9.5)] {
+        let mut harness = start_job(10);
+        let process = harness.list_assignments(0)[0].process;
+        kill_machine(&mut harness, 0);
+        harness.run_for_seconds(1.0);
+        let heartbeat = ServerHeartbeat {
+            renewals: vec![(LeaseHolder::Process(process, Incarnation(1)), None)],
+            ..harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone())
+        };
+        let contents = (heartbeat, None, vec![Duration::from_millis(age_ms)]);
+        harness.call_control(ControlRequest::ServerHeartbeatWithAges(contents.into()));
+        harness.run_for_seconds(lease_seconds - 0.1);
+        assert_eq!(count_moved_processes(&harness), 7);
+        harness.run_for_seconds(0.1);
+        assert_eq!(count_moved_processes(&harness), 8);
+    }
+}
+
+#[test]
 fn stalled_leader_expires_nothing() {
     let mut harness = start_job(4);
     harness.leader.now += Duration::from_secs(600);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{CallHash, Sequence};
+use tuplelog_protocol::message::Response;
 use tuplelog_protocol::parts::CommitKind;
 use tuplelog_scenarios::{Client, Cluster, Message};
 use tuplelog_session::{Call, Durability, Error, Event};
@@ -34,6 +35,21 @@ fn crash_after_peer_checkpoints() -> Cluster {
     run_step(&mut cluster, worker, 4);
     cluster.crash_client(worker);
     cluster
+}
+
+#[test]
+fn fences_return_no_determinant_before_the_last_call_of_the_restored_checkpoint() {
+    let mut cluster = crash_after_peer_checkpoints();
+    cluster.hold_messages(|message| matches!(message.as_reply(), Some(Ok(Response::Gathered(_)))));
+
+    cluster.start_open("worker");
+
+    let pages = cluster.stop_holding();
+    let sequences = pages.iter().flat_map(|page| match page.as_reply() {
+        Some(Ok(Response::Gathered(page))) => page.determinants.iter().map(|own| own.sequence.0),
+        _ => unreachable!("only pages are held"),
+    });
+    assert_eq!(Vec::from_iter(sequences), [6, 8]);
 }
 
 #[test]

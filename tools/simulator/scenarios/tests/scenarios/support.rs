@@ -112,7 +112,7 @@ pub fn is_probe(message: &Message) -> bool {
 }
 
 pub fn is_fence(message: &Message) -> bool {
-    matches!(message.as_request(), Some(Request::Fence(_)))
+    matches!(message.as_request(), Some(Request::Fence(_) | Request::FenceFrom(_)))
 }
 
 pub fn is_chunk_store(message: &Message) -> bool {
