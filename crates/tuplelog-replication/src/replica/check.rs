@@ -227,9 +227,16 @@ impl<M: StateMachine, T> Replica<M, T> {
                     false => ReplicaFault::Stale { peer: from.store },
                 });
             }
+            // A member that the current control leader is adding has only inherited the mark. The next
+            // placement lists it, and its next response then retires this replica.
+            let is_joining = self.placement.is_some()
+                && response.history == *history
+                && response.position == LogPosition::default()
+                && self.may_have_served(context);
             // `from` may have joined in a history that a restore of the whole group has abandoned. Replica
             // ids rise, so it is a former member instead if a current one has a higher id.
             if !is_known
+                && !is_joining
                 && self
                     .find_newest_membership()
                     .iter_members()
