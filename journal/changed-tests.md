@@ -374,6 +374,9 @@ A model that had loosened none of these tests compared each with its old form. I
 | `test_resumed_job_keeps_checkpoints_beside_a_script…` | The marker, the lost machine and the restored step | `test_marked_set_beside_a_script_without_calls_survives_a_lost_machine` has them. It waits until a holder has a checkpoint, instead of 20 steps. |
 | `test_file_calls_during_an_exchange…` | The case in which the exchange completes first | A peer sends the reply either before or after the calls. |
 | `test_successor_is_refused_the_files_in_a_recreated_parent` | Its replacement waited 0.1 s before the successor, and checked no state in its accepting case. | It is back, with [the rule that it tested](bugs/initial-record-lost.md). A further test checks the state after an accepted setup. |
+| `test_supervision.py` | A recovery had 60 s instead of 30. One crash came 0 or 6 s after the standby instead of 3, and one case had a lease of 10 s instead of 6, without its delay of 12 s. | 30 s, and both old cases run beside the new ones. |
+| Three tests of `test_blocked_shards.py` | The shards had 180 s to serve instead of 25. The second fault waited for tokens or for a completed membership change, for up to 180 or 60 s, instead of coming after 10 s in any state. | 25 s and 10 s. The changed condition of the drain is as strict, since it still forbids a full server for 40 s. |
+| `test_server_with_a_replaced_drive…` | 180 s instead of 45 | 45 s. |
 
 **A wrong guess.** The first version of the planner test failed, and seemed to show a bug: the median server had 10 peers, and seven shards were only on control members. The cause was the
 consecutive ids of the model, for which `rank_load` orders the servers in almost the same cycle for each shard. Real servers have random ids, with which the test passes.

@@ -7,12 +7,9 @@ import pytest
 
 from testbed.network import run_shell
 from testbed.processes import kill_processes
-from testbed.regressions.test_blocked_shards import Servers, servers
+from testbed.regressions.test_blocked_shards import RECOVERY_TIMEOUT_SECONDS, Servers, servers
 
 __all__ = ["servers"]
-
-#: A majority serves after about 3 s.
-RECOVERY_TIMEOUT_SECONDS = 25
 
 
 def test_five_voters_without_a_spare_serve_after_a_rack_loss_and_a_reboot(

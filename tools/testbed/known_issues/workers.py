@@ -8,7 +8,8 @@ from testbed.space import Space
 from testbed.waiting import poll_until, wait_until
 
 LEASE_SECONDS = 6
-RECOVERY_TIMEOUT_SECONDS = 60
+#: A recovery takes the lease and about 2 s.
+RECOVERY_TIMEOUT_SECONDS = 30
 #: A hot standby writes one step at the end of its replay.
 MIN_STEP_COUNT = 5
 

@@ -20,6 +20,10 @@ from testbed.space import create_command
 from testbed.waiting import poll_until, wait_until
 
 SETUP_TIMEOUT_SECONDS = 180
+#: A majority serves after about 3 s.
+RECOVERY_TIMEOUT_SECONDS = 25
+#: A peer is excluded after 3 s of silence. A second fault follows after this time, in any state.
+EXCLUSION_SECONDS = 10
 
 PRODUCER = """
     import sys, time, tuplelog
@@ -135,12 +139,12 @@ def freeze_volume(path: Path) -> Iterator[None]:
 
 def test_majority_serves_after_a_reboot_beside_a_hung_disk(servers: Servers) -> None:
     # A server on the file system of the rendezvous directory would redeem no token.
-    shard_count = servers.start_three_servers(has_volumes=True)
+    servers.start_three_servers(has_volumes=True)
     with freeze_volume(servers.volumes[0]):
         servers.require_puts()
-        servers.wait_for_exclusions(shard_count)
+        time.sleep(EXCLUSION_SECONDS)
         servers.reboot_server(1)
-        servers.require_puts()
+        assert servers.put_tuples(RECOVERY_TIMEOUT_SECONDS)
     servers.wait_until_healthy()
 
 
@@ -187,16 +191,16 @@ def test_majority_serves_after_a_change_of_the_tokens(servers: Servers, change: 
 
 def test_majority_serves_after_a_chmod_of_the_rendezvous_files(servers: Servers) -> None:
     """The files change while one server is down and two run. One crashes before it returns."""
-    shard_count = servers.start_three_servers(has_volumes=False)
+    servers.start_three_servers(has_volumes=False)
     servers.kill_server(2)
-    servers.wait_for_exclusions(shard_count)
+    time.sleep(EXCLUSION_SECONDS)
     command = ["chmod", "-R", "o-rwx", str(servers.cluster.directory / "rendezvous")]
     # It fails for a temporary file that a server has renamed meanwhile.
     wait_until(lambda: subprocess.run(command).returncode == 0)
     servers.require_puts()
     servers.kill_server(0)
     servers.start_server(2)
-    servers.require_puts()
+    assert servers.put_tuples(RECOVERY_TIMEOUT_SECONDS)
 
 
 def test_control_shard_serves_after_a_rack_loss_and_a_reboot(servers: Servers) -> None:
@@ -205,6 +209,7 @@ def test_control_shard_serves_after_a_rack_loss_and_a_reboot(servers: Servers) -
     for index in range(6):
         servers.add_server(rack=f"rack-{index % 3}")
     servers.wait_until_healthy()
+    servers.require_puts()
 
     def get_control_shard() -> Any:
         status = json.loads(servers.cluster.run("--json", "status").stdout or "{}")
@@ -215,21 +220,10 @@ def test_control_shard_serves_after_a_rack_loss_and_a_reboot(servers: Servers) -
     voters = [node for node in servers.nodes if node.name in names]
     rack, _ = collections.Counter(node.rack for node in voters).most_common()[0]
     kill_processes(node.pid for node in servers.nodes if node.rack == rack)
-
-    def has_replaced_a_voter() -> bool:
-        status = json.loads(servers.cluster.run("--json", "status").stdout or "{}")
-        rows = [row for row in status.get("servers", []) if row["rack"] == rack]
-        member_count = sum(
-            row["name"] in shard["servers"] for row in rows for shard in status["shards"]
-        )
-        lost_count = sum(row["name"] in status["shards"][0]["servers"] for row in rows)
-        # A `replica_count` also has a former member until its removal is complete.
-        return lost_count == 1 and member_count == sum(row["replica_count"] for row in rows)
-
-    wait_until(has_replaced_a_voter, 60, 0.5)
     servers.require_puts()
+    time.sleep(EXCLUSION_SECONDS)
     servers.reboot_server(servers.nodes.index(next(node for node in voters if node.rack != rack)))
-    servers.require_puts()
+    assert servers.put_tuples(RECOVERY_TIMEOUT_SECONDS)
 
 
 def test_server_with_a_replaced_drive_is_rebuilt_beside_a_half_full_one(servers: Servers) -> None:
@@ -247,7 +241,7 @@ def test_server_with_a_replaced_drive_is_rebuilt_beside_a_half_full_one(servers:
     shutil.rmtree(directories[1])
     directories[1].mkdir()
     servers.start_server(1)
-    servers.wait_until_healthy()
+    assert poll_until(servers.is_healthy, 45, 0.5)
 
 
 def test_drain_leaves_space_on_the_chunk_drives(servers: Servers) -> None:

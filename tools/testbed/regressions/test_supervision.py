@@ -62,7 +62,7 @@ def test_worker_resumes_after_the_agent_of_its_warm_standby_dies(cluster: Cluste
     assert poll_for_successor(space, execution)
 
 
-@pytest.mark.parametrize("delay_seconds", [0, LEASE_SECONDS])
+@pytest.mark.parametrize("delay_seconds", [0, 3, LEASE_SECONDS])
 def test_hot_standby_is_promoted_beside_a_live_worker_of_a_silent_agent(
     cluster: Cluster, delay_seconds: int
 ) -> None:
@@ -77,13 +77,19 @@ def test_hot_standby_is_promoted_beside_a_live_worker_of_a_silent_agent(
         assert poll_for_successor(space, execution)
 
 
-def test_standby_of_a_live_worker_yields_its_slot_to_a_crashed_worker(cluster: Cluster) -> None:
-    space = start_cluster(cluster, "--agents 3 --slots 1 --spare-slots 1", lease_seconds=10)
+@pytest.mark.parametrize(
+    ("lease_seconds", "delay_seconds"), [(LEASE_SECONDS, 2 * LEASE_SECONDS), (10, 0)]
+)
+def test_standby_of_a_live_worker_yields_its_slot_to_a_crashed_worker(
+    cluster: Cluster, lease_seconds: int, delay_seconds: int
+) -> None:
+    space = start_cluster(cluster, "--agents 3 --slots 1 --spare-slots 1", lease_seconds)
     space.submit_job("-n", "3", "--env", "HAS_DATA_NETWORK=1", *create_command(PROGRAM))
     survivor, *others = [wait_for_execution(space, f"worker-{rank}") for rank in range(3)]
     with drop_packets(f"ip saddr {survivor.agent_ip}", f"ip daddr {survivor.agent_ip}"):
         wait_for_standby_start(cluster)
         name = get_process(cluster, survivor.name)["standby_agent"]
+        time.sleep(delay_seconds)
         wait_until(lambda: not all(agent["up"] for agent in cluster.get_status()["agents"]))
         victim = next(own for own in others if find_agent(cluster, own.agent_ip).name != name)
         find_agent(cluster, victim.agent_ip).kill_machine()
