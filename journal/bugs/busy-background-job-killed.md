@@ -11,7 +11,7 @@ work the worker fails. `exec` names the idle processes that it kills.
 
 A further tester found that a monitor whose TCP peer had stopped reading then failed its worker after those 10 minutes. A send queue now counts only until it has not shrunk for 20 s.
 
-**What remains.** `(sleep 60; tuplelog publish ...) &` and `(sleep 60; date >> log) &` make the same system calls until the sleep ends, and a monitor may sleep for any time. So each rule fails one of them:
+**What remains.** `(sleep 60; tuplelog publish ...) &` and `(sleep 60; date >> log) &` make the same system calls until the sleep ends, and a monitor may sleep for any time. Under `strace -f`, both had made the same 173 calls by the middle of their sleep. So each rule fails one of them:
 
 | Rule | Result |
 |---|---|
@@ -26,5 +26,15 @@ A further tester found that a monitor whose TCP peer had stopped reading then fa
 **Tests.** `test_worker_does_not_finish_before_a_busy_background_job`, `test_worker_waits_for_a_background_upload_unless_its_receiver_has_stopped` and
 `test_script_that_leaves_a_monitor_in_the_background_finishes`.
 
-**Open, for slow uploads.** Another tester found that a blocked sender refills its queue between two scans, so an upload to a slow reader is killed after about 25 s. Counting acknowledged bytes
-is untried. The expected failure is `test_slow_background_upload_is_not_killed`.
+## Slow uploads
+
+**Found by** another tester. An upload to a reader of 100 kB/s was killed after about 25 s, and the job exited with 0.
+
+**Cause.** A blocked sender refills its queue between two scans, so that never seemed to shrink.
+
+**Fix.** A queue also advances if its peer has acknowledged more bytes, which sock_diag(7) tells any user. `pidfd_getfd` would need the right to trace the process. Without that interface, or
+for a socket in another network namespace, only the length counts, as before.
+
+**Cost.** One netlink request for each TCP socket at each scan, only after the script has exited. A monitor that keeps a full queue to a slow reader now fails its worker after 10 minutes, like one with a fast reader.
+
+**Test.** `test_slow_background_upload_is_not_killed`.

@@ -200,6 +200,24 @@ def test_worker_waits_for_a_background_upload_unless_its_receiver_has_stopped(
     assert read_file(space, "archive") == expected
 
 
+def test_slow_background_upload_is_not_killed(space: Space) -> None:
+    """The reader is a thread that sleeps, so the upload takes 40 s."""
+    program = """if True:
+        import socket, threading, time
+        listener, sender = socket.create_server(('127.0.0.1', 0)), socket.socket()
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
+        sender.connect(listener.getsockname())
+        threading.Thread(target=sender.sendall, args=[bytes(1 << 26)], daemon=True).start()
+        connection = listener.accept()[0]
+        for _ in range(400):
+            connection.recv(10_000)
+            time.sleep(0.1)
+    """
+    script = f'({sys.executable} -c "{program}" && echo result > "$home/archive") &'
+    run_script(space, f"--max-failures 1 {IN_SCRATCH}", script)
+    assert read_file(space, "archive") == "result\n"
+
+
 @pytest.mark.parametrize("monitor", ["sleep 1000", "while sleep 0.5; do ps -e > processes; done"])
 def test_script_that_leaves_a_monitor_in_the_background_finishes(
     space: Space, monitor: str

@@ -15,6 +15,7 @@ use tuplelog_protocol::job::environment;
 use tuplelog_protocol::timing::{POLLING, SUPERVISION};
 
 use super::connection::Listener;
+use super::socket_diagnostics::read_acknowledged_bytes;
 use crate::report::print_notice;
 
 /// A process that spins may never end either.
@@ -22,8 +23,17 @@ const MAX_BUSY_DURATION: Duration = Duration::from_secs(600);
 /// A monitor reads or writes less between two scans, except at its samples.
 const MIN_TRANSFER_BYTES: u64 = 16 << 10;
 
-/// For the inode of each TCP socket, the length of its send queue at the last scan, and when that last shrank.
-type SendQueues = BTreeMap<u64, (u32, Instant)>;
+/// The send queue of a TCP socket at the last scan.
+struct SendQueue {
+    length: u32,
+    /// A blocked sender refills the queue between two scans, so `length` alone may never show a reader.
+    acknowledged_bytes: Option<u64>,
+    /// When it was last short, or its peer had last taken data.
+    advanced_at: Instant,
+}
+
+/// By the inode of the socket.
+type SendQueues = BTreeMap<u64, SendQueue>;
 
 /// Waits until they have ended, or have been idle for `exit_timeout` in a row or for `cleanup_timeout` in total. Fails
 /// if one starts a `tuplelog` command, whose call would otherwise be lost without an error.
@@ -90,7 +100,7 @@ fn is_busy(
         || threads.any(|thread| thread.stat().is_ok_and(|stat| matches!(stat.state, 'R' | 'D')))
 }
 
-/// The counters of a process omit `send`. A queue that has not shrunk for `cleanup_timeout` has no reader.
+/// The counters of a process omit `send`. A queue that has not advanced for `cleanup_timeout` has no reader.
 fn has_unsent_data(process: &Process, send_queues: &mut SendQueues) -> bool {
     let descriptors = process.fd().into_iter().flatten().flatten();
     let inodes = Vec::from_iter(descriptors.filter_map(|descriptor| match descriptor.target {
@@ -103,13 +113,18 @@ fn has_unsent_data(process: &Process, send_queues: &mut SendQueues) -> bool {
     let mut has_unsent_data = false;
     for socket in [process.tcp(), process.tcp6()].into_iter().flatten().flatten() {
         if socket.state == TcpState::Established && inodes.contains(&socket.inode) {
-            let (length, shrunk_at) =
-                send_queues.entry(socket.inode).or_insert((0, Instant::now()));
-            let is_short = u64::from(socket.tx_queue) < MIN_TRANSFER_BYTES;
-            if std::mem::replace(length, socket.tx_queue) > socket.tx_queue || is_short {
-                *shrunk_at = Instant::now();
-            }
-            has_unsent_data |= !is_short && shrunk_at.elapsed() < SUPERVISION.cleanup_timeout;
+            let length = socket.tx_queue;
+            let is_short = u64::from(length) < MIN_TRANSFER_BYTES;
+            let acknowledged_bytes =
+                read_acknowledged_bytes(socket.local_address, socket.remote_address);
+            let stalled_queue = send_queues.get(&socket.inode).filter(|earlier| {
+                !is_short
+                    && length >= earlier.length
+                    && acknowledged_bytes == earlier.acknowledged_bytes
+            });
+            let advanced_at = stalled_queue.map_or_else(Instant::now, |queue| queue.advanced_at);
+            send_queues.insert(socket.inode, SendQueue { length, acknowledged_bytes, advanced_at });
+            has_unsent_data |= !is_short && advanced_at.elapsed() < SUPERVISION.cleanup_timeout;
         }
     }
     has_unsent_data

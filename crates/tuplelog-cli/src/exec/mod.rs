@@ -15,6 +15,7 @@ mod owner_file;
 mod paths;
 mod scratch;
 mod setup_errors;
+mod socket_diagnostics;
 mod state_path;
 mod workspace;
 
