@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 
 use crate::finalization::register_finalization_handler;
 
-const MODULE_NAMES: [&str; 15] = [
+const MODULE_NAMES: [&str; 16] = [
     "_io",
     "_signal",
     "gc",
@@ -24,6 +24,7 @@ const MODULE_NAMES: [&str; 15] = [
     "tuplelog._program",
     "tuplelog._self_contained",
     "tuplelog._shutdown",
+    "tuplelog._unwinding",
     "tuplelog._views",
 ];
 

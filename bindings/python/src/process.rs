@@ -78,6 +78,7 @@ pub fn open(
         options = options.deadline(convert_seconds("deadline", deadline)?);
     }
     let earlier_interrupt = find_interrupt(py)?.unbind();
+    let checks_unwinding = !options.is_worker_stream() && !read_only && !is_unwinding(py)?;
     let process = run_blocking(py, || options.open())?;
     if process.stream_count() > 1 && !read_only {
         get_module(py, "tuplelog._shutdown")
@@ -95,6 +96,7 @@ pub fn open(
         checkpoint_object: OnceLock::new(),
         owner_pid: std::process::id(),
         earlier_interrupt,
+        checks_unwinding,
         module_count: module_count.map(AtomicUsize::new),
         interrupts: InterruptMonitor::default(),
         progress: Progress::default(),
@@ -108,6 +110,10 @@ fn count_modules(py: Python<'_>) -> PyResult<usize> {
 
 fn find_interrupt(py: Python<'_>) -> PyResult<Object<'_>> {
     get_module(py, "tuplelog._interrupts").call_method0("find_interrupt")
+}
+
+fn is_unwinding(py: Python<'_>) -> PyResult<bool> {
+    get_module(py, "tuplelog._unwinding").call_method0("is_unwinding")?.is_truthy()
 }
 
 enum Handle {
@@ -149,6 +155,9 @@ pub struct Process {
     owner_pid: u32,
     /// The result of `find_interrupt` at the open.
     earlier_interrupt: Py<PyAny>,
+    /// The `finish` of an external process frees its log at once, whereas a worker keeps that until it exits with 0.
+    /// A handle that a `finally` block has opened is no part of the failed work.
+    checks_unwinding: bool,
     /// The length of `sys.modules` when the modules were last pinned, in a stream of a worker.
     module_count: Option<AtomicUsize>,
     interrupts: InterruptMonitor,
@@ -866,12 +875,14 @@ impl Process {
 
     /// Declare the work of this stream complete. A worker is finished once all its streams are, and
     /// it exits with 0. It fails in a signal handler, and while the exception of one is handled.
+    /// In an external process, it also fails in a `finally` block that a failure has entered.
     fn finish(&self, py: Python<'_>) -> PyResult<()> {
         if !matches!(*self.lock_handle(py)?, Handle::Finished) {
             if let Err(cause) = flush_output(py)? {
                 return Err(convert_error(py, &self.lock_process(py)?.fail_output(&cause)));
             }
             let is_failing = self.is_handling_interrupt(py)?
+                || self.checks_unwinding && is_unwinding(py)?
                 || get_module(py, "tuplelog._interrupts")
                     .call_method0("has_program_failed")?
                     .is_truthy()?;
