@@ -78,13 +78,13 @@ A second reader attacked both.
 
 ## Other failures without a trace
 
-Each leaves what a correct execution leaves, so a refusal would hit that too. These are arguments, not experiments. `tools/testbed/known_issues` has a test of each.
+Each leaves what a correct execution leaves, so a refusal would hit that too. The last row is an argument without an experiment. `tools/testbed` has a test of each.
 
 | Failure | The correct execution with the same trace |
 |---|---|
-| A model that is no `--program-file` is edited during its job. | A script compiles or generates its model in each cycle or at each start, or an interpreter reads a data file that changes. |
-| A rank without a stream fails under `mpiexec \| tee`. | It succeeds. Only its launcher gets its status, and the shell discards that of the launcher. |
-| An external process calls `finish` in a `finally` block. | It calls `finish` while it handles the exception that ends its loop, or during `sys.exit(0)`. |
+| A model that is no `--program-file` is edited during its job. | A script compiles or generates its model in each cycle or at each start, or an interpreter reads a data file that changes. A prototype that scanned the descendants every 0.25 s saw 12 of 12 models that ran for 1 s, 2 of 12 for 0.1 s, and none for 0.01 s. Of a script it saw only `bash`, and a model that is compiled with its day had another digest in each cycle. |
+| A rank without a stream fails under `mpiexec \| tee`. | It succeeds. Only its launcher gets its status, and the shell discards that of the launcher. **This failed** for [newer kernels](bugs/pipeline-hides-failed-rank.md). |
+| An external process calls `finish` in a `finally` block. | It calls `finish` while it handles the exception that ends its loop, or during `sys.exit(0)`. **This failed:** [their bytecode differs](bugs/finally-finishes-external-process.md). |
 | Another machine rewrites a constant marker with `cp -p`. | It runs `chmod` with the same mode while the model writes its next set, which must not be saved. |
 
 A branch and `space upgrade` omit the log of a retired member, as they omit every log. That loses nothing, because the original space keeps it until `job delete`.

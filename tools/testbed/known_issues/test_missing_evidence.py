@@ -8,41 +8,19 @@ from testbed.cluster import Cluster
 from testbed.processes import kill_processes
 from testbed.regressions.scripts import IN_PLACE, create_arguments, read_file, write_file
 from testbed.regressions.test_backups import damage_tail, put_tuples
+from testbed.regressions.test_launchers import create_program
+from testbed.regressions.test_restart_state import export_state
 from testbed.space import Space
 from testbed.waiting import poll_until, wait_until
 
 
-def test_pipeline_hides_no_failure_of_a_rank_without_a_stream(
-    space: Space, is_control: bool
-) -> None:
-    program = """if True:
-        import os, pathlib, sys, time, tuplelog
-        path = pathlib.Path("opener")
-        if os.environ["PMI_RANK"] == "0":
-            tuplelog.open().finish()
-            path.symlink_to(f"/proc/{os.getpid()}")
-        else:
-            while not path.is_symlink() or path.exists():
-                time.sleep(0.05)
-            sys.exit(1)
-    """
+def test_pipeline_hides_no_failure_of_a_rank_of_a_gang(cluster: Cluster, is_control: bool) -> None:
+    """The launcher of a gang is no ancestor of its ranks."""
+    cluster.start("--servers", "1", "--agents", "2")
     script = "set -o pipefail; " * is_control + 'mpiexec -n 2 "$0" -c "$1" | cat'
-    result = space.run_job("--max-failures=1", "--", "bash", "-c", script, sys.executable, program)
+    command = ["bash", "-c", script, sys.executable, create_program("sys.exit(1)")]
+    result = Space(cluster, "gang").run_job("--max-failures=1", "--machine-count=2", "--", *command)
     assert result.returncode != 0
-
-
-def test_finish_in_a_finally_block_keeps_the_log_of_an_external_process(
-    space: Space, is_control: bool
-) -> None:
-    with contextlib.suppress(Exception):
-        process = space.open()
-        try:
-            process.put(("day", 1))
-            raise FloatingPointError
-        finally:
-            process.close() if is_control else process.finish()
-    history = space.cluster.run("process", "history", "--space", space.name, "main")
-    assert history.returncode == 0
 
 
 def test_restore_writes_through_a_renewed_link_without_its_lock_file(
@@ -88,6 +66,33 @@ def test_marker_from_another_machine_may_keep_its_time(space: Space, is_control:
         return read_file(space, "export/step") == "2\n"
 
     assert poll_until(is_saved, 15)
+
+
+def test_marker_saves_no_new_directory_that_changed_in_its_tick(
+    space: Space, is_control: bool
+) -> None:
+    """The model stops `exec` until the times are equal. In the control, the change is later."""
+    model = f"""if True:
+        import os, pathlib, shutil, signal, sys, time
+        path, marker = pathlib.Path('RESTART/day-1/ocean'), pathlib.Path('RESTART/marker')
+        os.kill(int(sys.argv[1]), signal.SIGSTOP)
+        for _ in range(100):
+            shutil.rmtree(path.parent, ignore_errors=True), marker.unlink(missing_ok=True)
+            os.mkdir(path.parent), path.write_text('1'), marker.write_text('1')
+            time.sleep({0.05 * is_control})
+            path.rename('archived')
+            if {is_control} or path.parent.stat().st_ctime_ns <= marker.stat().st_ctime_ns:
+                break
+        os.kill(int(sys.argv[1]), signal.SIGCONT)
+    """
+    script = f'{sys.executable} -c "{model}" $PPID; wait_for_file end'
+    space.submit_job(*create_arguments(space, f"{IN_PLACE} --marker RESTART/marker", script))
+
+    def is_refused() -> bool:
+        return "are not saved" in space.cluster.run("job", "logs", space.name).stdout
+
+    wait_until(lambda: is_refused() or export_state(space))
+    assert is_refused()
 
 
 def test_sole_replica_notices_a_damaged_end_after_a_crash(

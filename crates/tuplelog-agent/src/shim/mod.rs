@@ -22,6 +22,7 @@ pub(crate) mod descendants;
 mod election;
 mod events;
 mod handle;
+mod launcher;
 mod programs;
 mod relay;
 mod renewals;

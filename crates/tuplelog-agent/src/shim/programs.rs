@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustix::process::RawPid;
 use tuplelog_protocol::job::ExitCause;
 
+use super::launcher::Launcher;
 use crate::procfs::{ProcessStat, has_other_variable};
 
 /// MPICH sets the first for each rank, and Open MPI the second.
@@ -19,6 +20,8 @@ pub(super) struct ProgramMonitor {
     /// A stream that each program has finished.
     finished_streams: BTreeMap<RawPid, u32>,
     exit_codes: BTreeMap<RawPid, i32>,
+    /// The launchers of those programs, other than the command, each with a stream below it.
+    launchers: BTreeMap<RawPid, (Launcher, u32)>,
     /// The programs whose connection has closed while they held a stream.
     disconnected_pids: BTreeSet<RawPid>,
     first_refusal: Option<ExitCause>,
@@ -32,6 +35,7 @@ impl ProgramMonitor {
             opener_pids: BTreeSet::new(),
             finished_streams: BTreeMap::new(),
             exit_codes: BTreeMap::new(),
+            launchers: BTreeMap::new(),
             disconnected_pids: BTreeSet::new(),
             first_refusal: None,
         }
@@ -43,6 +47,10 @@ impl ProgramMonitor {
 
     pub fn record_finish(&mut self, pid: RawPid, stream_index: u32) {
         self.finished_streams.insert(pid, stream_index);
+        let launcher = (std::iter::once(pid).chain(iterate_ancestors(&pid)))
+            .take_while(|&other| other != self.worker_pid)
+            .find_map(|other| Some((other, (Launcher::open(other)?, stream_index))));
+        self.launchers.extend(launcher);
     }
 
     pub fn record_exit(&mut self, pid: RawPid, code: i32) {
@@ -80,9 +88,23 @@ impl ProgramMonitor {
         self.first_refusal.get_or_insert(ExitCause::StreamFailed { stream_index, reason });
     }
 
-    /// Returns the failure of a program that was refused an open, or has not exited with 0 after its `finish`.
+    /// Returns the failure of a program that was refused an open, or has not exited with 0 after its `finish`,
+    /// or that of its launcher.
     pub fn find_failure(&self) -> Option<ExitCause> {
-        self.first_refusal.clone().or_else(|| self.find_failed_exit())
+        self.first_refusal
+            .clone()
+            .or_else(|| self.find_failed_exit())
+            .or_else(|| self.find_failed_launcher())
+    }
+
+    fn find_failed_launcher(&self) -> Option<ExitCause> {
+        self.launchers.values().find_map(|&(ref launcher, stream_index)| {
+            let status = launcher.read_exit_status().filter(|status| !status.success())?;
+            let reason = format!(
+                "its MPI launcher failed with {status}, although the command exited with 0; every rank must exit with 0"
+            );
+            Some(ExitCause::StreamFailed { stream_index, reason })
+        })
     }
 
     /// Only its parent gets the status of a program, so each reports its own exit.

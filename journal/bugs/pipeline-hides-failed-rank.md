@@ -1,0 +1,22 @@
+# `mpiexec | tee` hid the failure of a rank without a stream
+
+**Found by** a model that tested the caveats of the manual, and did not write the code.
+
+**How it showed.** Rank 0 finished and exited, and rank 1 then failed before it had written its output. The job exited with 0.
+
+**Cause.** Only the launcher gets the status of such a rank, and a shell without `pipefail` discards that of the launcher.
+
+| Attempt | Result |
+|---|---|
+| A pidfd for each rank | In a prototype it read the exit code 1 and the signal 9 behind a pipeline. But `MPI_Abort` with code 0 kills ranks in a run that the launcher calls a success. |
+| A pidfd for each ancestor of the program | By reasoning, it fails `(mpiexec model; grep warning log) \| tee`. |
+| Each rank that has loaded the client reports its exit | By reasoning, it misses a kill, or else takes each rank of an older client for a killed one. |
+| A pidfd for the nearest ancestor that is named like a launcher (built) | It gives the verdict of `pipefail`, for that one command. |
+
+**Fix, in part.** The shim opens that pidfd at each `finish`, and exit code 0 of the command is a failure if the launcher has failed.
+
+**What remains.** A pidfd has an exit status only since Linux 6.15, which few clusters have. The ranks of a gang descend from launch servers, so nothing ties them to one of several launches of a script.
+
+**Cost.** Two small reads in `/proc` for each ancestor at a `finish`, unless the program is the command. `mpiexec model || true` no longer hides a failed rank; a wrapper around each rank still can.
+
+**Tests.** `tools/testbed/regressions/test_launchers.py`, with MPICH only. `test_pipeline_hides_no_failure_of_a_rank_of_a_gang` is expected to fail.
