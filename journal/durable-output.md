@@ -56,6 +56,8 @@ The child of a Python fork does not flush the files that it has inherited: it us
 - Beside another thread, HDF5, NetCDF and a Fortran unit from `newunit=` [cannot be flushed safely](bugs/threaded-output-lost.md#what-remains).
 - Before Linux 5.8, `syncfs` reports no failed writeback.
 - An undeclared network file system, other than that of the working directory, is synced but not checked, because opening an idle, hung mount blocks.
+  A prototype checked a FUSE mount from a thread with a timeout. It got the error, also of a closed file. But beside a hung server `sync` returned at once, whereas the process with that thread could
+  neither exit nor be killed. Checking only the mounts of open files is untried; it would miss closed ones. `test_checkpoint_fails_after_a_write_error_of_an_undeclared_mount` is expected to fail.
 - A `syncfs` of another user or of another program can take the error first, unless the checking process has had that file system open since before the error.
 
 ## `publish`

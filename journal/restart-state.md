@@ -25,6 +25,9 @@ So a restore without a checkpoint never changes its path. Three histories leave 
 Release 0.9.0 is right in the first two, and its manual forbids the third. So the files stay, with a warning, and the third is a known issue. A refusal would end it at the
 price of the other two. To tell the first from the others, the library would have to see the reads of the model.
 
+inotify does show them. In a prototype, the first event on an old file was a write for a cold start, and a read for a warm one. But it was a read too for the second history, and for a
+cold start that first makes a backup. An event has no process id either, so the refusal would still hit right programs.
+
 The record of the digest is deleted at the first checkpoint call that finds a durable checkpoint, or with the lock files of its directory. After a `finish` it stays until the worker
 exits with 0, because any other end restarts that. It [stays for ever](bugs/initial-record-lost.md) if the worker has changed its initial files without a
 checkpoint. A cancelled job leaves its record too: the command that cancels it may run on a machine that lacks the file system.

@@ -56,6 +56,9 @@ handler. A watchdog thread also stops its program that way.
 The client reports a `Configuration` or `AlreadyFinished` error of the open of a stream to the shim, and exit code 0 is then a failure. It cannot know whether the program has handled the
 error, so a caught one counts too. A deadline or an interrupt does not, because a retry may succeed. Failing the worker at once would lose the message of the program, and gain nothing.
 
+So three programs with complete work never finish: one that handles SIGUSR1 in each run, one that catches a refused open, and one that ends with `_exit` below a wrapper. Each leaves the trace of a loss above,
+and only a declaration could tell them apart. `test_complete_work_finishes_its_job` is expected to fail for all three.
+
 ## The fence
 
 Release 0.9.0 refused only `finish` after a stop signal. Testers then showed a checkpoint of half-updated state, a put of a forecast that had ended early, and a

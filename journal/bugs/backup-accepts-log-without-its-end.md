@@ -22,6 +22,11 @@ it recommends, and an archive from after a crash would have none.
 
 **What remains.** After a crash, and without its rollback marker, nothing tells the damaged end of a sole replica from a torn write. A start cannot either.
 
+| A second record of the end, in the data directory | Result, in a prototype on ext4 |
+|---|---|
+| Written after each sync, and not synced itself | It would pass the test, which only kills the server. But after a shutdown of the file system without writeback it named frame 0 of 50, and that is when the marker is lost. |
+| Synced before each acknowledgement | The median commit took 412 to 441 µs instead of 209 to 216. It would be on the disk that has just lost synced data, so a second replica is the better use of that sync. Not built. |
+
 **Cost.** One small file with two syncs at each start and stop. A data directory that was put back at its old path, beside later rollback markers, needs
 `--accept-data-loss`.
 

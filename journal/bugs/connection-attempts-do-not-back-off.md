@@ -7,7 +7,7 @@
 **Fix.** From the second timeout on, a client backs off and opens one socket, if any server has answered it during the attempt. A machine that hears nobody is in an outage, and keeps the old pace.
 The run of 1,000 servers was not repeated.
 
-**Left as it is.** Replication reconnects after 100 ms, since its connections are few and an election waits for them. The listener still evicts a handshake by its age: on a saturated machine
+**Left as it is.** Replication got [its backoff](replication-does-not-back-off.md) later. The listener still evicts a handshake by its age: on a saturated machine
 an honest peer is silent for 500 ms too, so its last byte would tell nothing.
 
 **Cost.** A link to one server that returns after over 4 s is noticed up to 2 s later.

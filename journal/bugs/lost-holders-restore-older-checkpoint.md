@@ -8,4 +8,6 @@
 
 **Open.** No live machine has the checkpoint, so the only fix is to flush every one to the servers, which peer checkpoints exist to avoid. It was not attempted.
 
-**Test.** `process_that_is_lost_with_its_holders_resumes_from_its_newest_checkpoint`, expected to fail.
+The same happens if the copy exists but [is not available in time](../../docs/concepts/recovery.md#peer-checkpoints), as with a holder that stays paused. A longer wait would miss the 60 s instead. A flush cannot help then, because the worker is lost too.
+
+**Tests.** `process_that_is_lost_with_its_holders_resumes_from_its_newest_checkpoint` and `test_successor_restores_the_checkpoint_of_a_paused_holder`, expected to fail.

@@ -13,6 +13,12 @@ A read of the marker through a writable descriptor, as in Fortran, also hid ever
 **What remains.** A directory that is under 0.25 s old, and changes within the clock tick of the marker. Skipping a set with equal times would skip every set that a model renames into the tree just
 before its marker.
 
+| Prototype | Result |
+|---|---|
+| A thread watches each directory as soon as inotify reports it | It saw the change in 199 of 200 sets of a shell script, and in 147 of 200 of a Python model. So it only narrows the window. |
+| Skip a set whose unwatched directory has the time of the marker | 197 of 200 right sets of 1 MiB, whose last file is small, had equal times. None had if the model called `fstat`, after which Linux 6.13 or later gives finer times. |
+
 **Cost.** One listing of the tree at each poll that follows a new directory. Not measured.
 
 **Tests.** `test_marker_does_not_save_a_change_in_a_new_directory` and `test_marker_does_not_save_a_change_in_the_same_tick`.
+`test_marker_saves_no_new_directory_that_changed_in_its_tick` is expected to fail.

@@ -14,7 +14,7 @@ unless the worker is stopped, because another OS process may read the rest. `pro
 **Rejected.** Refusing every further stream of a running worker would end readers that are right. An option that names the expected checkpoint protects only those who pass it.
 
 **What remains.** One OS process opens stream 0, the job runs on and stops, and another opens stream 1. Nothing relates them, and refusing stream 0 would end every
-reader of a running worker. `test_separate_readers_get_parts_of_one_checkpoint` is expected to fail. An extra part that coincides with a due one, or a message across a
+reader of a running worker. Nor would that suffice: two readers that each found the job suspended, with a resume between them, got the parts 1 and 2. Two unrelated readers send the same requests. `test_separate_readers_get_parts_of_one_checkpoint` is expected to fail. An extra part that coincides with a due one, or a message across a
 checkpoint, is a wrong program that sends the same requests as a right one.
 
 **Cost.** `process export` of a worker with several streams needs a stopped job, and so cannot get a part that only agents have.

@@ -17,6 +17,15 @@ The markers are removed within that call, because a successor repeats the downlo
 **What remains.** A program that writes a path itself, and later publishes another file there, still keeps the first after a replay. That write looks like a newer file of another process.
 `test_replay_repeats_a_publication_over_a_file_of_the_program` is expected to fail. By reading, a restore through a link to a published file is not repaired either if the replay points that link elsewhere, and crashes before it repeats that `publish`.
 
+A prototype around `publish` logged a digest of the file that the call replaced. A right program has the same trace: another process publishes "idle", this one "busy", and the other "idle" again.
+
+| A replay uses its copy if the path has that digest | The program that writes the path | The right program |
+|---|---|---|
+| Always | repaired | **"busy" replaced the newer "idle"** |
+| Only if the file is newer than the incarnation | repaired | right, unless the other process publishes during the replay; **then wrong** |
+
+Both would give a program that follows the manual a wrong answer, to repair one that does not. Neither was adopted.
+
 **Cost.** One `realpath` for each `publish`, and three syncs of directories for a replayed one that follows a download.
 
 **Test.** `tools/testbed/regressions/test_undone_publications.py`.

@@ -17,4 +17,7 @@ file system is lost, if the script makes it anew and the process does not own it
 
 **What remains.** Such a model still reads its later file if the lock file that names the owner is gone. A process that restores a checkpoint with the very contents of that file becomes its owner. `restore_directory` has no such check, because the time of a directory says nothing of its files.
 
+An extended attribute with the owner, on the file itself, was tried on its own. It outlasted a write in place, but neither a rename over the file nor its recreation. And `cp -a` copied it, so a restore
+would overwrite a shared input that was made from a restart file. A refusal without a lock file would hit the first script on each new local disk.
+
 **Test.** `restore_never_replaces_an_input_that_its_path_links_to`, `test_restore_replaces_a_link_to_a_newer_restart_file` and `test_restore_writes_through_a_link_that_the_program_renews`.

@@ -9,7 +9,8 @@
 **Fix.** The last checkpoint of the replay is flushed at the frontier. If the replay has waited for one, the next call returns only after that flush.
 
 **What remains.** A crash before that return still restores an older checkpoint. The call cannot wait for the frontier, because the program has to run
-on to reach it, and an unchecked checkpoint must not trim the log.
+on to reach it, and an unchecked checkpoint must not trim the log. The log is intact, so only the replay is longer.
+`test_checkpoint_that_a_replay_waits_for_survives_a_crash` is expected to fail.
 
 **Cost.** That call takes as long as a waited checkpoint.
 

@@ -12,6 +12,13 @@
 older agent during an upgrade. A write between the samples of a large file passes too: a full digest would read terabytes, and the time changes with each `touch` and copy.
 The refusal in 65,536 stays possible if a file was also deleted, if a new one has an old modification time, or if new ones displace others from the 256 listed entries.
 
+| Further attempt | Result |
+|---|---|
+| Sort the files by age, take any prefix with the saved path hash for the old set, and compare its contents | Each prefix is another chance of a collision in 16 bits. In 40,000 simulated restores of a right program whose old set is no prefix, it refused 4 with 8 files, 49 with 64, and 146 with 256. |
+| Append a hash for each file to the checkpoint, where older releases would ignore it | By reading, they refuse a checkpoint that is longer than its index says. |
+| Tell a write between the samples by the status of the file | The inode, length and blocks were equal after a `touch` and after such a write, and both change the times. |
+| Read the whole target | 0.5 to 1.6 s for each GiB from a local disk, for every worker at each restore. An input of 100 GiB would miss the 60 s. |
+
 **Cost.** None in reads. The restore is now also refused if a crash has interrupted the copy of an input below a linked directory.
 
 **Tests.** `test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint_and_restore` and `test_successor_rewrites_the_new_files_of_a_linked_directory`.

@@ -1,5 +1,9 @@
 """Jobs that hang, fail or leak because of what their program does."""
 
+import sys
+
+import pytest
+
 from testbed.space import Space, create_command
 from testbed.waiting import wait_until
 
@@ -100,3 +104,26 @@ def test_model_under_exec_that_handles_a_stop_signal_puts_no_partial_result(
     command = ["sh", "-c", script, model, "0" if is_control else "TERM"]
     space.run_job("--", "tuplelog", "exec", "--state-dir", "RESTART", "--", *command)
     assert space.read_all(("result", int)) == [("result", 1)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "signal.signal(signal.SIGUSR1, print); signal.raise_signal(signal.SIGUSR1)",
+        "with contextlib.suppress(tuplelog.Error): tuplelog.open()",
+        "process.finish(); ctypes.CDLL(None)._exit(0)",
+    ],
+    ids=["signal", "refused-open", "_exit"],
+)
+def test_complete_work_finishes_its_job(space: Space, is_control: bool, statement: str) -> None:
+    """Each `statement` leaves the trace of a failure. The command is a pipeline."""
+    program = f"""if True:
+        import contextlib, ctypes, signal, tuplelog
+        print("start", file=open("starts", "a"), flush=True)
+        with tuplelog.open() as process:
+            process.put(("result", 1))
+            {"" if is_control else statement}
+    """
+    space.submit_job("--", "bash", "-c", '"$0" -c "$1" | cat', sys.executable, program)
+    wait_until(lambda: len(space.read_lines("starts")) > 2 or space.get_job_state() != "running")
+    assert space.get_job_state() == "finished"
