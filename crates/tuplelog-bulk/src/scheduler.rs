@@ -65,6 +65,15 @@ impl<T> BulkScheduler<T> {
         self.waiting.retain(|_, (_, token)| is_kept(token));
     }
 
+    /// Lets the waiting pieces for which `get_key` has a key exchange their positions, so that they are granted
+    /// in the order of their keys. The other pieces keep theirs.
+    pub fn sort_pieces<K: Ord>(&mut self, get_key: impl Fn(&T) -> Option<K>) {
+        let selected = self.waiting.extract_if(.., |_, (_, token)| get_key(token).is_some());
+        let (positions, mut pieces): (Vec<_>, Vec<_>) = selected.unzip();
+        pieces.sort_by_key(|(_, token)| get_key(token));
+        self.waiting.extend(positions.into_iter().zip(pieces));
+    }
+
     /// Returns the total length of the waiting pieces.
     pub fn sum_waiting_bytes(&self) -> u64 {
         self.waiting.values().map(|(length, _)| length).sum()

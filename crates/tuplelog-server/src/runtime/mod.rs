@@ -366,7 +366,10 @@ fn open_engines(
             ShardKind::Tuple => {
                 file_system.set_bulk_queue(Arc::clone(bulk_queue), LogTraffic::Interactive)
             }
-            ShardKind::Chunk | ShardKind::Checkpoint => {
+            ShardKind::Chunk => {
+                file_system.set_bulk_queue(Arc::clone(bulk_queue), LogTraffic::Chunks)
+            }
+            ShardKind::Checkpoint => {
                 file_system.set_bulk_queue(Arc::clone(bulk_queue), LogTraffic::Bulk)
             }
             // Its snapshots must not wait behind the checkpoints that it admits.

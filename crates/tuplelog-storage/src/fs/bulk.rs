@@ -41,10 +41,17 @@ fn get_deadline(now: Instant) -> Instant {
     DEADLINE.get().map_or(now, |deadline| deadline.max(now))
 }
 
+/// Identifies a piece in the scheduler.
+struct Token {
+    number: u64,
+    /// For a frame of a chunk log that has several pieces: when its write started. Such frames use their turns
+    /// oldest first. With equal shares, the log with the most puts would not drain any faster than the others.
+    frame_start: Option<Instant>,
+}
+
 struct State {
     controller: LatencyController,
-    /// The token of a piece is its number.
-    scheduler: BulkScheduler<u64>,
+    scheduler: BulkScheduler<Token>,
     piece_count: u64,
     /// The grants whose threads have yet to wake.
     grants: BTreeMap<u64, Grant>,
@@ -82,23 +89,34 @@ impl BulkQueue {
         length: usize,
         request: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let grant = self.wait_for_grant(length as u64);
+        self.run_piece(length, None, request)
+    }
+
+    fn run_piece(
+        &self,
+        length: usize,
+        frame_start: Option<Instant>,
+        request: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let grant = self.wait_for_grant(length as u64, frame_start);
         let result = request();
         self.state.lock().scheduler.complete_grant(Instant::now(), grant);
         self.has_changed.notify_all();
         result
     }
 
-    fn wait_for_grant(&self, length: u64) -> Grant {
+    fn wait_for_grant(&self, length: u64, frame_start: Option<Instant>) -> Grant {
         let mut state = self.state.lock();
         state.piece_count += 1;
         let own_number = state.piece_count;
-        state.scheduler.push_piece(get_deadline(Instant::now()), length, own_number);
+        let token = Token { number: own_number, frame_start };
+        state.scheduler.push_piece(get_deadline(Instant::now()), length, token);
+        state.scheduler.sort_pieces(|token| token.frame_start);
         loop {
             let now = Instant::now();
             let share = state.controller.get_share(now);
-            while let Some((number, grant)) = state.scheduler.poll_grant(now, share) {
-                state.grants.insert(number, grant);
+            while let Some((token, grant)) = state.scheduler.poll_grant(now, share) {
+                state.grants.insert(token.number, grant);
                 self.has_changed.notify_all();
             }
             if let Some(grant) = state.grants.remove(&own_number) {
@@ -124,6 +142,7 @@ impl BulkQueue {
     fn transfer_in_pieces(
         &self,
         length: usize,
+        frame_start: Option<Instant>,
         mut transfer: impl FnMut(std::ops::Range<usize>) -> io::Result<()>,
     ) -> io::Result<()> {
         if length <= MAX_UNQUEUED_BYTES {
@@ -132,7 +151,8 @@ impl BulkQueue {
         let mut start = 0;
         while start < length {
             let end = length.min(start + self.get_piece_bytes());
-            self.run_request(end - start, || transfer(start..end))?;
+            let frame_start = frame_start.filter(|_| end - start < length);
+            self.run_piece(end - start, frame_start, || transfer(start..end))?;
             start = end;
         }
         Ok(())
@@ -152,17 +172,20 @@ impl BulkQueue {
 pub(super) struct QueuedFile<F> {
     pub file: F,
     pub queue: Arc<BulkQueue>,
+    /// Whether its writes are the frames of a chunk log.
+    pub has_chunk_frames: bool,
 }
 
 impl<F: File> File for QueuedFile<F> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.queue.transfer_in_pieces(buffer.len(), |piece| {
+        self.queue.transfer_in_pieces(buffer.len(), None, |piece| {
             self.file.read_at(offset + piece.start as u64, &mut buffer[piece])
         })
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.queue.transfer_in_pieces(bytes.len(), |piece| {
+        let frame_start = self.has_chunk_frames.then(Instant::now);
+        self.queue.transfer_in_pieces(bytes.len(), frame_start, |piece| {
             self.file.write_at(offset + piece.start as u64, &bytes[piece])
         })
     }
@@ -224,7 +247,8 @@ mod tests {
     #[test]
     fn transfer_in_pieces_keeps_every_byte_at_its_offset() {
         let queue = Arc::new(BulkQueue::new(1 << 20));
-        let file = QueuedFile { file: tempfile::tempfile().unwrap(), queue };
+        let file =
+            QueuedFile { file: tempfile::tempfile().unwrap(), queue, has_chunk_frames: true };
         let bytes: Vec<u8> = (0..(1 << 20) + BLOCK_BYTES).map(|i| (i % 251) as u8).collect();
         file.write_at(BLOCK_BYTES as u64, &bytes).unwrap();
         for reader in [&file as &dyn File, &file.file] {
@@ -249,6 +273,30 @@ mod tests {
                 scope.spawn(|| assert!((0..200).all(has_failed)));
             }
         });
+    }
+
+    #[test]
+    fn frames_of_chunk_logs_pass_oldest_first_and_other_pieces_keep_their_turns() {
+        const PIECE_BYTES: usize = 2 * MAX_UNQUEUED_BYTES;
+        let (queue, start, order) = (BulkQueue::new(0), Instant::now(), Mutex::new(Vec::new()));
+        let blocking_grant = queue.wait_for_grant(PIECE_BYTES as u64, None);
+        std::thread::scope(|scope| {
+            for (index, second) in [Some(3), None, Some(1), Some(2), None].into_iter().enumerate() {
+                let (queue, order) = (&queue, &order);
+                let frame_start = second.map(|second| start + Duration::from_secs(second));
+                let record_turn = move || {
+                    order.lock().push(index);
+                    Ok(())
+                };
+                scope.spawn(move || queue.run_piece(PIECE_BYTES, frame_start, record_turn));
+                while queue.state.lock().piece_count < index as u64 + 2 {
+                    std::thread::yield_now();
+                }
+            }
+            queue.state.lock().scheduler.complete_grant(Instant::now(), blocking_grant);
+            queue.has_changed.notify_all();
+        });
+        assert_eq!(order.into_inner(), [2, 1, 3, 0, 4]);
     }
 
     #[test]

@@ -44,6 +44,8 @@ pub enum LogTraffic {
     Interactive,
     /// They wait in the queue, as do large reads.
     Bulk,
+    /// Like `Bulk`, but calls wait for them, so those of all such logs pass in the order of their start.
+    Chunks,
 }
 
 impl RealFileSystem {
@@ -206,7 +208,7 @@ impl FileSystem for RealFileSystem {
             OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC,
         )?;
         Ok(match self.bulk_queue.clone() {
-            Some((queue, _)) => Box::new(QueuedFile { file, queue }),
+            Some((queue, _)) => Box::new(QueuedFile { file, queue, has_chunk_frames: false }),
             None => Box::new(file),
         })
     }
@@ -214,7 +216,10 @@ impl FileSystem for RealFileSystem {
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>> {
         let file = open_direct(&self.directory, name.as_ref(), self.access_mode)?;
         Ok(match self.bulk_queue.clone() {
-            Some((queue, LogTraffic::Bulk)) => Box::new(QueuedFile { file, queue }),
+            Some((queue, traffic @ (LogTraffic::Bulk | LogTraffic::Chunks))) => {
+                let has_chunk_frames = matches!(traffic, LogTraffic::Chunks);
+                Box::new(QueuedFile { file, queue, has_chunk_frames })
+            }
             Some((queue, LogTraffic::Interactive)) => {
                 Box::new(TimedFile { file, queue, pending_commit: None.into() })
             }
