@@ -14,7 +14,7 @@ use tuplelog_protocol::timing::POLLING;
 use tuplelog_session::{
     Call, CallOutput, CheckpointData, Durability, OpenMode, Session, SessionOptions,
 };
-use tuplelog_transport::Dialer;
+use tuplelog_transport::{Dialer, ShimSocket};
 
 use crate::agent_directory::get_agent_directory;
 use crate::collectives::{ElasticAttempt, GroupCache};
@@ -56,6 +56,8 @@ pub struct AsyncProcess {
     pub(crate) program_monitor: Option<Box<ProgramMonitor>>,
     pub(crate) is_read_only: bool,
     pub(crate) has_saved_checkpoint: bool,
+    /// The connection to the shim on which the last checkpoint has flushed the output.
+    flush_socket: Option<ShimSocket>,
     pub(crate) group_cache: std::sync::Mutex<GroupCache>,
     /// Present during a collective of members of an elastic group.
     pub(crate) elastic_attempt: Option<ElasticAttempt>,
@@ -169,6 +171,7 @@ impl AsyncProcess {
             exchange_start: None,
             program_monitor,
             has_saved_checkpoint: false,
+            flush_socket: None,
             is_read_only,
             group_cache: Default::default(),
             elastic_attempt: None,
@@ -415,7 +418,9 @@ impl AsyncProcess {
         self.check_no_staged_file("checkpoint")?;
         self.check_program(Vec::new()).await?;
         if self.driver.get()?.lock().has_shim() {
-            flush_output().await;
+            // A shim has few descriptors for each of many streams.
+            let is_reused = self.identity.stream_count == 1;
+            self.flush_socket = flush_output(self.flush_socket.take()).await.filter(|_| is_reused);
         }
         if durability == Durability::Final {
             self.skip_aborted_attempts().await?;

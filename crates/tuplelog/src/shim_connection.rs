@@ -158,7 +158,8 @@ fn describe_unreachable_shim(path: &Path, cause: &io::Error) -> Error {
 pub(crate) async fn await_start() -> Result<WorkerIdentity> {
     let path = env::var_os(environment::SHIM_SOCKET).unwrap_or_default();
     let request_identity = async {
-        let socket = await_reply(path.as_ref(), &ShimRequest::AwaitStart).await?;
+        let socket = connect_to_shim(path.as_ref())?;
+        await_reply(&socket, &ShimRequest::AwaitStart).await?;
         let Ok(ShimReply::Started(identity)) = socket.receive() else {
             // The shim has discarded the worker, or has died. An error would run code that follows the open.
             let _ = kill_process(getpid(), Signal::KILL);
@@ -172,20 +173,22 @@ pub(crate) async fn await_start() -> Result<WorkerIdentity> {
 
 /// Waits until the shim has written what the worker has printed so far, which no replay after a checkpoint repeats.
 /// A shim of release 0.9.0 closes the connection instead, and without a shim the checkpoint is fenced.
-pub(crate) async fn flush_output() {
-    let path = env::var_os(environment::SHIM_SOCKET).unwrap_or_default();
-    let _ = await_reply(path.as_ref(), &ShimRequest::FlushOutput).await;
+///
+/// It uses `idle_socket` if there is one, and returns the connection if that can serve the next flush.
+pub(crate) async fn flush_output(idle_socket: Option<ShimSocket>) -> Option<ShimSocket> {
+    let connect = || connect_to_shim(env::var_os(environment::SHIM_SOCKET)?.as_ref()).ok();
+    let socket = idle_socket.or_else(connect)?;
+    await_reply(&socket, &ShimRequest::FlushOutput).await.ok()?;
+    socket.receive::<ShimReply>().is_ok().then_some(socket)
 }
 
-/// Sends `request` on a new connection, and returns that once it is readable.
-async fn await_reply(path: &Path, request: &ShimRequest) -> io::Result<ShimSocket> {
-    let socket = connect_to_shim(path)?;
+/// Sends `request`, and waits until `socket` is readable.
+async fn await_reply(socket: &ShimSocket, request: &ShimRequest) -> io::Result<()> {
     socket.send(request)?;
     // SAFETY: the borrow keeps the descriptor open.
     let readiness = unsafe { AsyncFd::register_with_interest(socket.as_fd(), Interest::READABLE) }?;
     readiness.readable().await?.retain_ready();
-    drop(readiness);
-    Ok(socket)
+    Ok(())
 }
 
 fn format_reason(error: &impl ToString) -> String {

@@ -69,6 +69,8 @@ pub(super) struct EventSource {
     relay_state: RelayState,
     /// The flushes that the relay has been asked for, and has not completed.
     flush_count: usize,
+    /// Whether [`Event::Flushed`] is due for a flush that had nothing to write.
+    has_empty_flush: bool,
     /// Since when each write of the output has failed, and the last error.
     pub output_error: Option<(Instant, String)>,
     has_stop_signal: bool,
@@ -94,6 +96,7 @@ impl EventSource {
             output: relay.pipe.try_clone()?,
             relay_state: RelayState::Idle,
             flush_count: 0,
+            has_empty_flush: false,
             output_error: None,
             has_stop_signal: false,
             output_location,
@@ -123,6 +126,15 @@ impl EventSource {
 
     /// Asks the relay for the next flush, if `count` of them are due. [`Event::Flushed`] follows.
     pub fn request_flush(&mut self, count: usize) {
+        // Each checkpoint needs a flush, and one without output needs no thread.
+        if count > 0
+            && self.flush_count == 0
+            && self.relay_state == RelayState::Idle
+            && self.relay.lock().0.is_output_written()
+        {
+            self.has_empty_flush = true;
+            return;
+        }
         // A full socket would block the main thread.
         while self.flush_count < count.min(MAX_FLUSH_COUNT) {
             self.flush_count += 1;
@@ -146,6 +158,9 @@ impl EventSource {
         monitor: Option<BorrowedFd<'_>>,
     ) -> Option<Event> {
         let (start_time, fifo) = (Instant::now(), io::stdin());
+        if std::mem::take(&mut self.has_empty_flush) {
+            return Some(Event::Flushed);
+        }
         if let Some(signal) = self.early_signals.pop_front() {
             return Some(Event::Signal(signal));
         }
@@ -264,4 +279,30 @@ pub(super) fn wait_until_readable<const COUNT: usize>(
     let timeout = Timespec::try_from(timeout).ok();
     let _ = rustix::io::retry_on_intr(|| poll(&mut descriptors, timeout.as_ref()));
     descriptors.map(|descriptor| !descriptor.revents().is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::relay::OutputTail;
+    use super::*;
+
+    #[test]
+    fn flush_needs_the_thread_of_the_relay_only_if_there_is_output() {
+        let directory = tempfile::tempdir().unwrap();
+        let metadata =
+            WorkerMetadata { output_path: directory.path().join("output"), ..Default::default() };
+        let location = Arc::new(OnceLock::from(OutputLocation::new(&metadata)));
+        let relay = Relay::open(location.clone(), OutputTail::default()).unwrap();
+        let mut writer = relay.writer.try_clone().unwrap();
+        let mut events = EventSource::new(relay, location).unwrap();
+
+        events.request_flush(1);
+        assert_eq!(events.flush_count, 0);
+        assert!(matches!(events.wait_for_event(Duration::ZERO, None, None), Some(Event::Flushed)));
+        assert!(events.relay_state == RelayState::Idle);
+
+        writer.write_all(b"line\n").unwrap();
+        events.request_flush(1);
+        assert_eq!((events.flush_count, events.has_empty_flush), (1, false));
+    }
 }

@@ -146,6 +146,13 @@ impl Relay {
         self.output.append_bytes(bytes);
     }
 
+    /// Returns whether all output so far is in the file. It touches no file system.
+    pub fn is_output_written(&self) -> bool {
+        self.output.unwritten.is_empty()
+            && self.output.withheld.is_none()
+            && rustix::io::ioctl_fionread(&self.pipe) == Ok(0)
+    }
+
     /// Returns why the last write has failed, if it has.
     pub fn describe_error(&self) -> Option<String> {
         let (error, location) = self.output.error.as_ref().zip(self.output.location.get())?;
