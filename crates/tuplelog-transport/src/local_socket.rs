@@ -49,12 +49,13 @@ fn create_socket(
 ) -> io::Result<AsyncFd<Socket>> {
     let socket = Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)?;
     run_with_address(path, |address| attach(&socket, address))?;
-    register_socket(socket)
+    register_socket(socket, Interest::READABLE)
 }
 
-fn register_socket(socket: Socket) -> io::Result<AsyncFd<Socket>> {
+/// With write interest, each message that the peer reads wakes the reactor. So only a blocked send has it.
+fn register_socket(socket: Socket, interest: Interest) -> io::Result<AsyncFd<Socket>> {
     // SAFETY: `socket` owns its descriptor, and nothing replaces it while it is registered.
-    Ok(unsafe { AsyncFd::register(socket) }?)
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }
 
 impl LocalListener {
@@ -69,7 +70,7 @@ impl LocalListener {
     pub async fn accept(&self) -> io::Result<LocalSocket> {
         let (socket, _) = self.0.async_io(Interest::READABLE, Socket::accept).await?;
         socket.set_nonblocking(true)?;
-        register_socket(socket).map(LocalSocket)
+        register_socket(socket, Interest::READABLE).map(LocalSocket)
     }
 }
 
@@ -103,7 +104,12 @@ impl LocalSocket {
             control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
             Ok(sendmsg(socket, &[IoSlice::new(&encoded)], &mut control, SendFlags::NOSIGNAL)?)
         };
-        self.0.async_io(Interest::WRITABLE, send).await.map(drop)
+        let result: io::Result<usize> = send(self.0.get_ref());
+        if !result.as_ref().is_err_and(|cause| cause.kind() == io::ErrorKind::WouldBlock) {
+            return result.map(drop);
+        }
+        let duplicate = register_socket(self.0.get_ref().try_clone()?, Interest::WRITABLE)?;
+        duplicate.async_io(Interest::WRITABLE, send).await.map(drop)
     }
 
     /// Waits for a message. Fails once the peer has closed the connection. Cancel-safe.
@@ -125,5 +131,44 @@ impl LocalSocket {
             Ok((message.map_err(io::Error::other)?, descriptor))
         };
         self.0.async_io(Interest::READABLE, receive).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    async fn connect_pair() -> (LocalSocket, LocalSocket) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("socket");
+        let listener = LocalListener::bind(&path).unwrap();
+        (LocalSocket::connect(&path).unwrap(), listener.accept().await.unwrap())
+    }
+
+    #[tokio::test]
+    async fn read_of_the_peer_is_no_event_for_the_sender() {
+        let (sender, receiver) = connect_pair().await;
+        sender.send(&7_u8, None).await.unwrap();
+        assert_eq!(receiver.receive::<u8>().await.unwrap().0, 7);
+        tokio::task::yield_now().await;
+        assert!(sender.0.writable().now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn send_waits_while_the_socket_is_full() {
+        let (sender, receiver) = connect_pair().await;
+        let mut sent_count = 0_u32;
+        while let Some(result) = sender.send(&sent_count, None).now_or_never() {
+            result.unwrap();
+            sent_count += 1;
+        }
+        let receive_all = async {
+            for expected in 0..=sent_count {
+                assert_eq!(receiver.receive::<u32>().await.unwrap().0, expected);
+            }
+        };
+        tokio::join!(biased; sender.send(&sent_count, None), receive_all).0.unwrap();
     }
 }
